@@ -4,7 +4,7 @@
 
 **Cause.** Until its first export nothing on its host knows of the SDK. Its reply has no trail, like that of an outside API, so the roll call's "no" closed the call.
 
-**Fix.** A call that has such a reply and no receiver holds the seal until `--export-delay` after the trace's last record, or until the last call. Only a roll call
+**Fix.** A call that has such a reply and no receiver holds the seal until `--export-delay` after the trace's last record, or until 5.4 s after the trigger. Only a roll call
 after that counts. A stock SDK exports within 5 s by default, so its host then has the span.
 
 **Tests.** `a_reply_with_no_trail_waits_for_the_first_export_of_a_new_stock_sdk`. The simulator's oracle now owes such a visit, and allows the wait.
@@ -12,8 +12,12 @@ after that counts. A stock SDK exports within 5 s by default, so its host then h
 **Not chosen.** A doubt on every such call would leave no trace with an outside API `complete`. Remembering which addresses have proved to be outside
 would miss the usual case, a service that gets its SDK and keeps its address.
 
-**Cost.** A trace with a call to an outside API, or one that failed to connect, is sealed after 5.8 s instead of about 0.3 s, with three roll calls
+**What the fix broke.** A tester of these fixes found two things. Pins lasted 6 s, so a host with 2,000 such failures a second and a 16 MiB pool refused 23% of them. Where a host
+has over about 250 traces a second at one coordinator, the seal now does not wait, and has an `unverified` gap that says so. And the only roll call that counted was the last,
+which cannot wait out a stall, so the wait now ends 0.4 s before it.
+
+**Cost.** A trace with a call to an outside API, or one that failed to connect, is sealed after 5.4 s instead of about 0.3 s, with three roll calls
 instead of one. Its spans wait in the coordinator meanwhile. `--export-delay 0s` turns that off.
 
-**Still open.** A new stock SDK that is the request's entry looks like a caller outside the fleet, and one that exports later than the last call is missed too.
+**Still open.** A new stock SDK that is the request's entry looks like a caller outside the fleet, and one that exports later than that is missed too.
 See [what is still open](verdicts-still-open.md).

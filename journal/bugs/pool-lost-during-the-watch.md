@@ -13,3 +13,9 @@ with no goodbye. An heir does the same for a dead coordinator's last minute, as 
 **Cost.** A reboot gives a revision, with an `unverified` gap, to each trace of the last minute. They take only the room that no other trace wants. A host that stays
 away is listed only when it expires, after five minutes: listing it sooner would cost two revisions of every trace for each restart of an agent.
 An heir does not know when a quiet coordinator died, so it may doubt a trace for a loss that came up to four minutes after its watch.
+
+**Wrong guess.** The heir first left out every watch that its sealer had outlived. A tester of these fixes kept a host away past both, and no one gave the doubt.
+The roster now tells the heir since when a host has been away.
+
+**Still open.** A revision that only adds a doubt states a new watch, in which a loss gives no further one. Otherwise a fleet with a reboot a minute would revise every trace for ever.
+See `known_issue_a_pool_lost_in_the_watch_of_a_revision_that_only_added_a_doubt_gets_a_gap`.

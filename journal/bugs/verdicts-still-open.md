@@ -19,7 +19,8 @@ waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap'
 deadline; and dead hosts lower its weight, which multiplies its patience. That patience is now left out of the last roll call's wait. A review tried removing it all, which cured the waits but took the seeds
 with an untrue `unreachable` from 9 to 36.
 
-**A finished visit can be `running` until the next revision.** Found by the simulator. A host that gives up its pin, or whose link is replaced, as a later revision is sealed has a claim that is not yet read.
+**A finished visit can be `running` until the next revision.** Found by the simulator. A host that gives up its pin as a later revision is sealed, or whose piece misses the deadline, has a claim that is not yet read.
+The history check showed the same of a host that came back just then. That one is now `unreachable`.
 
 **A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a loss errs late.
 The same holds, by up to a minute, where the entry's first record was evicted. The doubt is needless, and hides nothing.

@@ -42,7 +42,7 @@ pub struct RosterEntry {
     pub lost_epochs: Vec<Epoch>,
     /// It left, was removed or has been silent for long. It can still be named, but roll calls are not sent to it.
     pub departed: bool,
-    /// Where it has departed: at most how long before the roster was read.
+    /// At most how long before the roster was read it departed, or else last reported.
     pub departed_ms_ago: u64,
     /// It has departed only by its silence, so its applications may still be serving requests.
     pub may_be_serving: bool,

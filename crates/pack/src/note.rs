@@ -83,11 +83,12 @@ impl Outline {
     ///
     /// Nothing is stored before it happens, so a later time comes from a wrong clock, and the store's time replaces it.
     /// The start is then put as early as is likely, so that such traces do not come before ones that are really newer.
+    /// A true start may follow the first commit, if that revision had no span.
     pub fn as_stored(self, first_commit_unix_us: u64, commit_unix_us: u64) -> Self {
         let [first, commit] = [first_commit_unix_us, commit_unix_us].map(|unix_us| unix_us.saturating_mul(1000));
         let believed =
             |unix_ns: u64, stored: u64| (unix_ns.saturating_sub(stored) <= CLOCK_SLACK_NS).then_some(unix_ns);
-        let start_unix_ns = believed(self.start_unix_ns, first).unwrap_or(first.saturating_sub(COLLECTION_NS));
+        let start_unix_ns = believed(self.start_unix_ns, commit).unwrap_or(first.saturating_sub(COLLECTION_NS));
         let last_unix_ns = believed(self.last_unix_ns(), commit).unwrap_or(commit);
         Self { start_unix_ns, active_ns: last_unix_ns.saturating_sub(start_unix_ns), ..self }
     }

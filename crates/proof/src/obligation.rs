@@ -27,6 +27,8 @@ pub enum Obligation {
     Evicted(HostId),
     /// Show that this host's stock SDK sent all its spans. No witness can.
     Counts(HostId),
+    /// Wait until a stock SDK that took a call, and that its host does not know of, would have exported.
+    FirstExport,
     /// Ask every host for more, now that the latest fact is known.
     RollCall,
     /// Hear from this host that it has no more. The doubt is why it could not say so.
@@ -57,6 +59,7 @@ impl Obligation {
             | Self::UnknownCaller(_)
             | Self::Span(_)
             | Self::Counts(_)
+            | Self::FirstExport
             | Self::RollCall
             | Self::NoMore(..)
             | Self::NoMoreFromStockSdks

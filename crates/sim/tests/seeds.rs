@@ -156,20 +156,8 @@ fn is_untrue(violation: &Violation, gap: &str) -> bool {
 #[should_panic(expected = "KNOWN ISSUE: a live host")]
 fn known_issue_a_slow_coordinator_calls_a_live_host_unreachable() {
     let fails =
-        some_seed_shows(Scenario::slow, &[169, 100063, 100035, 100561], |found| is_untrue(found, "(unreachable)"));
+        some_seed_shows(Scenario::slow, &[20000403, 20000232, 20001161, 169, 100063, 100035, 100561], |found| {
+            is_untrue(found, "(unreachable)")
+        });
     assert!(!fails, "KNOWN ISSUE: a live host is blamed for the coordinator's own narrow link");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a finished visit")]
-fn known_issue_a_finished_visit_can_be_called_running() {
-    let fails = some_seed_shows(Scenario::harsh, &[103604], |found| is_untrue(found, "running"));
-    assert!(!fails, "KNOWN ISSUE: a finished visit is `running` until the next revision");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a needless wait")]
-fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
-    let fails = some_seed_shows(Scenario::harsh, &[1616, 103948, 104517], |found| found.check == Check::NeedlessWait);
-    assert!(!fails, "KNOWN ISSUE: a needless wait of over 2.5 s");
 }

@@ -14,6 +14,8 @@ use crate::ids::LinkId;
 use crate::time::{DELIVERY, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
+/// A link's [`Link::traffic`] at about 250 traces a second. If those all waited 6 s, a few coordinators would fill a small pool's pins.
+const STORM_TRAFFIC: usize = 200;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -25,6 +27,7 @@ pub(crate) struct Link {
     pub interval_ms: u16,
     /// When each unanswered ping was sent.
     pub pings: VecDeque<Time>,
+    pub opened_at: Time,
     pub heard_at: Time,
     /// The messages that it has lately been sent, which is its share of this coordinator's work.
     pub traffic: usize,
@@ -53,6 +56,7 @@ impl Link {
             is_urgent: false,
             interval_ms: 0,
             pings,
+            opened_at: now,
             heard_at: now,
             traffic: 0,
             round_trip: 0,
@@ -89,6 +93,8 @@ pub(crate) struct Host {
     pub departure: Option<Departure>,
     /// When it was last heard before it expired, until the traces of that time have been read back.
     pub(super) silent_since: Option<Time>,
+    /// When it had last reported, where the roster listed it before it first dialled this coordinator.
+    pub(super) heard_by_store_at: Option<Time>,
     /// The store's roster has `info`.
     pub(super) is_registered: bool,
     /// Neither the roster nor a link has it, so its place is free once no trace refers to it.
@@ -132,6 +138,10 @@ impl Host {
     /// Whether it may only be stalled, and was heard shortly before it was asked.
     pub(crate) fn has_just_stalled(&self, asked_at: Time, now: Time) -> bool {
         self.stalled_until() > Some(now) && self.link.as_ref().is_some_and(|link| link.heard_at > asked_at - STALL)
+    }
+
+    pub(crate) fn is_in_storm(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.traffic > STORM_TRAFFIC)
     }
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.

@@ -49,8 +49,10 @@ struct Batch {
     round: u64,
     watched_until: Time,
     fingerprints: [Vec<u8>; Class::ALL.len()],
-    /// Empty once they are in doubt, and where their sealer outlived the watch.
+    /// Empty once they are in doubt.
     traces: Vec<TraceId>,
+    /// The sealer outlived the watch, so it has dealt with the losses of every host that was there.
+    is_outlived: bool,
 }
 
 /// How far a host has got with one succession's batches.
@@ -144,14 +146,14 @@ impl Inherited {
         for Watched { trace, class, sealer, watch } in watched {
             let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
             key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
-            let outlived_by = last_watches[sealer].saturating_sub(watch.until_unix_s) as Time * millis(1000) - HORIZON;
-            traces.extend((outlived_by < DELIVERY).then_some(trace));
+            traces.push(*trace);
         }
         let batch = |((until_unix_s, sealer, round), (fingerprints, traces)): ((u64, _, _), _)| {
             // The store's clock gives no upper bound on a time to come, so this dates its start.
             let watched_until =
                 clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
-            Batch { sealer, round, watched_until, fingerprints, traces }
+            let is_outlived = millis(last_watches[&sealer].saturating_sub(until_unix_s) * 1000) >= HORIZON + DELIVERY;
+            Batch { sealer, round, watched_until, fingerprints, traces, is_outlived }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
         self.looks.clear();
@@ -213,10 +215,11 @@ impl Inherited {
         let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.pool_lost_at(now))) else { return };
         // A batch's time is rounded up to a second.
         let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
-        self.batches[batches]
-            .iter_mut()
-            .take_while(is_watched)
-            .for_each(|batch| self.doubted.append(&mut batch.traces));
+        let is_owed = |batch: &&mut Batch| {
+            !batch.is_outlived || host.heard_by_store_at.is_some_and(|at| at <= batch.watched_until + DELIVERY)
+        };
+        let owed = self.batches[batches].iter_mut().take_while(is_watched).filter(is_owed);
+        owed.for_each(|batch| self.doubted.append(&mut batch.traces));
     }
 
     pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {

@@ -119,6 +119,9 @@ impl Fleet {
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
+        if host.generation == 0 {
+            host.heard_by_store_at = Some(now - millis(entry.departed_ms_ago));
+        }
         if entry.may_be_serving && host.link.is_none() {
             host.silent_since = Some(now - millis(entry.departed_ms_ago));
         }

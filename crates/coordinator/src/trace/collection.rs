@@ -87,6 +87,8 @@ pub(crate) struct Collection {
     pub next_revisit: Option<Revisit>,
     /// The search must be extended past this time, even if no record is that new.
     pub(super) search_until: Time,
+    /// A host would run out of pins if its traces waited for a new stock SDK, so this one takes a gap instead.
+    pub(super) skips_export_wait: bool,
     /// The hosts that have evicted work which no revision has.
     pub(super) lost_late_work: Vec<HostIndex>,
     pub is_over_limit: bool,
@@ -148,6 +150,7 @@ impl Collection {
             revisit: None,
             next_revisit: None,
             search_until: LONG_AGO,
+            skips_export_wait: false,
             lost_late_work: Vec::new(),
             is_over_limit: false,
             has_lost_pin: false,

@@ -23,11 +23,13 @@ use crate::fleet::{Entrant, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
     DEADLINE, DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL, Time, WALK_LIMIT,
-    next_beat,
+    millis, next_beat,
 };
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
+/// The wait for a first export ends this long before the last call, so that its roll call can stand in for a stalled one.
+const EXPORT_WAIT_MARGIN: Time = millis(400);
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -120,7 +122,11 @@ impl Collection {
         }
         let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
-        let exported_at = self.first_export_by(&verdict, common).min(last_call);
+        let exported_at = self.first_export_by(&verdict, common).min(last_call - EXPORT_WAIT_MARGIN);
+        if now < exported_at && self.walk.iter().any(|stream| common.fleet[stream.host].is_in_storm()) {
+            self.skips_export_wait = true;
+            return self.collect(shared);
+        }
         if self.changed_at < exported_at && exported_at <= now {
             self.search_until = exported_at;
             return self.collect(shared);
@@ -178,6 +184,10 @@ impl Collection {
         let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
         if now < deadline && findings.iter().any(is_worth_waiting) {
             return Next::Wait(look_at);
+        }
+        // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
+        if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(|tally| self.stall_ends(tally, common)) {
+            return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
         self.seal(Some((verdict, tally)), shared)
     }
@@ -369,7 +379,11 @@ impl Collection {
             is_off_route: &is_off_route,
         };
         let strays = self.base.iter().flat_map(|base| &base.stray_leads);
-        case.judge(self.walk.iter().map(|stream| &stream.lead).chain(strays))
+        let mut verdict = case.judge(self.walk.iter().map(|stream| &stream.lead).chain(strays));
+        if self.skips_export_wait && std::mem::take(&mut verdict.may_have_stock_callee) {
+            verdict.open.push(Obligation::FirstExport);
+        }
+        verdict
     }
 
     /// No live host is blamed without having been asked. Returns whether there is an answer to wait for.

@@ -24,7 +24,7 @@ use foldhash::{HashMap, HashSet};
 use super::Common;
 use super::collection::Collection;
 use crate::fleet::Host;
-use crate::time::{LAST_CALL, LONG_AGO, NEVER, Time};
+use crate::time::{LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 
@@ -173,10 +173,12 @@ impl<'a> Reasons<'a> {
                 finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
             }
             Obligation::Unread(crumb) if let Some(found) = self.lost_with_pin(crumb) => found,
-            Obligation::Unread(crumb) => self.out_of_reach(crumb).unwrap_or_else(|| {
-                let detail = "recorded more as the trace was being sealed";
-                Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
-            }),
+            Obligation::Unread(crumb) => {
+                self.out_of_reach(crumb).or_else(|| self.back_too_late(crumb.host)).unwrap_or_else(|| {
+                    let detail = "recorded more as the trace was being sealed";
+                    Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
+                })
+            }
             Obligation::Evicted(host) => {
                 finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
             }
@@ -202,6 +204,11 @@ impl<'a> Reasons<'a> {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
             }
+            Obligation::FirstExport => {
+                let detail =
+                    "a reply had no trail, and the load left no time to wait for a new stock SDK's first export";
+                doubt(None, Doubt::NoCounts, detail, LONG_AGO)
+            }
             Obligation::NoMoreFromThePast => {
                 let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
@@ -218,7 +225,9 @@ impl<'a> Reasons<'a> {
             Obligation::RollCall => {
                 let host = self.collection.last_records.map(|(_, host)| fleet[host].id);
                 let detail = "recorded more after the last roll call";
-                Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) }
+                let late =
+                    host.and_then(|id| self.back_too_late(id)).map(|found| Finding { expiry: LONG_AGO, ..found });
+                late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) })
             }
         }
     }
@@ -277,6 +286,13 @@ impl<'a> Reasons<'a> {
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
             .then(|| unreachable(host.quiet_since().unwrap_or(*now) + LAST_CALL))
+    }
+
+    /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.
+    fn back_too_late(&self, id: HostId) -> Option<Finding> {
+        let linked_at = self.common.fleet.get(id)?.link.as_ref()?.opened_at;
+        (linked_at > (self.collection.started_at + WALK_LIMIT).max(self.common.now - STALL))
+            .then(|| finding(Some(id), GapReason::Unreachable, "did not answer in time", NEVER))
     }
 
     /// The third row. Records from a pool that is still there were not lost with an earlier one.

@@ -1,5 +1,6 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
+use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
 use backtrail_wire::link::OfferReason;
 use backtrail_wire::store::Succession;
@@ -135,4 +136,47 @@ fn known_issue_a_removed_host_is_not_listed_for_a_later_request_that_enters_at_a
     rig.loose_span(0, 0, 10);
     let verdict = rig.collect(0, 7100).remove(0);
     assert!(!verdict.contains("host-2"), "KNOWN ISSUE: a removed host stays in doubt where nothing dates a request");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a finished visit")]
+fn known_issue_a_finished_visit_can_be_called_running() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 2, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.collect(0, 5750);
+    // The consumer's host says at the last call that it has the visit, and its piece then misses the deadline.
+    rig.visit(2, entry, &trail);
+    rig.hosts[2].delay_ms = 700;
+    rig.run(1500);
+    assert!(
+        !rig.verdicts()[0].contains("running"),
+        "KNOWN ISSUE: a finished visit is `running` until the next revision"
+    );
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a needless wait")]
+fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
+    let mut rig = Rig::new(8);
+    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 30)] }.into();
+    rig.run(500);
+    rig.pair(Via::Direct);
+    rig.hosts[3].is_paused = true;
+    assert!(!rig.collect(0, 2500).is_empty(), "KNOWN ISSUE: a needless wait of over 2.5 s");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a second watch")]
+fn known_issue_a_pool_lost_in_the_watch_of_a_revision_that_only_added_a_doubt_gets_a_gap() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Queue);
+    rig.collect(0, 35_000);
+    rig.lose_pool(3);
+    rig.run(45_000);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+    rig.lose_pool(2);
+    rig.run(70_000);
+    assert!(rig.verdicts().len() > 2, "KNOWN ISSUE: a second watch collects late work, but tells of no loss");
 }

@@ -93,6 +93,8 @@ pub struct Rig {
     pub now_ms: u64,
     pub hosts: Vec<Host>,
     pub revisions: Vec<(u64, Seal)>,
+    /// Those of other traces, which only an heir reads.
+    pub other_seals: Vec<(u64, Seal)>,
     pub roster: Vec<RosterEntry>,
     pub roster_version: u64,
     pub is_store_down: bool,
@@ -125,6 +127,7 @@ impl Rig {
             now_ms: 0,
             hosts,
             revisions,
+            other_seals: Vec::new(),
             roster,
             roster_version: 1,
             is_store_down: false,
@@ -517,7 +520,11 @@ impl Rig {
                         watch: seal.watch()?,
                     })
                 };
-                let seals = self.revisions.iter().filter(|(at_ms, _)| during.contains(&(at_ms * 1000)));
+                let seals = self
+                    .revisions
+                    .iter()
+                    .chain(&self.other_seals)
+                    .filter(|(at_ms, _)| during.contains(&(at_ms * 1000)));
                 StoreReply::Watched(seals.filter_map(watched).collect())
             }
             StoreRequest::Pending { pending, .. } => return self.pending = pending,

@@ -129,3 +129,24 @@ fn a_loss_during_the_watch_is_noticed_though_its_coordinator_has_died() {
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
     }
 }
+
+#[test]
+fn a_pool_lost_during_the_watch_is_noticed_though_its_host_outstays_both_the_watch_and_the_coordinator() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.run(10_000);
+    rig.kill(3);
+    rig.run(75_000);
+    // The coordinator was still sealing other traces.
+    let mut other = rig.revisions[0].clone();
+    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
+    rig.other_seals.push(other);
+    rig.roster.iter_mut().find(|entry| entry.info.name == "host-3").unwrap().departed_ms_ago = 75_000;
+    rig.replace_coordinator();
+    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.run(10_000);
+    (rig.hosts[3].info.epoch.0, rig.hosts[3].pool_born_ms) = (2, rig.now_ms);
+    rig.start(3);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+}

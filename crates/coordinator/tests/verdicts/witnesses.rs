@@ -1,8 +1,8 @@
 //! A host's "no" where the host cannot know, and gaps that must claim neither more nor less than is known.
 
 use backtrail_model::trail::mark_span_id;
-use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo, RefusalReason};
-use backtrail_wire::link::Outcome;
+use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo, RefusalReason, Trigger, TriggerId};
+use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
 
 use crate::rig::{Host, Rig, Via};
 
@@ -196,4 +196,38 @@ fn a_later_revision_does_not_take_the_whole_fleet_for_newcomers() {
     rig.replace_coordinator();
     rig.visit(3, entry, &trail);
     assert_eq!(rig.revise(3, 1000), "3 spans");
+}
+
+fn calling_outside() -> Rig {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.end(&[entry], 0);
+    rig
+}
+
+#[test]
+fn a_host_in_a_storm_keeps_no_pin_waiting_for_a_new_stock_sdk() {
+    let mut rig = calling_outside();
+    for sequence in 1..=400 {
+        let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence };
+        let reason = OfferReason::Fired {
+            trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
+            cause: <_>::default(),
+        };
+        let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: <_>::default() };
+        rig.send(0, ToCoordinator::Offer(Box::new(offer)));
+    }
+    assert_eq!(rig.collect(0, 500), ["1 spans, ? unverified"]);
+}
+
+#[test]
+fn a_trace_that_waits_for_a_new_stock_sdk_gets_no_gap_for_a_short_stall() {
+    for stalls_at_ms in (4000..6000).step_by(100) {
+        let mut rig = calling_outside();
+        rig.collect(0, stalls_at_ms);
+        rig.hosts[2].stalled_until_ms = rig.now_ms + 1500;
+        rig.run(7100 - stalls_at_ms);
+        assert_eq!(rig.verdicts(), ["1 spans"], "at {stalls_at_ms} ms");
+    }
 }

@@ -1,6 +1,6 @@
 //! One revision beside the truth about its request.
 
-use backtrail_model::Gap;
+use backtrail_model::{Doubt, Gap};
 
 use super::{Check, Revision, Violation};
 use crate::agenda::{SECOND, Time};
@@ -69,7 +69,10 @@ impl Case<'_> {
     /// A stock SDK that has replied to a visit of the revision is given the time for its first export.
     fn awaits_export_until(&self, visit: &Visit) -> Time {
         let has_replied = |call: &&Call| call.is_reply_plain && self.is_sound(&self.trace.visits[call.visit]);
-        let call = self.trace.call_of(visit).filter(has_replied);
+        // A seal that did not wait says so, and cannot know the host.
+        let has_declined =
+            self.revision().gaps.iter().any(|gap| gap.host.is_none() && gap.cause == Some(Doubt::NoCounts));
+        let call = self.trace.call_of(visit).filter(has_replied).filter(|_| !has_declined);
         call.map_or(0, |call| call.replied.saturating_add(EXPORT_DELAY).min(self.trace.flagged + LONGEST_EXPORT_WAIT))
     }
 

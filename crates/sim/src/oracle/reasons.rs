@@ -17,6 +17,7 @@ const STALL: Time = 2 * SECOND;
 const TIME_TO_WAIT: Time = 6 * SECOND;
 /// Hosts share no clock, so on healthy links a loss this shortly before a request may seem to be during it.
 const DATING_ERROR: Time = 500 * MS;
+const STORM_TRACES: usize = 50;
 
 impl Case<'_> {
     pub fn check_reasons(&self) -> Finding {
@@ -71,6 +72,7 @@ impl Case<'_> {
             GapReason::Unreachable => has_anonymous_part,
             GapReason::Unverified => {
                 has_anonymous_part
+                    || self.trace.calls.iter().any(|call| call.is_reply_plain) && self.is_amid_storm()
                     || self.trace.has_doubles(|_| true)
                     || self.trace.visits.iter().any(|visit| !self.is_sound(visit))
             }
@@ -78,6 +80,11 @@ impl Case<'_> {
             GapReason::Evicted => self.trace.visits.iter().any(|visit| self.has_lost_records(visit)),
             GapReason::Running => false,
         }
+    }
+
+    /// Whether so many requests were flagged that a seal may decline to wait for a new stock SDK.
+    fn is_amid_storm(&self) -> bool {
+        self.truth.traces.iter().filter(|other| other.flagged <= self.revision().sealed).count() >= STORM_TRACES
     }
 
     /// Whether the revision lacks a visit that called another.
