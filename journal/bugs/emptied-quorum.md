@@ -11,6 +11,8 @@
 **Fix.** A group in which most voters are empty or abandoned is founded anew, so what it lacks reads `maybe_lost`, and "cannot know" in the bulk status. With no log at all it first hears every node, and needs an abandon,
 because the disks may only be unmounted. An abandon does not bar a folder that was empty at the start and has not been ready since.
 
+A tester of this fix found that any earlier abandon, of any node, would do. Now it must come while no live node has the log.
+
 The first try at the last case asked that the folder still have no entries. Its test then failed under load, since the leader's appends can arrive first.
 
 **Tests.** `what_two_emptied_nodes_may_have_lost_is_not_called_unknown`, `a_shard_that_has_lost_all_its_disks_goes_on_after_an_abandon_and_not_before` and

@@ -10,6 +10,3 @@ The index then hides its entries, and the commit lists no seals, so indexing and
 **Test.** `traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search`.
 
 **Cost, and what is left.** The read or search that finds the loss can still fail once. Counts of kinds and the ledger still include such a trace.
-
-The same tester found that a backup during which replicas moved does not always restore: a node whose copy is later than its group's voters' exits. That is safe, and
-was not changed. The manual's way now stops a node only for what changed during a first copy, where a whole `tar` would outlast `--rebuild-after`.

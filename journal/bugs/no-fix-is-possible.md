@@ -21,7 +21,7 @@
 
 These were found by reading, and were not shown on a cluster.
 
-- After an abandon, only the read of an absent ID says `maybe_lost`. The binary status calls it not stored, a search does not mention it, and a trace that lost a later revision gives an earlier one as its latest.
+- After an abandon, only the read and the status of an absent ID show the doubt. A search does not mention it, and a trace that lost a later revision gives an earlier one as its latest.
 - A trigger that died unreported with its pool, or whose refusal lost its ID, reads `unknown`. Only the ledger shows that there may be one.
 - A host that has been silent for a week leaves the roster by itself, and traces are `complete` without it, though it may still serve.
 - Jaeger's lists of services, operations and dependencies do not say that they come from the newest traces only.

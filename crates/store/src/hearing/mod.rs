@@ -72,12 +72,13 @@ pub fn judge(
     let is_lost = |id: &&u64| heard.get(id).map_or(abandoned.contains(id), |one| one.last.is_none());
     let has_lost_quorum = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(is_lost).count() > voters.len();
     let configs = membership.get_joint_config();
-    let is_viable = !configs.is_empty() && configs.iter().all(|voters| has_quorum(voters) && !has_lost_quorum(voters));
+    // Copies from different times can know of a membership that none of its voters' logs has reached.
+    let has_reached = |one: &Testimony| one.last.is_some() && one.last >= *membership.log_id();
+    let is_vouched_for = membership.voter_ids().filter_map(|id| heard.get(&id)).any(has_reached);
+    let is_viable = is_vouched_for && configs.iter().all(|voters| has_quorum(voters) && !has_lost_quorum(voters));
     let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
     let unheard = membership.nodes().filter(|(id, _)| is_awaited(id) && is_left(id) && !heard.contains_key(id));
     let mut unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
-    // A membership that no voter's log vouches for may be out of date.
-    let is_vouched_for = membership.voter_ids().any(|id| heard.get(&id).is_some_and(|one| one.last.is_some()));
     if membership.voter_ids().eq([me]) || !is_vouched_for {
         let others = known.iter().filter(|(id, _)| is_left(id) && !heard.contains_key(id));
         unheard.extend(others.map(|(_, address)| address.clone()));

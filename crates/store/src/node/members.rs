@@ -15,7 +15,7 @@ use super::folder::{self, Owner};
 use crate::beat::{self, BEAT};
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
-use crate::raft::{Note, node_id};
+use crate::raft::{Group, Note, node_id};
 use crate::replica::Replica;
 use crate::{blocking, unavailable};
 
@@ -40,6 +40,8 @@ pub struct Members {
     /// `declared` as it is on disk. It is held while the layout is saved.
     saved: tokio::sync::Mutex<BTreeMap<String, u64>>,
     hearsay: Mutex<Hearsay>,
+    /// The groups of which no live node has had a log since the last abandon. Only these may be founded again empty.
+    given_up: Mutex<BTreeSet<Group>>,
 }
 
 /// The members by a coordinator's layout that is newer than this node's. A node that is restored from its days alone,
@@ -83,9 +85,19 @@ impl Context {
         tracing::warn!(node = address, "an operator has abandoned a store node");
         self.members.hearsay.lock().dismissed.insert(address.clone());
         self.members.declared.lock().insert(address, self.layout()?.version);
+        *self.members.given_up.lock() = (0..=self.layout()?.fleet_group()).filter(|&it| !self.has_log(it)).collect();
         // A full disk must not keep an operator from ending a stall.
         self.save_layout().await.ok();
         Ok(())
+    }
+
+    /// Whether some live node has a log of the group.
+    pub fn has_log(&self, group: Group) -> bool {
+        self.view.live().iter().any(|(_, status)| status.replica(group).is_some_and(|it| it.testimony.last.is_some()))
+    }
+
+    pub fn is_given_up(&self, group: Group) -> bool {
+        self.members.given_up.lock().contains(&group)
     }
 
     /// A node that was starting when the operator spoke, or has restarted since, learns it from the others.
@@ -185,6 +197,7 @@ impl Context {
         loop {
             let layout = self.view.wait_for_layout().await;
             self.share_declared(&layout);
+            self.members.given_up.lock().retain(|&group| !self.has_log(group));
             self.save_layout().await.ok();
             let was_stalled = std::mem::replace(&mut looked, Instant::now()).elapsed() > RECOVERY;
             if was_stalled || self.fleet_replica().and_then(|replica| replica.leadership()).is_err() {

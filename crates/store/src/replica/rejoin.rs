@@ -59,18 +59,23 @@ impl Replica {
         // The peers are listed again, to include those that the statuses above have named.
         let known = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
         let known = known.chain(self.context.rumoured()).map(|address| (node_id(&address), address)).collect();
-        judge(self.context.id, &heard, &known, &self.context.abandoned())
+        // An abandon from before the group's logs went missing does not give them up.
+        let counts = heard.values().any(|one| one.last.is_some()) || self.context.is_given_up(self.group);
+        judge(self.context.id, &heard, &known, &if counts { self.context.abandoned() } else { <_>::default() })
     }
 
     pub(super) async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
         let (context, began) = (&self.context, Instant::now());
+        let (mut since, mut is_second_hearing) = (opened, false);
         loop {
-            match self.finding(opened) {
+            match self.finding(since) {
                 Finding::Join { ref membership, .. } if self.awaits_hearsay(membership) => sleep(BEAT / 8).await,
                 Finding::Join { vote, floor, membership } => match self.check_descent().await {
                     Some(latest) => return self.join(latest, vote, floor, membership).await,
                     None => sleep(BEAT).await,
                 },
+                // Statuses from different moments can look like lost entries, so all are asked for again.
+                Finding::Refound { .. } if !is_second_hearing => (since, is_second_hearing) = (Instant::now(), true),
                 Finding::Refound { term } => {
                     return self.refound(self.date_era(Generation::of(term)).first_term()).await;
                 }
@@ -83,7 +88,7 @@ impl Replica {
                         let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
                                       or take it out of --peers if it never joined";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
-                    } else if context.places(self.group).contains(&context.address) && !self.has_any_log() {
+                    } else if context.places(self.group).contains(&context.address) && !context.has_log(self.group) {
                         let advice = "mount its disks, or if they are lost, stop one of its nodes and `abandon` it";
                         throttled!(warn, group = self.group, "no node has a log of this group: {advice}");
                     }
@@ -96,14 +101,6 @@ impl Replica {
     fn awaits_hearsay(&self, membership: &Membership) -> bool {
         let has_run = self.log.last().index() > Some(0);
         has_run && membership.voter_ids().eq([self.context.id]) && self.context.started.elapsed() < HEARSAY_PATIENCE
-    }
-
-    fn has_any_log(&self) -> bool {
-        self.context
-            .view
-            .live()
-            .iter()
-            .any(|(_, it)| it.replica(self.group).is_none_or(|it| it.testimony.last.is_some()))
     }
 
     /// The live node whose log ends latest, and that log's generation.

@@ -295,7 +295,12 @@ async fn a_node_that_was_emptied_before_its_abandon_committed_joins() {
 
 #[tokio::test]
 async fn a_shard_that_has_lost_all_its_disks_goes_on_after_an_abandon_and_not_before() {
-    let mut cluster = Cluster::start(5, |_| {}).await;
+    let mut cluster = Cluster::start(6, |_| {}).await;
+    // An earlier abandon gives up nothing that is lost later.
+    cluster.crash(5).await;
+    cluster.abandon(5).await;
+    until("its replicas have moved", async || cluster.describe(5).await["replicas"] == 0).await;
+    cluster.settle().await;
     let (mut writer, places) = (cluster.writer(), cluster.places().await);
     writer.store(20).await;
     let lost = writer.stored.keys().copied().find(|trace| trace.shard(SHARDS) == 0).unwrap();

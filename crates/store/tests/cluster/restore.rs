@@ -249,3 +249,50 @@ async fn a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_i
 async fn a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon() {
     restore_across_an_era(3).await;
 }
+
+#[tokio::test]
+async fn a_backup_during_which_a_replica_moved_is_restored_from_its_longest_log() {
+    let mut cluster = Cluster::plan(5, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    let holds = async |cluster: &Cluster, node| cluster.places().await[0].contains(&cluster.address(node).into());
+    let copy_and_stop = async |cluster: &mut Cluster, node| {
+        cluster.stop(node).await;
+        copy(&cluster.data(node), &backup(cluster, node));
+    };
+    writer.store(10).await;
+    let before = writer.stored.clone();
+    for node in 0..5 {
+        copy_and_stop(&mut cluster, node).await;
+        cluster.stores[node].config.rebuild_after = std::time::Duration::from_secs(3);
+    }
+    (0..5).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.store(10).await;
+    cluster.settle().await;
+
+    // The copy of this node has the longest log, and its replica moves while it is away.
+    let away = cluster.leader().await;
+    copy_and_stop(&mut cluster, away).await;
+    until("its replica has moved", async || !holds(&cluster, away).await).await;
+    cluster.settle().await;
+    // The copy of a node that has no replica knows of the move.
+    for node in cluster.up() {
+        if !holds(&cluster, node).await {
+            cluster.stop(node).await;
+            cluster.run(node);
+            cluster.settle().await;
+            copy_and_stop(&mut cluster, node).await;
+            break;
+        }
+    }
+    for node in cluster.up() {
+        cluster.crash(node).await;
+    }
+    cluster.set_clocks(10);
+    (0..5).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    (0..5).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.check(&cluster.up(), &before).await;
+    cluster.check(&[away], &writer.stored).await;
+}
