@@ -125,25 +125,21 @@ fn a_running_host_that_gives_up_its_pin_during_the_commit_is_asked_again() {
 }
 
 #[test]
-fn a_host_that_is_back_just_before_the_seal_is_never_called_running_for_a_finished_visit() {
-    for (ends_at_ms, back_after_ms) in (6600..6850).step_by(10).flat_map(|ms| [0, 30, 60, 120].map(|after| (ms, after)))
-    {
-        let mut rig = Rig::new(8);
-        let entry = rig.begin(0, 0, "");
-        let [finished, last] = [1, 2].map(|host| rig.call(entry, host, Via::Direct));
-        rig.end(&[entry, finished], 0);
-        rig.kill(1);
-        rig.hosts.iter_mut().for_each(|host| host.delay_ms = 100);
-        rig.collect(0, ends_at_ms);
-        rig.end(&[last], 0);
-        rig.run(back_after_ms);
-        // Its agent reads the visit from a ring, so the records seem new.
-        rig.append(1, &[]);
-        rig.hosts[1].delay_ms = 0;
-        rig.start(1);
-        rig.run(8000);
-        let verdicts = rig.verdicts();
-        assert!(!verdicts.concat().contains("host-1 running"), "{ends_at_ms} + {back_after_ms} ms: {verdicts:?}");
-        assert!(verdicts.last().unwrap().starts_with("3 spans"));
-    }
+fn a_host_that_is_back_just_too_late_to_send_its_finished_visit_is_unreachable_and_not_running() {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 2, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.visit(2, entry, &trail);
+    rig.kill(2);
+    rig.collect(0, 5700);
+    // Another host holds up the last roll call, so that this one answers it.
+    rig.hosts[5].stalled_until_ms = rig.now_ms + 3000;
+    rig.run(250);
+    rig.hosts[2].delay_ms = 500;
+    rig.start(2);
+    rig.run(10_000);
+    let verdicts = rig.verdicts();
+    assert!(verdicts[0].contains("host-2 unreachable") && !verdicts[0].contains("running"), "{verdicts:?}");
+    assert_eq!(verdicts.last().unwrap(), "2 spans");
 }
