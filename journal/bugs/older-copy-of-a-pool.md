@@ -13,10 +13,12 @@ no copy can set. A pool keeps its epoch only if the original file vouches for it
 
 A tester of the core then found that visits which were open in the copy fired `still_open` and `crash`, though they had ended well. The pool now notes when it was found to be a copy, and no earlier visit fires.
 
-**Tests.** `visits_that_are_open_in_an_older_copy_fire_nothing`, `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
+A tester of the fixes then showed that about one `kill -9` in 1,000 made a false copy: the kernel had dated a write, and copied nothing. The file is now kept twice, and a kill can spoil only one.
+
+**Tests.** `a_write_of_progress_that_a_kill_has_cut_short_keeps_the_epoch`, `visits_that_are_open_in_an_older_copy_fire_nothing`, `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
 `an_older_pool_without_its_progress_takes_a_new_epoch`.
 
-**Cost.** One write of 32 bytes and one `fstat` in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent
+**Cost.** Two writes of 32 bytes, each with an `fstat`, in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent
 runs takes a new epoch though it lacks nothing.
 
 **Still open.** A snapshot of a running machine takes back the kernel's state too. Only a coordinator or the store could notice. See `known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch`.

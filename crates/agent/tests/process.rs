@@ -352,6 +352,8 @@ fn visits_that_are_open_in_an_older_copy_fire_nothing() {
     drop(open);
 }
 
+const WHOLE_FOLDER: &[&str] = &["pool", "progress", "progress-twin"];
+
 /// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put
 /// back by `restore(copy, file)`.
 fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_test: &str) -> bool {
@@ -375,6 +377,19 @@ fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_te
     run(3) == first
 }
 
+#[test]
+fn a_write_of_progress_that_a_kill_has_cut_short_keeps_the_epoch() {
+    // The kernel has dated the change, and copied nothing.
+    let tear = |_: &Path, file: &Path| {
+        let bytes = std::fs::read(file).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        std::fs::write(file, bytes).unwrap();
+    };
+    for name in &WHOLE_FOLDER[1..] {
+        assert!(keeps_its_epoch_with_older(&[name], tear, "a_write_of_progress_that_a_kill"));
+    }
+}
+
 fn overwrite(from: &Path, to: &Path) {
     std::fs::copy(from, to).unwrap();
 }
@@ -386,20 +401,20 @@ fn an_older_copy_of_the_pool_takes_a_new_epoch() {
 
 #[test]
 fn an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch() {
-    assert!(!keeps_its_epoch_with_older(&["pool", "progress"], overwrite, "an_older_copy_that_overwrites"));
+    assert!(!keeps_its_epoch_with_older(WHOLE_FOLDER, overwrite, "an_older_copy_that_overwrites"));
 }
 
 #[test]
 fn an_older_copy_that_is_moved_in_takes_a_new_epoch() {
     let rename = |from: &Path, to: &Path| std::fs::rename(from, to).unwrap();
-    assert!(!keeps_its_epoch_with_older(&["pool", "progress"], rename, "an_older_copy_that_is_moved_in"));
+    assert!(!keeps_its_epoch_with_older(WHOLE_FOLDER, rename, "an_older_copy_that_is_moved_in"));
 }
 
 #[test]
 fn an_older_pool_without_its_progress_takes_a_new_epoch() {
     let pool_alone = |from: &Path, to: &Path| {
         overwrite(from, to);
-        std::fs::remove_file(to.with_file_name("progress")).unwrap();
+        WHOLE_FOLDER[1..].iter().for_each(|name| std::fs::remove_file(to.with_file_name(name)).unwrap());
     };
     assert!(!keeps_its_epoch_with_older(&["pool"], pool_alone, "an_older_pool_without"));
 }
@@ -410,7 +425,7 @@ fn known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
     // In a snapshot, the time in `progress` still agrees with the kernel's.
     let with_its_time = |from: &Path, to: &Path| {
         let mut bytes = std::fs::read(from).unwrap();
-        if !to.ends_with("progress") {
+        if to.ends_with("pool") {
             return overwrite(from, to);
         }
         eventually("the times agree", || {
@@ -420,7 +435,6 @@ fn known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
             std::time::UNIX_EPOCH.elapsed().unwrap() - now < Duration::from_millis(5)
         });
     };
-    let keeps_epoch =
-        keeps_its_epoch_with_older(&["pool", "progress"], with_its_time, "known_issue_a_restored_snapshot");
+    let keeps_epoch = keeps_its_epoch_with_older(WHOLE_FOLDER, with_its_time, "known_issue_a_restored_snapshot");
     assert!(!keeps_epoch, "KNOWN ISSUE: a snapshot of the machine vouches for records that it lacks");
 }

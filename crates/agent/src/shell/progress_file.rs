@@ -3,6 +3,9 @@
 //!
 //! This file may be copied with the pool. So it also holds its own inode and time of change, which no copy can keep: one
 //! that is moved in has another inode, and one that is written over it has a later time.
+//!
+//! A kill can end a write after the kernel has dated it, and so make the file look like a copy. It is therefore kept
+//! twice, and either original will do.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -17,9 +20,14 @@ use crate::Agent;
 /// The kernel dates a change by a clock that is up to one tick, or 10 ms, behind.
 const TIME_SLACK_US: u64 = 20_000;
 
+pub struct ProgressFile {
+    /// One that is no original comes first, so that the other is not written until there are two.
+    twins: [Twin; 2],
+}
+
 /// The file holds four words: the pool's epoch, the number of a transaction that it has committed, and then its own inode
 /// and time of change in microseconds.
-pub struct ProgressFile {
+struct Twin {
     file: File,
     inode: u64,
     /// The epoch and the transaction, unless the file is new or a copy.
@@ -28,27 +36,39 @@ pub struct ProgressFile {
 
 impl ProgressFile {
     pub fn open(data_dir: &Path) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        let (file, mut words) = (options.open(data_dir.join("progress"))?, [[0; 8]; 4]);
-        let is_whole = file.read_at(words.as_flattened_mut(), 0)? == size_of_val(&words);
-        let ([epoch, transaction, inode, unix_us], found) = (words.map(u64::from_le_bytes), file.metadata()?);
-        let is_original = is_whole && inode == found.ino() && changed_us(&found).abs_diff(unix_us) <= TIME_SLACK_US;
-        Ok(Self { file, inode: found.ino(), written: is_original.then_some([epoch, transaction]) })
+        let mut twins = [Twin::open(&data_dir.join("progress"))?, Twin::open(&data_dir.join("progress-twin"))?];
+        twins.sort_by_key(|twin| twin.written.is_some());
+        Ok(Self { twins })
     }
 
     /// Whether the agent's pool is known to have got no further than it has now.
     pub fn vouches_for(&self, agent: &Agent) -> bool {
-        self.written.is_some_and(|[epoch, transaction]| epoch == agent.epoch().0 && transaction <= agent.transaction())
+        let mut originals = self.twins.iter().filter_map(|twin| twin.written).peekable();
+        originals.peek().is_some()
+            && originals.all(|[epoch, transaction]| epoch == agent.epoch().0 && transaction <= agent.transaction())
     }
 
     pub fn update(&mut self, agent: &Agent) {
         let progress = [agent.epoch().0, agent.transaction()];
-        if self.written.replace(progress) != Some(progress)
-            && let Err(error) = self.write(progress)
-        {
-            throttled!(warn, %error, "cannot note the pool's progress");
+        for twin in &mut self.twins {
+            if twin.written.replace(progress) != Some(progress)
+                && let Err(error) = twin.write(progress)
+            {
+                throttled!(warn, %error, "cannot note the pool's progress");
+            }
         }
+    }
+}
+
+impl Twin {
+    fn open(path: &Path) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        let (file, mut words) = (options.open(path)?, [[0; 8]; 4]);
+        let is_whole = file.read_at(words.as_flattened_mut(), 0)? == size_of_val(&words);
+        let ([epoch, transaction, inode, unix_us], found) = (words.map(u64::from_le_bytes), file.metadata()?);
+        let is_original = is_whole && inode == found.ino() && changed_us(&found).abs_diff(unix_us) <= TIME_SLACK_US;
+        Ok(Self { file, inode: found.ino(), written: is_original.then_some([epoch, transaction]) })
     }
 
     /// A write that a pause or a step of the clock has misdated is made again.
