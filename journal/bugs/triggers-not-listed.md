@@ -19,3 +19,6 @@ read of the store and a small seal for each late trigger. The tests are the two 
 | Triggers past the eighth that is pending on one host. | `known_issue_every_trigger_of_a_trace_is_offered_to_be_listed` |
 
 Higher limits would only move these. They need a count that agents send and that a seal stores, which changes the pack's format, and was not tried.
+
+**Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
+have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

@@ -303,8 +303,8 @@ pub enum ToAgent {
 pub enum Outcome {
     /// An acknowledged revision covers the first `taken` bytes of the subscription's records.
     ///
-    /// Pending triggers of `class` or lower end: as stored if they are `by`, otherwise as merged. A higher one is
-    /// offered again. The pin ends unless it has further records (a `Late` offer), a running visit or another live
+    /// Pending triggers of `class` or lower end: as stored if they are `by`, otherwise as merged. A higher one, or one
+    /// that has never been offered, is offered. The pin ends unless it has further records (a `Late` offer), a running visit or another live
     /// subscriber. A `taken` of zero asks for such an offer, where the verdict still needs work. The agent then watches the trace for one horizon, and merges by itself a further trigger of
     /// `class` or lower, other than a manual one, if no record has arrived since.
     Stored { class: Class, by: Option<TriggerId>, taken: u64 },

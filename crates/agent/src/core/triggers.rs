@@ -121,12 +121,15 @@ impl Agent {
                 self.links.set_offered(pin, None, now_ms);
                 // The revision may have been sealed before it heard of an eviction.
                 let unstored = pin.unstored || pin.evicted;
-                self.settle(hash, class, by);
+                // No coordinator has heard of a trigger that has just fired, so no revision lists it.
+                self.settle(hash, by, |pending| {
+                    pending.class <= class && (pending.offered || pending.cause.related_to.is_some())
+                });
                 self.note_ending(hash, if unstored { Ending::Unsure } else { Ending::Stored(class) });
             }
             Outcome::Closed => {
                 (pin.asked, pin.unstored) = (None, false);
-                self.settle(hash, Class::Manual, None);
+                self.settle(hash, None, |_| true);
                 self.note_ending(hash, Ending::Closed);
                 self.end_pin(hash);
             }
@@ -191,17 +194,18 @@ impl Agent {
         self.pins.changed(hash);
     }
 
-    /// Ends the pending triggers that a stored revision of `class` covers.
-    fn settle(&mut self, hash: u64, class: Class, by: Option<TriggerId>) {
+    /// Ends the pending triggers that a stored revision covers.
+    fn settle(&mut self, hash: u64, by: Option<TriggerId>, is_covered: impl Fn(&Pending) -> bool) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         pin.pending.retain(|pending| {
-            if pending.class <= class {
-                let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
+            let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
+            let ends = by == Some(id) || is_covered(pending);
+            if ends {
                 let (counts, stored) = (&mut self.totals.ledger[pending.class as usize], u64::from(by == Some(id)));
                 counts.stored += stored;
                 counts.merged += 1 + u64::from(pending.repeats) - stored;
             }
-            pending.class > class
+            !ends
         });
     }
 

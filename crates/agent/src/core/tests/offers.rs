@@ -339,3 +339,14 @@ fn known_issue_every_trigger_of_a_trace_is_offered_to_be_listed() {
     assert!(offered.len() >= 8);
     assert_eq!(offered.len(), 12, "KNOWN ISSUE: a host offers only 8 triggers");
 }
+
+#[test]
+fn a_trigger_that_fires_just_before_its_traces_release_is_still_offered() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let owner = owners(1)[0];
+    rig.ask(owner, 1, Class::Error);
+    rig.offers();
+    rig.agent.ingest(rig.now, &Batch { triggers: &[fired(1, Class::Error)], ..Batch::new(PROCESS) });
+    rig.release(owner, 1, Outcome::Stored { class: Class::Error, by: None, taken: 0 });
+    assert!(matches!(rig.offers()[..], [(_, Offer { reason: OfferReason::Fired { .. }, .. })]));
+}
