@@ -13,6 +13,9 @@ because the disks may only be unmounted. An abandon does not bar a folder that w
 
 A tester of this fix found that any earlier abandon, of any node, would do. Now it must come while no live node has the log.
 
+Another found that a replica which had been replaced long ago founded its group anew, without hearing the node that had every trace. An emptied quorum now waits for every node
+(`a_survivor_beside_an_emptied_quorum_hears_every_node`).
+
 The first try at the last case asked that the folder still have no entries. Its test then failed under load, since the leader's appends can arrive first.
 
 **Tests.** `what_two_emptied_nodes_may_have_lost_is_not_called_unknown`, `a_shard_that_has_lost_all_its_disks_goes_on_after_an_abandon_and_not_before` and

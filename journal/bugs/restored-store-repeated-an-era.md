@@ -13,6 +13,9 @@ A node that has logs, and that no member knows of, is not heard and exits. That 
 
 At first the second test failed in most runs: the nodes were ready a moment before they had the layout of the new generation. Readiness now waits for that.
 
+A tester of this fix found that it let two abandoned nodes pass for a restored store, if they started with a member that had missed the abandon. The layout now lists the members that have not
+been in its era, and those prove nothing (`abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not_pass_for_a_restored_store`). And a restored node that had just started did not count itself, so it saved the missed node's layout.
+
 The tester proposed to put the time above the era. Then two abandoned nodes that start together would outrank their survivor.
 
 **Tests.** `a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_its_first_growth` and `a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon`.

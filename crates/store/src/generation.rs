@@ -48,9 +48,13 @@ impl Generation {
         Self(self.0 + (1 << START_BITS))
     }
 
+    pub fn has_earlier_era_than(self, other: Self) -> bool {
+        self.era_start() < other.era_start()
+    }
+
     /// Whether this began later than `other`, and in an earlier era. Both rise along one history, so these are two.
     pub fn is_restarted_behind(self, other: Self) -> bool {
-        self.era_start() < other.era_start() && self.start_unix_s() > other.start_unix_s()
+        self.has_earlier_era_than(other) && self.start_unix_s() > other.start_unix_s()
     }
 
     /// For voters that all start at this time.

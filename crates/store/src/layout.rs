@@ -51,6 +51,8 @@ pub struct Layout {
     pub retention: Option<Duration>,
     /// The members that were away when the cluster's ID was closed. Their folders may still take its name.
     pub unnamed: BTreeSet<String>,
+    /// The members that have not been seen to save a layout of this era. Any other in an earlier era was rolled back.
+    pub in_earlier_era: BTreeSet<String>,
 }
 
 /// A layout as versions before 0.5.0 wrote it.
@@ -64,7 +66,16 @@ pub struct FormerLayout {
 impl From<FormerLayout> for Layout {
     fn from(FormerLayout { version, members, places }: FormerLayout) -> Self {
         let cluster = ClusterId::migrated(places.len().saturating_sub(1) as u32);
-        Self { cluster, version, members, places, bars: BTreeMap::new(), retention: None, unnamed: BTreeSet::new() }
+        Self {
+            cluster,
+            version,
+            members,
+            places,
+            bars: BTreeMap::new(),
+            retention: None,
+            unnamed: BTreeSet::new(),
+            in_earlier_era: BTreeSet::new(),
+        }
     }
 }
 
@@ -81,6 +92,7 @@ impl Layout {
             bars: BTreeMap::new(),
             retention: None,
             unnamed: BTreeSet::new(),
+            in_earlier_era: BTreeSet::new(),
         };
         layout.place(&Space::empty(addresses, shards as usize + 1));
         layout

@@ -216,6 +216,9 @@ impl Context {
         let least = Generation::of(fleet.leadership()?.term).first_term();
         let mut draft = Arc::unwrap_or_clone(self.layout()?);
         self.share_declared(&draft);
+        if Generation::of(draft.version).has_earlier_era_than(Generation::of(least)) {
+            draft.in_earlier_era = draft.members.keys().cloned().collect();
+        }
         draft.version = least.max(draft.version + 1);
         self.members.declared.lock().keys().for_each(|address| draft.abandon(address));
         Ok(draft)
@@ -249,6 +252,11 @@ impl Context {
             return Err(unavailable("this node does not reach its own address"));
         }
         self.advance_naming(&layout, &mut next);
+        let era = Generation::of(next.version);
+        next.in_earlier_era.retain(|node| {
+            let saved = self.view.peer(node).fresh().map(|status| Generation::of(status.saved_version));
+            next.members.contains_key(node) && saved.is_none_or(|saved| saved.has_earlier_era_than(era))
+        });
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
         let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);

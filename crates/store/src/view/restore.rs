@@ -2,7 +2,7 @@
 //!
 //! Such a node can have the later era, if the store had grown from one node or gone on after an abandon since the backup.
 //! Abandoned nodes that start together look just like a restored store, but for one thing: a restored store includes a
-//! node that the later era counts as its own.
+//! node that has been in the later era.
 
 use super::View;
 use crate::generation::Generation;
@@ -13,11 +13,18 @@ use crate::raft::node_id;
 impl View {
     /// Whether a member of this layout now runs in a restored store.
     pub fn is_given_up(&self, layout: &Layout) -> bool {
-        self.live().iter().any(|(_, status)| {
-            let is_member = layout.members.get(&status.address) == Some(&Standing::Active)
-                && status.joined.is_some_and(|joined| !layout.shuts_out(&status.address, joined));
-            is_member && Generation::of(status.layout_version).is_restarted_behind(Generation::of(layout.version))
-        })
+        let is_restored = |address: &String, joined: u64, version: u64| {
+            layout.members.get(address) == Some(&Standing::Active)
+                && !layout.in_earlier_era.contains(address)
+                && !layout.shuts_out(address, joined)
+                && Generation::of(version).is_restarted_behind(Generation::of(layout.version))
+        };
+        // A node that has just started has no status of itself yet. It counts only if it was never barred.
+        self.own.as_ref().zip(self.layout()).is_some_and(|(address, own)| is_restored(address, 0, own.version))
+            || self
+                .live()
+                .iter()
+                .any(|(_, it)| it.joined.is_some_and(|at| is_restored(&it.address, at, it.layout_version)))
     }
 
     /// Whether neither the layout nor any member's replica knows of the node at this address.

@@ -203,3 +203,37 @@ async fn a_member_that_is_away_while_the_cluster_is_named_joins_on_its_own_folde
     cluster.settle().await;
     cluster.writer().store(20).await;
 }
+
+#[tokio::test]
+async fn abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not_pass_for_a_restored_store() {
+    let mut cluster = Cluster::plan(5, |_| {});
+    cluster.found(1).await;
+    let fleet = cluster.places().await.remove(1);
+    let (voters, others): (Vec<_>, Vec<_>) = (0..5).partition(|&node| fleet.contains(&cluster.address(node).into()));
+    let (&[survivor, b, c], &[missed, other]) = (&voters[..], &others[..]) else { panic!() };
+    cluster.crash(survivor).await;
+    until("it has lost its vote", async || cluster.voters().await[1] == 2).await;
+    for node in [b, c, missed] {
+        cluster.crash(node).await;
+    }
+    cluster.run(survivor);
+    for gone in [b, c] {
+        cluster.abandon(gone).await;
+    }
+    let has_no_place =
+        async || cluster.get(other, "/api/v1/cluster").await.1["stores"].to_string().matches("lost").count() == 2;
+    until("the layout has the abandon", has_no_place).await;
+    for node in [survivor, other] {
+        cluster.stop(node).await;
+    }
+    cluster.set_clocks(60);
+    [b, c, missed].into_iter().for_each(|node| cluster.run(node));
+    until("they have a leader", async || cluster.get(missed, "/api/v1/fleet").await.0 == 200).await;
+    // The layout of their new generation spreads in this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    [survivor, other].into_iter().for_each(|node| cluster.run(node));
+    for gone in [b, c] {
+        assert!(cluster.refusal(gone).await.contains("empty"));
+    }
+    until("the survivor serves", async || cluster.get(survivor, "/api/v1/fleet").await.0 == 200).await;
+}
