@@ -21,3 +21,5 @@ instead of one. Its spans wait in the coordinator meanwhile. `--export-delay 0s`
 
 **Still open.** A new stock SDK that is the request's entry looks like a caller outside the fleet, and one that exports later than that is missed too.
 See [what is still open](verdicts-still-open.md).
+
+The simulator then showed such a call matched to a visit further down, since a stock SDK passes the trail on (seed 40001593). A trace with such a missing hop waits too.

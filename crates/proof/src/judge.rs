@@ -145,8 +145,9 @@ impl Case<'_> {
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         let is_plain = |edge: &Edge<'_>| edge.call.reply.is_some_and(|reply| !reply.has_trail);
-        let may_have_stock_callee =
-            shape.edges.iter().any(|edge| is_plain(edge) && !edge.is_matched && edge.call.layer == FRESH);
+        let may_have_stock_callee = shape.edges.iter().any(|edge| {
+            is_plain(edge) && (!edge.is_matched || !shape.missing_hops.is_empty()) && edge.call.layer == FRESH
+        });
         Verdict { open, search: Some(search), since: Some(since), may_have_stock_callee }
     }
 
