@@ -1,6 +1,6 @@
 # A trace whose first span came after revision 1 was searched out of order
 
-**Found by** the history check, in 2 of 5 profiles with lost pools or evictions. Revision 1 had no span, and a later one began at a visit from a few seconds after it.
+**Found by** the history check, in profiles with lost pools or evictions. Revision 1 had no span, and a later one began at a visit from a few seconds after it.
 
 **Cause.** A start more than a second after the *first* commit was taken for a wrong clock, and replaced by 10 s before that commit.
 
