@@ -180,3 +180,28 @@ fn known_issue_a_pool_lost_in_the_watch_of_a_revision_that_only_added_a_doubt_ge
     rig.run(70_000);
     assert!(rig.verdicts().len() > 2, "KNOWN ISSUE: a second watch collects late work, but tells of no loss");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
+fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.end(&[entry], 0);
+    rig.collect(0, 5300);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
+    rig.run(3000);
+    assert_eq!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a clock")]
+fn known_issue_a_clock_that_is_stepped_after_a_request_does_not_move_its_trace() {
+    let mut rig = Rig::new(2);
+    rig.loose_span(0, 0, 10);
+    rig.run(1000);
+    rig.hosts[0].wall_ahead_us = 3_600_000_000;
+    rig.replace_coordinator();
+    assert!(rig.collect(0, 7100)[0].starts_with("1 spans"));
+    assert_eq!(rig.revisions[0].1.headline.clock_ahead_ns, 0, "KNOWN ISSUE: a clock's later step moves the trace");
+}

@@ -40,6 +40,7 @@ pub struct Host {
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
     pub pong_age_ms: u64,
+    pub wall_ahead_us: u64,
     /// Its link carries nothing until then, and loses nothing.
     pub stalled_until_ms: u64,
     unread: VecDeque<(u64, ToAgent)>,
@@ -448,7 +449,8 @@ impl Rig {
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
             ToAgent::Welcome | ToAgent::Ping => {
                 let sent_at_ms = self.now_ms - host.pong_age_ms;
-                self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us: sent_at_ms * 1000 })
+                let unix_us = sent_at_ms * 1000 + host.wall_ahead_us;
+                self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us })
             }
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
