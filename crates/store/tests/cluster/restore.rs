@@ -198,8 +198,8 @@ async fn a_trigger_whose_commit_was_lost_with_the_store_does_not_stay_pending() 
     .await;
 }
 
-/// Backs up `first` nodes, begins an era with three, adds a fourth, restores the backup, and starts the fourth unemptied.
-async fn restore_across_an_era(first: usize) {
+/// Backs up `first` nodes, begins an era with three, adds a fourth, and restores the backup without emptying the fourth.
+async fn restore_across_an_era(first: usize) -> (Cluster, Writer, usize) {
     let mut cluster = Cluster::start(first, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
@@ -234,6 +234,11 @@ async fn restore_across_an_era(first: usize) {
     cluster.settle().await;
     writer.stored = before;
     writer.store(20).await;
+    (cluster, writer, added)
+}
+
+async fn check_missed_node_exits(first: usize) {
+    let (mut cluster, mut writer, added) = restore_across_an_era(first).await;
     cluster.run(added);
     assert!(cluster.refusal(added).await.contains("the cluster went on without"));
     writer.store(20).await;
@@ -242,12 +247,27 @@ async fn restore_across_an_era(first: usize) {
 
 #[tokio::test]
 async fn a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_its_first_growth() {
-    restore_across_an_era(1).await;
+    check_missed_node_exits(1).await;
 }
 
 #[tokio::test]
 async fn a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon() {
-    restore_across_an_era(3).await;
+    check_missed_node_exits(3).await;
+}
+
+/// Without the first node, the two look just like abandoned nodes that have come back.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: restored nodes give way to a missed one")]
+async fn known_issue_restored_nodes_that_were_once_abandoned_exit_if_they_alone_meet_a_missed_node() {
+    let (mut cluster, _writer, added) = restore_across_an_era(3).await;
+    cluster.crash(0).await;
+    cluster.await_voters(2).await;
+    cluster.run(added);
+    let has_exited = async |node| cluster.get(node, "/ready").await.0 == 0;
+    let is_serving = async || cluster.get(added, "/api/v1/cluster").await.0 == 200;
+    until("it has started, or a node has exited", async || is_serving().await || has_exited(1).await).await;
+    until("a node has exited", async || has_exited(1).await || has_exited(added).await).await;
+    assert!(!has_exited(1).await, "KNOWN ISSUE: restored nodes give way to a missed one");
 }
 
 #[tokio::test]
