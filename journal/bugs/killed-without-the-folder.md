@@ -15,3 +15,6 @@ which a paused agent did not take kept the process from ending, so such a write 
 `without the folder, a failure just before a kill reaches the agent` in Node.
 
 **Cost.** Without the folder, a failed Python request makes a connection, up to 16 in 0.2 s. A Node process keeps one more connection, and sends each failure twice.
+
+**Still open.** A tester of the fixes saw that gap called `evicted`, since the visit has its End and lacks records. Sending the visit's unsent lines with the failure was not tried:
+`known_issue_a_failure_takes_its_visits_unsent_lines_with_it`.

@@ -7,6 +7,7 @@ const { Link } = require("../src/link.js");
 const otlp = require("../src/otlp.js");
 const { Spool } = require("../src/spool.js");
 const { spools, stampOf, startAgent } = require("./agent.js");
+const { knownIssue } = require("./known-issue.js");
 
 const SOURCE = '{"scopeSpans":[{"scope":{}}]}';
 const HEARTBEAT = "1 1 note 700\n.";
@@ -126,16 +127,28 @@ test("failures that a full outbox drops are told to the agent once", async (t) =
   assert.deepEqual((await agent.received()).map(stampOf).filter((stamp) => stamp.startsWith("dropped")), ["dropped 2"]);
 });
 
-test("without the folder, a failure just before a kill reaches the agent", { timeout: 20_000 }, async (t) => {
+/** The stamps that reach the agent from a process that has no folder, and is killed just after a visit has failed. */
+async function stampsBeforeKill(t) {
   const { agent } = await start(t, { mounted: false });
   const program = `
     const link = new (require("../src/link.js").Link)("${agent.address}", { source: () => ${JSON.stringify(SOURCE)}, seesCalls: () => true, onAgent() {} });
     link.flush().then(() => {
+      link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "earlier"))});
       link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "failure"))}, true);
       process.kill(process.pid, "SIGKILL");
     });`;
   assert.equal(require("node:child_process").spawnSync(process.execPath, ["-e", program], { cwd: __dirname }).signal, "SIGKILL");
-  while (!(await agent.received()).map(stampOf).includes("failure")) t.signal.throwIfAborted();
+  const deadline = AbortSignal.timeout(20_000);
+  while (!(await agent.received()).map(stampOf).includes("failure")) deadline.throwIfAborted();
+  return (await agent.received()).map(stampOf);
+}
+
+test("without the folder, a failure just before a kill reaches the agent", async (t) => {
+  assert.ok((await stampsBeforeKill(t)).includes("failure"));
+});
+
+knownIssue("a_failure_takes_its_visits_unsent_lines_with_it", "only the failure's line is hurried", async (t, issue) => {
+  if (!(await stampsBeforeKill(t)).includes("earlier")) throw issue;
 });
 
 test("a failure that the agent does not read keeps no process from ending", async (t) => {
