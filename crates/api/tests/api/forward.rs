@@ -327,3 +327,13 @@ async fn known_issue_a_revision_that_expires_while_no_node_forwards_is_counted()
     assert_eq!(taken(&backend, 18).await, ["b"; 18]);
     assert!(node.ok("/api/v1/forwarding").await["expired_revisions"] == 1, "KNOWN ISSUE: it is counted nowhere");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: it waits for each halving")]
+async fn known_issue_a_span_that_shares_a_request_with_one_that_hangs_is_soon_sent_alone() {
+    let (node, _, backend) = start().await;
+    node.put(&[seal(1, 0, vec![group("h", "s", [span(1, 0, "hanging"), span(2, 1, "good")])])]);
+    until(async || backend.lock().unwrap().arrived.len() >= 3).await;
+    let is_taken = !backend.lock().unwrap().taken.is_empty();
+    assert!(is_taken, "KNOWN ISSUE: it waits for each halving");
+}
