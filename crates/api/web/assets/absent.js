@@ -12,7 +12,10 @@ export const REFUSALS = new Map([
   ["store_full", "the store's disks had no room for its class"],
   ["origin_lost", "the host that flagged it lost its pool"],
   ["not_found", "no host holds any of it: it is older than their history, or the ID is wrong"],
-  ["unreachable", "no host that answered holds any of it, and another stayed silent: trigger it again when that is back"],
+  [
+    "unreachable",
+    "no host that answered holds any of it, and another stayed silent: trigger it again when that is back",
+  ],
   ["too_large", "it is past the size limit"],
 ]);
 
