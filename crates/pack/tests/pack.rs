@@ -279,6 +279,11 @@ fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     assert_eq!(later.map(digest), [(19992, 0xc86a057400c10f2a); 4]);
     let fourth: [&[u8]; 2] = [include_bytes!("stored/0.4.0-lz4.pack"), include_bytes!("stored/0.4.0-zstd.pack")];
     assert_eq!(fourth.map(|pack| (pack[3], digest(pack))), [(4, (54241, 0xc8773242a46b57ca)); 2]);
+    let fifth: [&[u8]; 2] = [include_bytes!("stored/0.5.0-lz4.pack"), include_bytes!("stored/0.5.0-zstd.pack")];
+    assert_eq!(fifth.map(|pack| (pack[3], digest(pack))), [(5, (45723, 0xe8b80b9971e58995)); 2]);
+    let location = Directory::verify(fifth[0]).unwrap().entries[0].location;
+    let evidence = Content::read(location.block.of(fifth[0]).unwrap(), location.slot).unwrap().evidence.unwrap();
+    assert_eq!((evidence.headline.clock_ahead_ns, evidence.gaps), (-7, seal(1, Vec::new()).gaps));
 }
 
 #[test]

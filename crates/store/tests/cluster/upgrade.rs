@@ -89,3 +89,8 @@ async fn a_store_of_0_3_0_opens_whole() {
 async fn a_store_of_0_4_0_opens_whole() {
     opens_whole("0.4.0").await;
 }
+
+#[tokio::test]
+async fn a_store_of_0_5_0_opens_whole() {
+    opens_whole("0.5.0").await;
+}
