@@ -21,4 +21,12 @@ A tester of the fixes then showed that about one `kill -9` in 1,000 made a false
 **Cost.** Two writes of 32 bytes, each with an `fstat`, in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent
 runs takes a new epoch though it lacks nothing.
 
-**Still open.** A snapshot of a running machine takes back the kernel's state too. Only a coordinator or the store could notice. See `known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch`.
+**A snapshot of a running machine** takes back the kernel's state too, so only another machine can notice. The agent now tells each coordinator its last transaction, with frames that leave anyway.
+A coordinator repeats it on the next link, and an agent that never told it so much takes a new epoch before it answers anything. The link is version 7 for that.
+Comparing with the pool's present transaction was ruled out, since a restored agent commits while it redials, and could catch up. So was the jump in the host's boot clock, which a pause also gives.
+Tests: `a_restored_snapshot_of_the_machine_takes_a_new_epoch`, `a_pool_that_dials_again_is_told_how_far_it_had_got_and_a_new_pool_is_not`. No real virtual machine was restored.
+
+A `chmod` of the two files beside an idle agent also made a false copy. They are now written each second and at a stop: `a_change_of_mode_while_the_agent_runs_keeps_the_epoch`.
+
+**Still open.** If no running coordinator heard the host after the snapshot, nothing tells it from a machine that was paused. That is so when the host was cut off, when it ran for under two seconds more,
+or when the whole tier has restarted. The store could cover the last by keeping the number; that was not tried. See `known_issue_a_restored_snapshot_is_noticed_though_no_coordinator_has_heard_more`.

@@ -7,7 +7,7 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
@@ -91,10 +91,10 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["a_stop_keeps_the_pool"];
     let (folder, trace, (sender, events)) = (tempfile::tempdir().unwrap(), TraceId::from(7), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
-        sender
-            .send(if let Seen::Trace(trace, stream, _) = event { Some((trace, spans(stream))) } else { None })
-            .unwrap();
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| match event {
+        Seen::Trace(trace, stream, _) => sender.send(Some((trace, spans(stream)))).unwrap(),
+        Seen::Goodbye => sender.send(None).unwrap(),
+        Seen::Progress => {}
     });
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();
     let start = |coordinator| AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
@@ -194,8 +194,11 @@ fn a_failure_is_collected_whole_after_many_pods_have_come_and_gone() {
 fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
     become_agent_if_asked();
     let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator =
-        coordinator(Duration::ZERO, 0, move |event| sender.send(matches!(event, Seen::Trace(..))).unwrap());
+    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+        if !matches!(event, Seen::Progress) {
+            sender.send(matches!(event, Seen::Trace(..))).unwrap();
+        }
+    });
     let mut agent =
         AgentProcess::start(&["a_host_with_a_stock_sdk"], folder.path(), coordinator, &["--pool-size=8MiB"]);
     agent.wait_until_ready();
@@ -357,15 +360,35 @@ const WHOLE_FOLDER: &[&str] = &["pool", "progress", "progress-twin"];
 /// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put
 /// back by `restore(copy, file)`.
 fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_test: &str) -> bool {
+    keeps_its_epoch(files, restore, Witness::None, this_test)
+}
+
+/// Whether the agent that starts on the copies meets a coordinator that has heard of the lost request's transaction.
+#[derive(PartialEq)]
+enum Witness {
+    None,
+    Coordinator,
+}
+
+fn keeps_its_epoch(files: &[&str], restore: fn(&Path, &Path), witness: Witness, this_test: &str) -> bool {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, reports) = (tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let [witnessing, other] = [reports.clone(), reports.clone()].map(|reports| {
+        coordinator(Duration::ZERO, 0, move |event| {
+            reports.fetch_add(matches!(event, Seen::Progress).into(), Ordering::Relaxed);
+        })
+    });
     let run = |trace: u128| {
+        let coordinator = if trace < 3 || witness == Witness::Coordinator { witnessing } else { other };
+        let reports_awaited = if trace == 2 && witness == Witness::Coordinator { 3 } else { 0 };
         let agent = AgentProcess::start(&[this_test], folder.path(), coordinator, &["--pool-size=1MiB"]);
         agent.wait_until_ready();
         let (before, recorder) = (agent.metric("triggers_stored_total"), recorder(folder.path()));
         request(&recorder, trace.into(), "n");
         assert!(recorder.trigger(trace.into(), Class::Error, REASON));
         eventually("the trace is stored", || agent.metric("triggers_stored_total") > before);
+        let enough = reports.load(Ordering::Relaxed) + reports_awaited;
+        eventually("the coordinator has heard of it", || reports.load(Ordering::Relaxed) >= enough);
         agent.request("GET", "/api/v1/crumb").unwrap()
     };
     let first = run(1);
@@ -419,22 +442,47 @@ fn an_older_pool_without_its_progress_takes_a_new_epoch() {
     assert!(!keeps_its_epoch_with_older(&["pool"], pool_alone, "an_older_pool_without"));
 }
 
+/// In a snapshot, the time in `progress` still agrees with the kernel's.
+fn as_a_snapshot(from: &Path, to: &Path) {
+    let mut bytes = std::fs::read(from).unwrap();
+    if to.ends_with("pool") {
+        return overwrite(from, to);
+    }
+    eventually("the times agree", || {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
+        bytes[24..].copy_from_slice(&(now.as_micros() as u64).to_le_bytes());
+        std::fs::write(to, &bytes).unwrap();
+        std::time::UNIX_EPOCH.elapsed().unwrap() - now < Duration::from_millis(5)
+    });
+}
+
+#[test]
+fn a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
+    assert!(!keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::Coordinator, "a_restored_snapshot_of_the"));
+}
+
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a snapshot of the machine")]
-fn known_issue_a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
-    // In a snapshot, the time in `progress` still agrees with the kernel's.
-    let with_its_time = |from: &Path, to: &Path| {
-        let mut bytes = std::fs::read(from).unwrap();
-        if to.ends_with("pool") {
-            return overwrite(from, to);
-        }
-        eventually("the times agree", || {
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap();
-            bytes[24..].copy_from_slice(&(now.as_micros() as u64).to_le_bytes());
-            std::fs::write(to, &bytes).unwrap();
-            std::time::UNIX_EPOCH.elapsed().unwrap() - now < Duration::from_millis(5)
-        });
-    };
-    let keeps_epoch = keeps_its_epoch_with_older(WHOLE_FOLDER, with_its_time, "known_issue_a_restored_snapshot");
+fn known_issue_a_restored_snapshot_is_noticed_though_no_coordinator_has_heard_more() {
+    let keeps_epoch = keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::None, "known_issue_a_restored_snapshot");
     assert!(!keeps_epoch, "KNOWN ISSUE: a snapshot of the machine vouches for records that it lacks");
+}
+
+#[test]
+fn a_change_of_mode_while_the_agent_runs_keeps_the_epoch() {
+    become_agent_if_asked();
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let _recorder = recorder(folder.path());
+    let run = || {
+        let mut agent = AgentProcess::start(&["a_change_of_mode"], folder.path(), coordinator, &["--pool-size=1MiB"]);
+        agent.wait_until_ready();
+        let crumb = agent.request("GET", "/api/v1/crumb").unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+        for name in WHOLE_FOLDER {
+            std::fs::set_permissions(folder.path().join(name), std::fs::Permissions::from_mode(0o600)).unwrap();
+        }
+        terminate(&mut agent);
+        crumb
+    };
+    assert_eq!(run(), run());
 }

@@ -99,6 +99,10 @@ pub enum ToCoordinator {
         fingerprints: Bytes,
         losses: Losses,
     },
+    /// The pool has committed this transaction. It leaves with other messages, so about once in [`HEARTBEAT_MS`] or more often.
+    Progress {
+        transaction: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,7 +275,7 @@ pub enum ToAgent {
     Counted {
         refusals: u64,
     },
-    /// The first message to an agent that is accepted.
+    /// The agent is accepted. Only [`Self::HeardOf`] comes before it.
     Welcome,
     /// The host's last pool had a stock SDK, which may still be running, with this export delay. It follows each `Hello`
     /// until one lists [`UNNAMED_EXPORTERS`].
@@ -296,6 +300,11 @@ pub enum ToAgent {
     /// sends only in answer to them.
     Beat {
         interval_ms: u16,
+    },
+    /// Comes before the `Welcome`: the last [`ToCoordinator::Progress`] that this pool sent on an earlier link. An agent that
+    /// never sent so much is a restored snapshot. It answers nothing more, and takes a new epoch.
+    HeardOf {
+        transaction: u64,
     },
 }
 

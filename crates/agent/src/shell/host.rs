@@ -14,6 +14,7 @@ use super::mesh::{Event, Mesh};
 use super::progress_file::ProgressFile;
 use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
+use super::told::Told;
 use crate::{Agent, Batch, Feed, Now};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
@@ -26,10 +27,13 @@ pub struct Host {
     pub drain: Drain,
     pub mesh: Mesh,
     tier_file: TierFile,
-    progress: ProgressFile,
+    pub progress: ProgressFile,
     pub rules: Option<RulesFile>,
     /// A coordinator has said that the pool needs a new epoch.
     pub is_superseded: bool,
+    /// A coordinator has heard of more than the pool has. Nothing more is sent under this epoch.
+    pub is_rewound: bool,
+    told: Told,
     codec: Codec,
     sender: Sender,
     pub link_bytes: u64,
@@ -51,6 +55,7 @@ impl Host {
         mesh.set_tier(agent.tier());
         let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
         Self {
+            told: Told::new(agent.transaction()),
             agent,
             drain,
             mesh,
@@ -58,6 +63,7 @@ impl Host {
             progress,
             rules,
             is_superseded: false,
+            is_rewound: false,
             codec,
             sender,
             link_bytes: 0,
@@ -90,7 +96,14 @@ impl Host {
 
     /// Gives the pool a new epoch, for the agent that is opened next.
     pub fn renew(&mut self, now: Now) {
-        self.agent.renew(Epoch(rand::random()), now);
+        let epoch = Epoch(rand::random());
+        if self.is_rewound {
+            tracing::warn!("the machine has gone back to an earlier state, so the pool takes a new epoch");
+            self.agent.renew_copy(epoch, now);
+        } else {
+            tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
+            self.agent.renew(epoch, now);
+        }
         self.progress.update(&self.agent);
     }
 
@@ -113,7 +126,15 @@ impl Host {
                     self.mesh.hang_up(id);
                 }
                 Event::Message(ToAgent::Superseded) => self.is_superseded = true,
-                Event::Message(message) => self.agent.receive(now, place, message),
+                Event::Message(ToAgent::HeardOf { transaction }) => {
+                    self.is_rewound |= transaction > self.told.at_most(id);
+                }
+                Event::Message(message) => {
+                    if matches!(message, ToAgent::Pong | ToAgent::Ping) {
+                        self.tell_progress(id);
+                    }
+                    self.agent.receive(now, place, message);
+                }
             }
         }
         self.mesh.events = events;
@@ -135,12 +156,23 @@ impl Host {
         if deadline_ms <= now.ms { deadline_ms } else { deadline_ms.min(due_ms).max(next_frame_ms) }
     }
 
+    fn tell_progress(&mut self, id: HostId) {
+        let transaction = self.agent.transaction();
+        if let Some(link) = self.mesh.links.iter_mut().find(|link| link.id == id) {
+            link.progress = Some(transaction);
+            self.told.note(id, transaction);
+        }
+    }
+
     /// How long the turn that is due should wait for further frames.
     pub fn gathering_ms(&self) -> u64 {
         if self.agent.is_streaming() { 0 } else { Beat::gathering_ms(self.mesh.links.iter().map(|link| link.beat)) }
     }
 
     pub fn send(&mut self, now: Now) {
+        if self.is_rewound {
+            return;
+        }
         let is_streaming = self.agent.is_streaming();
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
@@ -167,6 +199,7 @@ impl Host {
             !is_given_up
         });
         self.tier_file.save(self.agent.tier());
+        self.progress.rewrite();
         if let Some(rules) = self.rules.as_mut().and_then(RulesFile::reload) {
             match rules.map(|rules| self.agent.set_rules(rules)) {
                 Ok(()) => tracing::info!("the rules were reloaded"),

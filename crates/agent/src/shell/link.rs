@@ -36,6 +36,8 @@ pub struct Link {
     ponged_ms: u64,
     pinged_ms: Option<u64>,
     pub beat: Beat,
+    /// The transaction to tell of in the next frame.
+    pub progress: Option<u64>,
     stream: Stream,
     shared: Shared,
     received: Vec<u8>,
@@ -56,6 +58,7 @@ impl Link {
             ponged_ms: now_ms,
             pinged_ms: None,
             beat: Beat::default(),
+            progress: None,
             stream,
             shared: Shared::default(),
             received: Vec::new(),
@@ -86,6 +89,7 @@ impl Link {
         }
         let before = self.unsent.len();
         if (self.beat.lets_out(messages, now_ms) || is_streaming) && !messages.is_empty() {
+            messages.extend(self.progress.take().map(|transaction| ToCoordinator::Progress { transaction }));
             sender.encode(codec, &mut self.shared, messages, &mut self.unsent);
             self.flushed = false;
         }

@@ -15,6 +15,7 @@ mod rules_file;
 mod spool;
 mod spools;
 mod tier_file;
+mod told;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -94,7 +95,7 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
     let serving = turns.until(|host, now| {
         let has_link = host.mesh.links.iter().any(|link| link.is_welcome);
         node.set_ready(has_link && (host.mesh.is_whole() || now.ms >= all_links_ms));
-        host.is_superseded
+        host.is_superseded || host.is_rewound
     });
     let stop = tokio::select! {
         biased;
@@ -166,7 +167,7 @@ enum Stop {
     PowerOff,
     /// It was told nothing, so another agent may follow.
     Restart,
-    /// A second agent has used the host's name, and this one begins again under a new epoch.
+    /// A second agent has used the host's name, or the machine is a restored snapshot. This one begins again under a new epoch.
     Superseded,
 }
 
@@ -287,7 +288,6 @@ impl Turns<'_> {
     /// If the host is leaving, serves until its applications have exited and nothing is pinned, and then deregisters.
     async fn stop(&mut self, stop: Stop) {
         if stop == Stop::Superseded {
-            tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
             return lock(self.shared).renew(now());
         }
         let give_up_ms = now().ms + LEAVING_MS;
@@ -295,10 +295,14 @@ impl Turns<'_> {
             host.drain.run(&mut host.agent, now);
             let may_leave = stop.may_leave(host);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
-            stays || may_leave && host.agent.counts().pins == 0 || now.ms >= give_up_ms
+            stays || host.is_rewound || may_leave && host.agent.counts().pins == 0 || now.ms >= give_up_ms
         })
         .await;
         let mut host = lock(self.shared);
+        if host.is_rewound {
+            return host.renew(now());
+        }
+        host.progress.rewrite();
         if !stop.may_leave(&host) {
             return tracing::info!("applications use this agent, so the host stays registered");
         }

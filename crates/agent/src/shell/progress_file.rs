@@ -48,13 +48,18 @@ impl ProgressFile {
             && originals.all(|[epoch, transaction]| epoch == agent.epoch().0 && transaction <= agent.transaction())
     }
 
+    /// Writes the files again, since a change of their mode or owner makes them look like copies.
+    pub fn rewrite(&self) {
+        for twin in &self.twins {
+            twin.written.into_iter().for_each(|progress| twin.write_or_warn(progress));
+        }
+    }
+
     pub fn update(&mut self, agent: &Agent) {
         let progress = [agent.epoch().0, agent.transaction()];
         for twin in &mut self.twins {
-            if twin.written.replace(progress) != Some(progress)
-                && let Err(error) = twin.write(progress)
-            {
-                throttled!(warn, %error, "cannot note the pool's progress");
+            if twin.written.replace(progress) != Some(progress) {
+                twin.write_or_warn(progress);
             }
         }
     }
@@ -69,6 +74,12 @@ impl Twin {
         let ([epoch, transaction, inode, unix_us], found) = (words.map(u64::from_le_bytes), file.metadata()?);
         let is_original = is_whole && inode == found.ino() && changed_us(&found).abs_diff(unix_us) <= TIME_SLACK_US;
         Ok(Self { file, inode: found.ino(), written: is_original.then_some([epoch, transaction]) })
+    }
+
+    fn write_or_warn(&self, progress: [u64; 2]) {
+        if let Err(error) = self.write(progress) {
+            throttled!(warn, %error, "cannot note the pool's progress");
+        }
     }
 
     /// A write that a pause or a step of the clock has misdated is made again.

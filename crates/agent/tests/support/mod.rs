@@ -119,17 +119,22 @@ pub enum Seen<'a> {
     /// A trace's Span records, and whether any of it was evicted.
     Trace(TraceId, &'a [u8], bool),
     Goodbye,
+    Progress,
 }
+
+/// The last transaction that each epoch told of.
+type HeardOf = Mutex<HashMap<Option<u64>, u64>>;
 
 /// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval. It calls
 /// the roll for `called` random traces a second, all to be watched.
 pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
     let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(seen)));
     let address = listener.local_addr().unwrap();
+    let heard_of = Arc::<HeardOf>::default();
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
-            let seen = seen.clone();
-            std::thread::spawn(move || serve(socket, flush, called, |event| seen.lock().unwrap()(event)));
+            let (seen, heard_of) = (seen.clone(), heard_of.clone());
+            std::thread::spawn(move || serve(socket, (flush, called), &heard_of, |event| seen.lock().unwrap()(event)));
         }
     });
     address
@@ -142,16 +147,21 @@ pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
     socket.write_all(&greeting)
 }
 
-fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnMut(Seen<'_>)) -> std::io::Result<()> {
+fn serve(
+    mut socket: TcpStream,
+    (flush, called): (Duration, u64),
+    heard_of: &HeardOf,
+    mut seen: impl FnMut(Seen<'_>),
+) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
     let (mut codec, mut input, mut chunk) = (Codec::default(), Vec::new(), vec![0; 8 << 20]);
     let mut collections = HashMap::<Ticket, (TraceId, Trigger, Vec<u8>, u64)>::new();
     let mut templates = Vec::<Template>::new();
     greet(&mut socket, &mut codec)?;
-    let (mut tickets, mut replies) = (0, vec![ToAgent::Welcome]);
+    let (mut tickets, mut replies, mut epoch) = (0, Vec::new(), None);
     let (started, mut round) = (Instant::now(), 0);
     loop {
-        if called > 0 {
+        if called > 0 && epoch.is_some() {
             let count = ((started.elapsed().as_secs_f64() * called as f64) as u64).saturating_sub(round).max(1);
             let fingerprints = rand::random_iter().take(count as usize * Fingerprint::BYTES).collect();
             round += count;
@@ -207,6 +217,16 @@ fn serve(mut socket: TcpStream, flush: Duration, called: u64, mut seen: impl FnM
                     replies.push(ToAgent::Release { trace: *trace, ticket: Some(piece.ticket), outcome });
                     collections.remove(&piece.ticket);
                 }
+            }
+            Received::Message(ToCoordinator::Hello(hello)) if epoch.is_none() => {
+                epoch = Some(hello.info.epoch.0);
+                let transaction = heard_of.lock().unwrap().get(&epoch).copied();
+                replies.extend(transaction.map(|transaction| ToAgent::HeardOf { transaction }));
+                replies.push(ToAgent::Welcome);
+            }
+            Received::Message(ToCoordinator::Progress { transaction }) => {
+                heard_of.lock().unwrap().insert(epoch, transaction);
+                seen(Seen::Progress);
             }
             Received::Message(ToCoordinator::Ping) => replies.push(ToAgent::Pong),
             Received::Message(ToCoordinator::Goodbye { .. }) => seen(Seen::Goodbye),

@@ -103,6 +103,9 @@ impl Coordinator {
                 fleet[host].take_pong(sent_at_ms, *now);
                 fleet[host].clock.note_wall(sent_at_ms, unix_us, *now);
             }
+            ToCoordinator::Progress { transaction } => {
+                fleet[host].progress = Some((fleet[host].info.epoch, transaction))
+            }
             ToCoordinator::Goodbye { fingerprints, losses } => {
                 fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)) });
                 rounds.catch_up(fleet, host, *now);

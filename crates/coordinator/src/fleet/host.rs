@@ -105,6 +105,8 @@ pub(crate) struct Host {
     pub generation: u32,
     /// The pool that was on the latest of them.
     pub(super) linked_epoch: Option<Epoch>,
+    /// A pool, and the last transaction that it told of.
+    pub progress: Option<(Epoch, u64)>,
     pub(super) down_since: Time,
     /// When this coordinator first knew of it.
     pub(super) admitted_at: Time,

@@ -102,7 +102,9 @@ impl Links {
         }
         let mut link = Box::new(Link::new(id, now));
         link.pings.push_back(now);
-        self.actions.push((id, LinkAction::Send(vec![ToAgent::Welcome])));
+        let progress = fleet[index].progress.filter(|&(epoch, _)| epoch == info.epoch);
+        let heard_of = progress.map(|(_, transaction)| ToAgent::HeardOf { transaction });
+        self.actions.push((id, LinkAction::Send(heard_of.into_iter().chain([ToAgent::Welcome]).collect())));
         self.hosts.insert(id, index);
         self.has_news = true;
         (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);

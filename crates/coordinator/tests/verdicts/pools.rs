@@ -2,7 +2,7 @@
 
 use backtrail_model::Epoch;
 use backtrail_model::{Class, HostId, Trigger, TriggerId};
-use backtrail_wire::link::OfferReason;
+use backtrail_wire::link::{OfferReason, ToCoordinator};
 
 use crate::rig::{Rig, Via};
 
@@ -98,4 +98,15 @@ fn the_spans_of_a_running_visit_are_counted_once_though_its_pool_takes_a_new_epo
         "{:?}",
         rig.verdicts()
     );
+}
+
+#[test]
+fn a_pool_that_dials_again_is_told_how_far_it_had_got_and_a_new_pool_is_not() {
+    let mut rig = Rig::new(2);
+    [5, 9].into_iter().for_each(|transaction| rig.send(1, ToCoordinator::Progress { transaction }));
+    rig.describe(1, |_| {});
+    rig.run(1000);
+    rig.lose_pool(1);
+    rig.run(1000);
+    assert_eq!(rig.hosts[1].heard_of, [9]);
 }

@@ -36,6 +36,7 @@ pub struct Host {
     /// When the newest record that it has evicted and forgotten was written.
     pub forgot_ms: Option<u64>,
     pub is_paused: bool,
+    pub heard_of: Vec<u64>,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
@@ -453,6 +454,7 @@ impl Rig {
                 self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us })
             }
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
+            ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
