@@ -59,8 +59,12 @@ fn caveat_as_error(caveat: &String) -> Value {
     json!({"code": 503, "msg": caveat})
 }
 
-fn listed<T: Serialize>(Listed { items, caveat }: Listed<T>) -> Json<Value> {
-    let mut body = envelope(items.len(), json!(caveat.as_ref().map(|caveat| [caveat_as_error(caveat)])));
+/// Grafana shows nothing of a list that has errors, so the bounds, which a large fleet always meets, are not among them.
+fn listed<T: Serialize>(Listed { items, shortfall }: Listed<T>) -> Json<Value> {
+    let mut body = envelope(items.len(), json!(shortfall.caveat.as_ref().map(|caveat| [caveat_as_error(caveat)])));
+    if !shortfall.bounds.is_empty() {
+        body["warnings"] = json!(shortfall.bounds);
+    }
     body["data"] = json!(items);
     Json(body)
 }
@@ -103,14 +107,14 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
 async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> {
     let traces = params.all("traceID").iter().map(|id| id.parse()).collect::<Result<Vec<TraceId>, _>>()?;
     let mut errors = Vec::new();
-    let Found { traces, caveat } = if traces.is_empty() {
+    let Found { traces, caveat, .. } = if traces.is_empty() {
         api.find(query(&mut params)?).await?
     } else {
         for (trace, revisions) in traces.iter().zip(api.reader().revisions(&traces).await) {
             errors
                 .extend(revisions?.is_empty().then(|| json!({"msg": "trace not found", "traceID": trace.to_string()})));
         }
-        Found { traces, caveat: None }
+        Found { traces, caveat: None, has_more: false }
     };
     errors.extend(caveat.as_ref().map(caveat_as_error));
     let errors = if errors.is_empty() { Value::Null } else { errors.into() };
@@ -125,18 +129,18 @@ async fn services(api: State<Api>) -> Result<Json<Value>, Error> {
 async fn operation_names(api: State<Api>, Path(path): Path<String>) -> Result<Json<Value>, Error> {
     let service =
         path.strip_suffix("/operations").ok_or_else(|| Failure::bad("ask for /services/{name}/operations"))?;
-    let Listed { items, caveat } = api.operations(service).await?;
+    let Listed { items, shortfall } = api.operations(service).await?;
     let names: BTreeSet<String> = items.into_iter().map(|(name, _)| name).collect();
-    Ok(listed(Listed { items: names.into_iter().collect(), caveat }))
+    Ok(listed(Listed { items: names.into_iter().collect(), shortfall }))
 }
 
 /// The operations that the parameters ask for, as both APIs show them.
 pub(super) async fn operations_asked(api: &Api, mut params: Params) -> Result<Listed<Value>, Failure> {
     let service = params.text("service")?.ok_or_else(|| Failure::bad("service is required"))?;
     let wanted = params.text("spanKind")?.or(params.text("span_kind")?);
-    let Listed { mut items, caveat } = api.operations(&service).await?;
+    let Listed { mut items, shortfall } = api.operations(&service).await?;
     items.retain(|(_, kind)| wanted.as_ref().is_none_or(|wanted| wanted == kind));
-    Ok(Listed { items: items.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind})).collect(), caveat })
+    Ok(Listed { items: items.iter().map(|(name, kind)| json!({"name": name, "spanKind": kind})).collect(), shortfall })
 }
 
 async fn operations(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
@@ -155,9 +159,9 @@ async fn dependencies(api: State<Api>, mut params: Params) -> Result<Json<Value>
     let count = |_: &Opened, census: &Census| {
         census.calls().for_each(|(caller, callee)| *calls.entry((caller.clone(), callee.clone())).or_default() += 1);
     };
-    let caveat = api.survey(Query { bounds, terms, limit: Some(MAX_LIMIT) }, count).await?;
+    let shortfall = api.survey(Query { bounds, terms, limit: Some(MAX_LIMIT) }, count).await?;
     calls.retain(|(parent, child), _| service.as_deref().is_none_or(|service| parent == service || child == service));
     let items =
         calls.iter().map(|((parent, child), count)| json!({"parent": parent, "child": child, "callCount": count}));
-    Ok(listed(Listed { items: items.collect(), caveat }))
+    Ok(listed(Listed { items: items.collect(), shortfall }))
 }

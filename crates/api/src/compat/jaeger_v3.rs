@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::census::{Census, Service};
 use super::jaeger::operations_asked;
-use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, durations, take_attributes};
+use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, Shortfall, durations, take_attributes};
 use super::viewable::{NeverEmpty, Strict};
 use super::warned::Warned;
 use crate::Api;
@@ -77,7 +77,7 @@ fn query(mut params: Params) -> Result<Query, Failure> {
 }
 
 async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {
-    let Found { traces, caveat } = api.find(query(params)?).await?;
+    let Found { traces, caveat, .. } = api.find(query(params)?).await?;
     if traces.is_empty() {
         return Err(Error(Failure::Absent { message: "No traces found".into(), body: Value::Null }));
     }
@@ -86,13 +86,17 @@ async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {
 
 async fn summaries(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
     let mut items = Vec::new();
-    let caveat = api.survey(query(params)?, |opened, census| items.push(summary(opened, census))).await?;
-    Ok(listed("summaries", Listed { items, caveat }))
+    let caveat = api.survey(query(params)?, |opened, census| items.push(summary(opened, census))).await?.caveat;
+    // The caller set the limit, so reaching it needs no warning.
+    Ok(listed("summaries", Listed { items, shortfall: Shortfall { caveat, ..Shortfall::default() } }))
 }
 
-fn listed<T: serde::Serialize>(name: &str, Listed { items, caveat }: Listed<T>) -> Json<Value> {
+fn listed<T: serde::Serialize>(name: &str, Listed { items, shortfall }: Listed<T>) -> Json<Value> {
     let mut body = json!({name: items});
-    caveat.into_iter().for_each(|caveat| body["warnings"] = json!([caveat]));
+    let warnings: Vec<String> = shortfall.caveat.into_iter().chain(shortfall.bounds).collect();
+    if !warnings.is_empty() {
+        body["warnings"] = json!(warnings);
+    }
     Json(body)
 }
 

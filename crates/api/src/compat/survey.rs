@@ -39,12 +39,29 @@ pub(super) struct Found {
     pub traces: Vec<TraceId>,
     /// Why matching traces may be missing.
     pub caveat: Option<String>,
+    /// The limit was reached, and older traces may match too.
+    pub has_more: bool,
 }
 
 pub(super) struct Listed<T> {
     pub items: Vec<T>,
+    pub shortfall: Shortfall,
+}
+
+/// Why a list may lack items.
+#[derive(Default)]
+pub(super) struct Shortfall {
     /// As [`Found::caveat`].
     pub caveat: Option<String>,
+    /// What was left unread on purpose.
+    pub bounds: Vec<String>,
+}
+
+impl Found {
+    fn shortfall(&self) -> Shortfall {
+        let bound = self.has_more.then(|| format!("only the newest {} traces were read", self.traces.len()));
+        Shortfall { caveat: self.caveat.clone(), bounds: bound.into_iter().collect() }
+    }
 }
 
 /// The bounds of a trace's duration. Jaeger takes a longest of zero for none.
@@ -83,6 +100,7 @@ impl Api {
     pub(super) async fn find(&self, Query { bounds, terms, limit }: Query) -> Result<Found, Unavailable> {
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
         let results = self.search(&bounds, &terms, Page::default(), limit, |opened| opened.trace).await?;
+        let has_more = results.next.is_some() && results.found.len() == limit;
         let out_of_time = results.searched_back_to_unix_ns.map(time_ns).map(|time| {
             format!("the search ran out of time and got back only to {time}: end its range there to go on")
         });
@@ -91,7 +109,7 @@ impl Api {
         let caveat = out_of_time.into_iter().chain(out_of_reach).reduce(|one, other| format!("{one}; {other}"));
         match caveat {
             Some(caveat) if results.found.is_empty() => Err(Unavailable(caveat)),
-            _ => Ok(Found { traces: results.found, caveat }),
+            _ => Ok(Found { traces: results.found, caveat, has_more }),
         }
     }
 
@@ -137,44 +155,42 @@ impl Api {
         Ok(([(header::CONTENT_TYPE, JSON)], send::body(client, reservation, pieces).await?).into_response())
     }
 
-    /// Calls `each` with the counts of every trace that the query finds. Returns [`Found::caveat`].
+    /// Calls `each` with the counts of every trace that the query finds.
     pub(super) async fn survey(
         &self,
         query: Query,
         mut each: impl FnMut(&Opened, &Census) + Send,
-    ) -> Result<Option<String>, Unavailable> {
-        let (Found { traces, caveat }, client) = (self.find(query).await?, Arc::default());
-        let mut traces = self.latest(traces).boxed();
+    ) -> Result<Shortfall, Unavailable> {
+        let (found, client) = (self.find(query).await?, Arc::default());
+        let (shortfall, mut traces) = (found.shortfall(), self.latest(found.traces).boxed());
         while let Some(opened) = traces.try_next().await? {
             let bytes = Window::default().memory_bytes(&opened) + opened.outline.spans * Census::BYTES_PER_SPAN;
             let (_reservation, mut census) = (self.trace_memory.reserve(&client, bytes).await?, Census::default());
             walk(&opened, usize::MAX, |service, span| census.add(service, span)).await?;
             each(&opened, &census);
         }
-        Ok(caveat)
+        Ok(shortfall)
     }
 
-    /// Calls `each` with the first spans of the newest traces that have the terms. Returns [`Found::caveat`].
-    async fn sample(
-        &self,
-        terms: Terms,
-        mut each: impl FnMut(&Text, &[u8]) + Send,
-    ) -> Result<Option<String>, Unavailable> {
+    /// Calls `each` with the first spans of the newest traces that have the terms.
+    async fn sample(&self, terms: Terms, mut each: impl FnMut(&Text, &[u8]) + Send) -> Result<Shortfall, Unavailable> {
         let found = self.find(Query { bounds: Bounds::default(), terms, limit: Some(SURVEYED_TRACES) }).await?;
-        let mut traces = self.latest(found.traces).boxed();
+        let (mut shortfall, mut traces, mut is_cut) = (found.shortfall(), self.latest(found.traces).boxed(), false);
         while let Some(opened) = traces.try_next().await? {
             walk(&opened, SPANS_IN_SEARCH, &mut each).await?;
+            is_cut |= opened.outline.spans > SPANS_IN_SEARCH as u64;
         }
-        Ok(found.caveat)
+        shortfall.bounds.extend(is_cut.then(|| format!("only the first {SPANS_IN_SEARCH} spans of a trace were read")));
+        Ok(shortfall)
     }
 
     /// The services that the fleet has registered, and those of recent traces.
     pub(super) async fn services(&self) -> Result<Listed<Text>, Unavailable> {
         let hosts = self.store.fleet().await?.hosts;
         let mut services: BTreeSet<Text> = hosts.into_iter().flat_map(|host| host.entry.info.services).collect();
-        let caveat = self.sample(Terms::default(), |service, _| _ = services.insert(service.clone())).await?;
+        let shortfall = self.sample(Terms::default(), |service, _| _ = services.insert(service.clone())).await?;
         services.remove("");
-        Ok(Listed { items: services.into_iter().collect(), caveat })
+        Ok(Listed { items: services.into_iter().collect(), shortfall })
     }
 
     /// The (name, kind) of a service's spans in its recent traces, and of the operations that have a threshold.
@@ -184,12 +200,12 @@ impl Api {
             let head = (of == service).then(|| SpanHead::scan(span));
             operations.extend(head.map(|head| (String::from_utf8_lossy(head.name).into(), kind_name(head.kind))));
         };
-        let caveat = self.sample(Terms { service: Some(service.into()), ..Terms::default() }, collect).await?;
+        let shortfall = self.sample(Terms { service: Some(service.into()), ..Terms::default() }, collect).await?;
         for threshold in self.store.fleet().await?.thresholds {
             if threshold.service == service && operations.iter().all(|(name, _)| name != threshold.operation.as_str()) {
                 operations.insert((threshold.operation.into(), "server"));
             }
         }
-        Ok(Listed { items: operations.into_iter().collect(), caveat })
+        Ok(Listed { items: operations.into_iter().collect(), shortfall })
     }
 }

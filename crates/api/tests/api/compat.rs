@@ -240,3 +240,30 @@ async fn lists_from_a_search_that_was_not_whole_say_so() {
         assert!(errors.contains("could not reach 1 of"), "{list}: {errors}");
     }
 }
+
+#[tokio::test]
+async fn lists_that_come_from_only_some_traces_say_so() {
+    let node = Node::start().await;
+    let quotes = |traces: std::ops::RangeInclusive<u64>| {
+        node.put(&traces.map(|it| seal(it, 0, vec![group("h", "gateway", [span(1, 0, "quote")])])).collect::<Vec<_>>())
+    };
+    let check = async |lists: &[&str], expected: Option<&str>| {
+        for list in lists {
+            let answer = node.ok(&format!("/jaeger/api/{list}")).await;
+            assert_eq!(answer["warnings"], json!(expected.map(|warning| [warning])), "{list}");
+            assert_eq!(answer["errors"], Value::Null, "Grafana shows nothing of a list that has errors");
+        }
+    };
+    let names = ["services", "v3/services", "services/gateway/operations", "v3/operations?service=gateway"];
+    let calls = ["dependencies?endTs=1800000100000"];
+    quotes(1..=200);
+    check(&names, None).await;
+    quotes(201..=1000);
+    check(&names, Some("only the newest 200 traces were read")).await;
+    check(&calls, None).await;
+    quotes(1001..=1001);
+    check(&calls, Some("only the newest 1000 traces were read")).await;
+
+    node.put(&[seal(2000, 0, vec![group("h", "rates", (1..=5001).map(|id| span(id, 0, "step")))])]);
+    check(&["operations?service=rates"], Some("only the first 5000 spans of a trace were read")).await;
+}
