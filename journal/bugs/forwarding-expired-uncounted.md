@@ -6,20 +6,27 @@
 
 **Cause.** The store skips expired commits without a word, and the forwarder only logged the few that it met half expired.
 
-**Fix.** Comparing the cursor with the oldest position does not work, since the log also holds notes, and an idle shard would seem to
-lose something. So while the sender is stuck, a second task counts the revisions ahead of it, one number for each 32 commits. What the
-sender never meets has expired, and goes in `expired_revisions`.
+**First fix, since replaced.** While the sender was stuck, a second task counted the revisions ahead of it, and what the sender never met had expired.
+Its first version counted some twice. A tester then found that requests in the outbox outlived their traces, so that a restart lost them uncounted, and
+that the lag showed zero while a commit could not be read. With those mended, it still missed what expired while no node forwarded the shard: with a
+retention of 20 s and a node paused every 13 s, 30%. Counts in one leader's memory cannot cover a change of leader.
 
-The first version counted some twice: the counting task closed a page that the sender had already fetched, and the sender then found
-the same traces expired. It now leaves those pages to the sender.
+**Fix.** The order is turned round. A replica on a node that forwards deletes an expired commit only once the replicated cursor has passed it
+(`replica/unforwarded.rs`). The sender passes expired commits without the backend, and counts them. So any leader finds them, and the counting task is gone.
 
-A tester of that fix found a hole. Requests in the outbox outlived their traces' expiry, and a restart then lost them uncounted. A request
-is now dropped, and its revisions are counted, as soon as all its commits have expired.
+Two ways for that to fill a disk are closed: the hold ends when the disk is full, and after five minutes with no word from a forwarder, as when the leader has none.
+A sender whose waiting request is only partly expired repeats its cursor, so that it counts as heard.
 
-**Tests.** `revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly. `a_revision_that_expires_in_the_outbox_is_counted_at_once`.
+**Wrong guesses.** Holding back the horizon, and not the deletion, leaves the same hole between the two. Moving an idle shard's cursor up to the horizon never settles, since
+saving the cursor is itself an entry that moves the horizon. So the replica looks for the first commit after the cursor.
+The first test, on one node, passed without the fix: the forwarder won the race by a fraction of a second.
 
-A tester of forwarding also read that the lag showed zero while a commit could not be read. That commit now counts as waiting: `a_commit_that_cannot_be_read_shows_in_the_lag`.
+The change showed one more miscount. A request's range of commits included the commit that was being read when the request was sent, so a trace with
+revisions in both was counted as expired and also sent. The range now ends at the last commit with spans in the request.
 
-**Cost, and what is left.** A backlog's heads are read twice. What expires while no node leads the shard, or in a new leader's first seconds, is not counted. With a retention of 20 s
-and a node paused every 13 s, that was 30%. A fix needs the store to keep a running count of revisions beside its cursor, and was not tried. Test:
-`known_issue_a_revision_that_expires_while_no_node_forwards_is_counted`.
+**Tests.** `traces_that_expire_while_no_node_forwards_them_are_counted_and_then_deleted`, on three store nodes, counted 24 of 30 without the fix.
+`revisions_that_expire_unsent_are_counted` demands that sent and expired add up exactly. Also `a_revision_that_expires_in_the_outbox_is_counted_at_once`,
+`a_revision_that_expires_while_no_node_forwards_is_counted` and `a_commit_that_cannot_be_read_shows_in_the_lag`. Three of these run on a stand-in for the store, which now hides
+expired commits as the real one does, where it had deleted them.
+
+**Cost.** While a backlog expires, its segments are deleted a second or two later, or up to five minutes later if the nodes' settings differ.

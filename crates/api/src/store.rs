@@ -175,7 +175,7 @@ pub trait Store: Send + Sync + 'static {
     /// it can, and the next if one fails.
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable>;
 
-    /// Records, for every replica, that the shard's commits up to `position` have been forwarded.
+    /// Records, for every replica, that the shard's commits up to `position` have been forwarded or counted as expired.
     async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable>;
 
     /// Commits a manual trigger, and one for each related trace.

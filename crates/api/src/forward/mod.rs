@@ -4,7 +4,6 @@
 //! taken them. The store's log is the queue, so a slow backend costs little memory and holds up nothing.
 
 mod backend;
-mod backlog;
 mod labelled;
 mod outbox;
 mod progress;
@@ -17,11 +16,10 @@ use std::time::Duration;
 
 use backend::Backend;
 pub use backend::Config;
-use backlog::Backlog;
 use futures::future::join_all;
 use progress::Progress;
 pub(crate) use progress::{export, status};
-use sender::{COMMITS_AT_ONCE, Sender, Shard, revisions_in};
+use sender::{Sender, Shard};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -41,10 +39,6 @@ pub(crate) struct Forwarder {
     progress: Mutex<Progress>,
 }
 
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
-}
-
 /// This node's replica of the shard, while it leads.
 fn led(api: &Api, shard: u32) -> Option<Replica> {
     api.store.replicas().into_iter().find(|replica| replica.shard == shard && replica.leads)
@@ -56,7 +50,7 @@ impl Forwarder {
     }
 
     fn progress(&self) -> MutexGuard<'_, Progress> {
-        locked(&self.progress)
+        self.progress.lock().expect("no holder panics")
     }
 
     /// Returns after `shutdown`, once each shard has been handed over.
@@ -73,8 +67,7 @@ impl Forwarder {
         let mut cursor = 0;
         while let Some(Replica { forwarded, .. }) = shutdown.run_until_cancelled(take_over(api, number)).await {
             cursor = forwarded.max(cursor);
-            let backlog = Backlog::new(cursor).into();
-            let shard = Shard { forwarder: self, api, number, cursor: cursor.into(), backlog };
+            let shard = Shard { forwarder: self, api, number, cursor: cursor.into(), holds_expired: false.into() };
             shard.lead(forwarded, shutdown.child_token()).await;
             cursor = shard.cursor.into_inner();
             self.progress().waiting_since_unix_us.remove(&number);
@@ -115,37 +108,20 @@ impl Shard<'_> {
             () = Sender::new(self).run(&stop) => {}
             () = stepping_down => {}
             () = saving => {}
-            () = self.count_backlog() => {}
         }
         timeout(HANDOVER_STEP, self.save(&mut saved)).await.ok();
     }
 
     fn expired_through(&self) -> u64 {
-        led(self.api, self.number).map_or(0, |replica| replica.oldest_position.saturating_sub(1))
+        led(self.api, self.number).map_or(0, |replica| replica.horizon)
     }
 
+    /// The store keeps expired commits that are after the cursor, for as long as it goes on being saved.
     async fn save(&self, saved: &mut u64) {
         let cursor = self.cursor.load(Relaxed);
-        if *saved < cursor && self.api.store.set_forwarded(self.number, cursor).await.is_ok() {
+        let is_due = self.holds_expired.swap(false, Relaxed) || *saved < cursor;
+        if is_due && self.api.store.set_forwarded(self.number, cursor).await.is_ok() {
             *saved = cursor;
-        }
-    }
-
-    /// While the sender is behind, counts the commits ahead of it, and those that expire before it gets to them.
-    async fn count_backlog(&self) {
-        loop {
-            let counted_through = locked(&self.backlog).counted_through();
-            sleep(SAVE_INTERVAL).await;
-            let expired = locked(&self.backlog).expire_through(self.expired_through());
-            self.forwarder.progress().note_expired(expired);
-            while self.cursor.load(Relaxed) < counted_through {
-                let after = locked(&self.backlog).counted_through();
-                let Ok(commits) = self.api.store.commits(self.number, after, COMMITS_AT_ONCE).await else { break };
-                locked(&self.backlog).count(commits.iter().map(revisions_in));
-                if commits.len() < COMMITS_AT_ONCE {
-                    break;
-                }
-            }
         }
     }
 }

@@ -1,8 +1,7 @@
 //! Reads one shard's commits in order, and sends their new spans.
 
 use std::collections::{BTreeMap, HashSet};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use backtrail_model::TraceId;
@@ -11,18 +10,17 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::backlog::Backlog;
 use super::labelled::{Labelled, probe};
 use super::outbox::{Origin, Outbox, Request, new_backoff};
 use super::request::{count_spans, each_field, traces_in};
-use super::{Forwarder, IDLE_INTERVAL, locked};
+use super::{Forwarder, IDLE_INTERVAL};
 use crate::reader::ahead;
 use crate::spans::{self, Window};
 use crate::{Api, Commit, Revision, Unavailable};
 
 /// Requests stay well under the 4 MiB that many backends allow, unless a single span is larger.
 const BATCH_BYTES: usize = 1 << 20;
-pub(super) const COMMITS_AT_ONCE: usize = 32;
+const COMMITS_AT_ONCE: usize = 32;
 const TRACES_AHEAD: usize = 16;
 /// A failed request may hang each time, so a backlog gets this many times as long as sending it again took.
 const BACKLOG_SHARE: u32 = 3;
@@ -34,18 +32,21 @@ pub(super) struct Shard<'a> {
     pub number: u32,
     /// The backend has taken every commit up to this position.
     pub cursor: AtomicU64,
-    pub backlog: Mutex<Backlog>,
+    /// A request that waits has spans of an expired commit, and of later ones.
+    pub holds_expired: AtomicBool,
 }
 
 pub(super) struct Sender<'a> {
     shard: &'a Shard<'a>,
     outbox: Outbox,
-    /// Spans that have not been sent once, and the first commit among them.
+    /// Spans that have not been sent once, and the first and last commit among them.
     batch: Vec<u8>,
     batch_origin: Option<Origin>,
-    /// The commit that is being read or could not be, and the last whose reading has begun.
-    reading: Option<Origin>,
     last_position: u64,
+    /// The commit that is being read or could not be.
+    reading: Option<Origin>,
+    /// The last commit that has been read.
+    read_through: u64,
     /// By position, the trace of each revision that has been read and is after the cursor.
     unconfirmed: BTreeMap<u64, Vec<TraceId>>,
 }
@@ -53,7 +54,8 @@ pub(super) struct Sender<'a> {
 impl<'a> Sender<'a> {
     pub fn new(shard: &'a Shard<'a>) -> Self {
         let (outbox, batch, unconfirmed) = (Outbox::new(Instant::now()), Vec::new(), BTreeMap::new());
-        Self { shard, outbox, batch, batch_origin: None, reading: None, last_position: 0, unconfirmed }
+        let read_through = shard.cursor.load(Relaxed);
+        Self { shard, outbox, batch, batch_origin: None, reading: None, last_position: 0, read_through, unconfirmed }
     }
 
     /// Once told to stop, it ends at a commit's end, so that the next leader sends nothing twice.
@@ -84,14 +86,12 @@ impl<'a> Sender<'a> {
 
     /// Reads some commits, and says whether more are waiting.
     async fn step(&mut self, stop: &CancellationToken) -> Result<bool, Unavailable> {
-        let Shard { api, number, backlog, forwarder, .. } = self.shard;
-        let after = locked(backlog).read_through();
-        let commits = api.store.commits(*number, after, COMMITS_AT_ONCE).await?;
+        let Shard { api, number, forwarder, .. } = self.shard;
+        let commits = api.store.commits(*number, self.read_through, COMMITS_AT_ONCE).await?;
         self.reading = None;
-        locked(backlog).fetch(commits.iter().map(revisions_in));
         for commit in commits.iter().take_while(|_| !stop.is_cancelled()) {
             let origin = Origin { position: commit.position, committed_unix_us: commit.committed_unix_us };
-            (self.reading, self.last_position) = (Some(origin), origin.position);
+            self.reading = Some(origin);
             self.unconfirmed.insert(origin.position, Vec::new());
             self.confirm();
             let unsent = self.batch.len();
@@ -100,10 +100,8 @@ impl<'a> Sender<'a> {
                 self.batch.truncate(if self.batch_origin == Some(origin) { 0 } else { unsent });
                 self.unconfirmed.remove(&origin.position);
             })?;
-            self.reading = None;
-            let sealed = commit.sealed.len() as u64;
-            let expired = locked(backlog).read(commit.position, sealed) + sealed - revisions;
-            forwarder.progress().note_expired(expired);
+            (self.reading, self.read_through) = (None, commit.position);
+            forwarder.progress().note_expired(commit.sealed.len() as u64 - revisions);
             // Otherwise the cursor could not pass this commit until the next batch was full.
             if has_sent {
                 self.flush().await;
@@ -115,6 +113,9 @@ impl<'a> Sender<'a> {
     /// Adds what is new in a commit to the batch. Returns how many of its revisions had not expired, and whether a
     /// full batch was sent.
     async fn add(&mut self, commit: &Commit, origin: Origin) -> Result<(u64, bool), Unavailable> {
+        if commit.position <= self.shard.expired_through() {
+            return Ok((0, false));
+        }
         let (seals, reader) = (commit.seals()?, self.shard.api.reader());
         let traces: Vec<TraceId> = seals.iter().map(|(entry, _)| entry.trace).collect();
         let found = reader.revisions(&traces).await;
@@ -144,6 +145,7 @@ impl<'a> Sender<'a> {
                         has_sent = true;
                     }
                     self.batch_origin.get_or_insert(origin);
+                    self.last_position = origin.position;
                     self.batch.extend_from_slice(resource_spans);
                 }
             }
@@ -189,13 +191,14 @@ impl<'a> Sender<'a> {
         if self.outbox.oldest().is_none() {
             return;
         }
-        let mut expired = 0;
-        for request in self.outbox.take_through(self.shard.expired_through()) {
+        let (horizon, mut expired) = (self.shard.expired_through(), 0);
+        for request in self.outbox.take_through(horizon) {
             let unsent: HashSet<TraceId> = traces_in(&request.body).collect();
             for (_, traces) in self.unconfirmed.range_mut(request.positions()) {
                 expired += traces.extract_if(.., |trace| unsent.contains(trace)).count() as u64;
             }
         }
+        self.shard.holds_expired.fetch_or(self.outbox.oldest().is_some_and(|it| it.position <= horizon), Relaxed);
         self.shard.forwarder.progress().note_expired(expired);
         self.confirm();
     }
@@ -235,8 +238,4 @@ impl<'a> Sender<'a> {
             None => progress.waiting_since_unix_us.remove(&self.shard.number),
         };
     }
-}
-
-pub(super) fn revisions_in(commit: &Commit) -> (u64, u64) {
-    (commit.position, commit.sealed.len() as u64)
 }

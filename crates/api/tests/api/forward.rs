@@ -172,7 +172,7 @@ async fn a_revision_that_expires_in_the_outbox_is_counted_at_once() {
     backend.lock().unwrap().failing_with = Some(StatusCode::SERVICE_UNAVAILABLE);
     let position = node.put(&[one(1, 0, "a")]);
     until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
-    node.store.expire_through(position);
+    node.store.hide_through(position);
     until(async || node.ok("/api/v1/forwarding").await["expired_revisions"] == 1).await;
     assert_eq!(node.ok("/api/v1/forwarding").await["revisions"], 0);
 }
@@ -291,11 +291,7 @@ async fn revisions_that_expire_unsent_are_counted() {
     let put = |base| node.put(&[seal(1, base as u32, vec![group("h", "s", [large(base + 1)])])]);
     let last = (0..REVISIONS).map(put).max().unwrap();
     until(async || node.ok("/api/v1/forwarding").await["retries"] != 0).await;
-    // The backlog is counted in its second round of a second. These timers are on the same thread, and slip with it.
-    for _ in 0..4 {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    node.store.expire_through(last);
+    node.store.hide_through(last);
     backend.lock().unwrap().failing_with = None;
     until(async || {
         let status = node.ok("/api/v1/forwarding").await;
@@ -316,16 +312,15 @@ async fn a_commit_that_cannot_be_read_shows_in_the_lag() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: it is counted nowhere")]
-async fn known_issue_a_revision_that_expires_while_no_node_forwards_is_counted() {
+async fn a_revision_that_expires_while_no_node_forwards_is_counted() {
     let (node, config, backend) = start().await;
     node.store.state().is_follower = true;
     let node = node.restart(config).await;
-    node.store.expire_through(node.put(&[one(1, 0, "a")]));
+    node.store.hide_through(node.put(&[one(1, 0, "a")]));
     node.store.state().is_follower = false;
     node.put(&(2..20).map(|trace| one(trace, 0, "b")).collect::<Vec<_>>());
     assert_eq!(taken(&backend, 18).await, ["b"; 18]);
-    assert!(node.ok("/api/v1/forwarding").await["expired_revisions"] == 1, "KNOWN ISSUE: it is counted nowhere");
+    assert_eq!(node.ok("/api/v1/forwarding").await["expired_revisions"], 1);
 }
 
 #[tokio::test]

@@ -49,6 +49,8 @@ pub struct Context {
     pub(super) wall_clock: WallClock,
     pub(super) time: Mutex<TimeMemory>,
     pub rebuild_after: Duration,
+    /// This node forwards the shards that it leads.
+    pub forwards: bool,
     max_disk: u64,
     pub started: Instant,
     /// The node has been told to stop. It takes part until `stopping`.
@@ -93,6 +95,7 @@ impl Context {
             wall_clock: config.wall_clock.clone(),
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
             rebuild_after: config.rebuild_after,
+            forwards: config.api.forward_to.is_some(),
             max_disk: config.max_disk.unwrap_or(u64::MAX),
             started: Instant::now(),
             parting: CancellationToken::new(),

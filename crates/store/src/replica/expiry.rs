@@ -153,7 +153,7 @@ impl Replica {
     /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
     pub(super) fn spent(&self) -> Option<LogId> {
         let deletable = || self.expiring.deletable(Instant::now(), self.context.poll_clocks().agreement.retention);
-        self.log.last_closed(if self.index.is_some() { deletable() } else { u64::MAX })
+        self.log.last_closed(if self.index.is_some() { deletable().min(self.released()) } else { u64::MAX })
     }
 
     /// Keeps a shard's expiry moving, for as long as the replica runs.
@@ -165,6 +165,7 @@ impl Replica {
                 continue;
             }
             self.follow_leaders_horizon();
+            self.release_forwarded().await;
             self.propose_horizon(&mut examined).await.ok();
         }
     }

@@ -20,6 +20,7 @@ mod storage;
 #[cfg(test)]
 mod storage_tests;
 mod succession;
+mod unforwarded;
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -54,6 +55,7 @@ pub struct Replica {
     index: Option<Index>,
     pub fleet: Mutex<FleetState>,
     pub forwarded: AtomicU64,
+    unforwarded: unforwarded::Unforwarded,
     expiring: expiry::Expiring,
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
@@ -185,7 +187,7 @@ impl Replica {
             Note::Void(head) => self.index.iter().for_each(|index| index.make_void(head)),
             Note::Lost => self.lost.store(position, Relaxed),
             Note::Body => self.expiring.may_hold_body(position),
-            Note::Forwarded(position) => _ = self.forwarded.fetch_max(position, Relaxed),
+            Note::Forwarded(position) => self.note_forwarded(position),
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),

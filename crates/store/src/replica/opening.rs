@@ -78,6 +78,7 @@ impl Replica {
             index,
             fleet: <_>::default(),
             forwarded: progress.forwarded.into(),
+            unforwarded: <_>::default(),
             expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
             lost: progress.lost.into(),

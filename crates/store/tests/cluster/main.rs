@@ -5,6 +5,7 @@ mod clocks;
 mod damage;
 mod expiry;
 mod faults;
+mod forwarding;
 mod harness;
 mod identity;
 mod known_limits;

@@ -1,0 +1,39 @@
+//! What a store that forwards does about traces that expire unsent.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use tokio::net::TcpListener;
+
+use crate::harness::{Cluster, SHARDS, until};
+
+const TRACES: u64 = 30;
+
+#[tokio::test]
+async fn traces_that_expire_while_no_node_forwards_them_are_counted_and_then_deleted() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.writer().store(TRACES as usize).await;
+    cluster.settle().await;
+    let backend = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", backend.local_addr().unwrap());
+    tokio::spawn(axum::serve(backend, axum::Router::new().fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
+
+    // The first node leads a shard, and does not forward it.
+    let mut segments: Vec<Vec<PathBuf>> = Vec::new();
+    for node in 0..3 {
+        cluster.stop(node).await;
+        segments.push((0..SHARDS).flat_map(|shard| cluster.logs(node, shard)).collect());
+        cluster.stores[node].config.api.forward_to = (node > 0).then(|| url.parse().unwrap());
+        cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+    }
+    let is_deleted = |node: usize| segments[node].iter().all(|segment| !segment.exists());
+    (0..3).for_each(|node| cluster.run(node));
+    until("the first node has deleted them", async || is_deleted(0)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.stop(0).await;
+
+    until("the others have too", async || is_deleted(1) && is_deleted(2)).await;
+    let counted = cluster.total("forward_expired_revisions_total").await;
+    assert!(counted >= TRACES, "only {counted} were counted");
+}
