@@ -9,4 +9,8 @@ The index then hides its entries, and the commit lists no seals, so indexing and
 
 **Test.** `traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search`.
 
-**Cost, and what is left.** The read or search that finds the loss can still fail once. Counts of kinds and the ledger still include such a trace.
+**A second pass,** after a tester's script still failed and a reading of the fix. The search that found the loss listed the shard as unreachable, counts of kinds still included the traces,
+and they read `unknown`, also where an abandon had lost the body of an acknowledged trace or a later revision was intact. Now a failed read looks the trace up again, the search index passes over void rows,
+and such a trace or revision reads `maybe_lost`. A later revision is not served without the lost one, since it has only the spans that it added. The same test checks all three.
+
+**What is left.** The ledger still counts such a trace as stored.

@@ -58,21 +58,43 @@ fn ids(headers: &HeaderMap, body: &[u8]) -> Result<Vec<TraceId>, Failure> {
 pub(crate) async fn status(api: State<Api>, headers: HeaderMap, body: Bytes) -> Result<Response, Failure> {
     let traces = ids(&headers, &body)?;
     if is_json(&headers) {
-        let found = api.reader().revisions(&traces).await;
-        let traces: Vec<Value> = traces.into_iter().zip(found).map(status_in_json).collect();
-        return Ok(Json(json!({"traces": traces})).into_response());
+        return Ok(Json(json!({"traces": statuses_in_json(&api.reader(), &traces).await})).into_response());
     }
     let pair = |glance: Glance| [glance.revisions.min(255) as u8, glance.complete.into()];
     let bytes = api.store.glance(&traces).await.into_iter().flat_map(|glance| glance.map_or(CANNOT_KNOW, pair));
     Ok((BINARY, bytes.collect::<Vec<u8>>()).into_response())
 }
 
-fn status_in_json((trace, found): (TraceId, Result<Vec<Revision>, Unavailable>)) -> Value {
-    let state = found.as_ref().map_or("unavailable", |all| if all.is_empty() { "absent" } else { "stored" });
+async fn statuses_in_json(reader: &Reader, traces: &[TraceId]) -> Vec<Value> {
+    let found: Vec<_> = traces.iter().copied().zip(reader.revisions(traces).await).collect();
+    let absent = found.iter().filter(|(_, all)| all.as_ref().is_ok_and(Vec::is_empty)).map(|(trace, _)| *trace);
+    let mut losses = reader.may_have_lost(&Vec::from_iter(absent)).await.into_iter();
+    let status = |(trace, found): (TraceId, Result<Vec<Revision>, Unavailable>)| {
+        let state = match &found {
+            Ok(all) if !all.is_empty() => "stored",
+            Ok(_) if let Some(Ok(is_lost)) = losses.next() => {
+                if is_lost {
+                    "maybe_lost"
+                } else {
+                    "absent"
+                }
+            }
+            _ => "unavailable",
+        };
+        status_in_json(trace, state, &found.unwrap_or_default())
+    };
+    found.into_iter().map(status).collect()
+}
+
+fn status_in_json(trace: TraceId, state: &str, revisions: &[Revision]) -> Value {
     let show =
         |revision: &Revision| json!({"complete": revision.complete, "stored_at": time_us(revision.committed_unix_us)});
-    let revisions: Vec<Value> = found.unwrap_or_default().iter().map(show).collect();
-    json!({"trace_id": trace.to_string(), "state": state, "revisions": revisions})
+    let mut status =
+        json!({"trace_id": trace.to_string(), "state": state, "revisions": Vec::from_iter(revisions.iter().map(show))});
+    if revisions.last().is_some_and(|last| last.may_have_lost_next) {
+        status["maybe_lost_revisions"] = true.into();
+    }
+    status
 }
 
 pub(crate) async fn traces(

@@ -17,7 +17,7 @@ use crate::{Api, Fleet, FleetHost, Stretch};
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
 /// An idle agent reports every 10 s, and its report takes a while to be committed.
-const SILENT_AFTER_MS: u64 = 15_000;
+pub const SILENT_AFTER_MS: u64 = 15_000;
 
 /// What this node has seen of the fleet's ledger.
 #[derive(Default)]

@@ -15,6 +15,8 @@ pub(crate) struct Summary {
     /// Given in place of a latest revision that cannot be known.
     #[serde(skip_serializing_if = "Option::is_none")]
     readable_revisions: Option<usize>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    maybe_lost_revisions: bool,
     stored_at: String,
     complete: bool,
     verdict: Verdict,
@@ -86,6 +88,7 @@ impl Summary {
             revision: opened.revision(),
             latest_revision: opened.latest_revision,
             readable_revisions: opened.latest_revision.is_none().then_some(opened.readable_revisions),
+            maybe_lost_revisions: opened.may_have_lost_revisions,
             stored_at: time_us(opened.revisions[opened.revision() - 1].committed_unix_us),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,

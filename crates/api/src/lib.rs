@@ -27,10 +27,14 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use backtrail_node::Metrics;
 use bytes::Bytes;
+pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
-pub use store::{Absence, Commit, Fleet, FleetHost, Glance, Replica, Revision, Store, Stored, Stretch, Unavailable};
+pub use store::{
+    Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Store, Stored, Stretch,
+    Unavailable,
+};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;

@@ -17,7 +17,9 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
-use crate::{Absence, Revision, Store, Stored, Unavailable};
+use crate::head::warnings;
+use crate::json::time_us;
+use crate::{Absence, BlindSpots, Revision, Store, Stored, Stretch, Unavailable};
 
 /// Work on more bytes than this leaves the threads that the store's replication shares.
 const INLINE_BYTES: usize = 128 << 10;
@@ -66,6 +68,8 @@ pub(crate) struct Opened {
     /// `None` unless a quorum has confirmed it. There are at least `readable_revisions`.
     pub latest_revision: Option<usize>,
     pub readable_revisions: usize,
+    /// See [`Revision::may_have_lost_next`].
+    pub may_have_lost_revisions: bool,
     pub evidence: Evidence,
     pub outline: Outline,
     /// This revision is the last.
@@ -101,6 +105,17 @@ impl Reader {
 
     pub async fn revisions(&self, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
         self.by_shard(traces, |shard, traces| async move { self.store.revisions(shard, &traces).await }).await
+    }
+
+    /// For traces that have no revision, whether one may have been lost.
+    pub async fn may_have_lost(&self, traces: &[TraceId]) -> Vec<Result<bool, Unavailable>> {
+        let ask = |shard, traces: Vec<TraceId>| async move {
+            match self.store.may_have_lost(shard, &traces).await {
+                Ok(all) => all.into_iter().map(Ok).collect(),
+                Err(problem) => vec![Err(problem); traces.len()],
+            }
+        };
+        self.by_shard(traces, ask).await
     }
 
     /// Each trace's revisions, or why it has none.
@@ -164,7 +179,19 @@ impl Reader {
 
     pub async fn find(&self, trace: TraceId, wanted: Wanted) -> Result<Opened, Failure> {
         let revisions = self.look_up(&[trace], wanted).await.remove(0)?;
-        self.choose(trace, revisions, wanted).await
+        match self.choose(trace, revisions, wanted).await {
+            // The read itself may have shown the store that a revision is lost.
+            Err(Failure::Unavailable(_)) if self.has_lost_part(trace).await => {
+                self.choose(trace, self.look_up(&[trace], wanted).await.remove(0)?, wanted).await
+            }
+            opened => opened,
+        }
+    }
+
+    /// Whether the store has no revision of a trace that had one, or may have lost a later one.
+    pub async fn has_lost_part(&self, trace: TraceId) -> bool {
+        let revisions = self.revisions(&[trace]).await.remove(0);
+        revisions.is_ok_and(|all| all.last().is_none_or(|last| last.may_have_lost_next))
     }
 
     /// Opens one of a stored trace's revisions, or says that there is no such one.
@@ -177,6 +204,10 @@ impl Reader {
             return Err(Unavailable(format!("a lost log entry may have held its revision {}", all.len() + 1)).into());
         }
         match wanted {
+            Wanted::Number(_) if wants_later && all.last().is_some_and(|last| last.may_have_lost_next) => {
+                let why = format!("it has {} revisions, and the store may have lost later ones", all.len());
+                Err(Failure::absent(trace, "maybe_lost", &why, json!({"readable_revisions": all.len()})))
+            }
             Wanted::Number(number) if !(1..=all.len()).contains(&number) => {
                 let why = format!("its latest revision is {}", all.len());
                 Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": all.len()})))
@@ -192,7 +223,9 @@ impl Reader {
     /// Opens revision `number`, from 1, which must be among `all`.
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
         let readable_revisions = all.len();
-        let latest_revision = all.iter().all(|revision| !revision.is_unconfirmed).then_some(readable_revisions);
+        let may_have_lost_revisions = all.last().is_some_and(|last| last.may_have_lost_next);
+        let is_confirmed = !may_have_lost_revisions && all.iter().all(|revision| !revision.is_unconfirmed);
+        let latest_revision = is_confirmed.then_some(readable_revisions);
         all.truncate(number);
         let mut seal = self.content(trace, all[number - 1].seal).await?;
         let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
@@ -207,6 +240,7 @@ impl Reader {
             trace,
             latest_revision,
             readable_revisions,
+            may_have_lost_revisions,
             evidence,
             outline,
             revisions: all,
@@ -244,13 +278,35 @@ impl Reader {
 fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> Failure {
     match absence {
         Absence::Unknown => Failure::absent(trace, "unknown", "no trigger for it is known", json!({})),
+        Absence::UnknownDespite(BlindSpots { stretches, stretch_count, unnamed_refusals_until_unix_ms }) => {
+            let time = |unix_ms: u64| time_us(unix_ms.saturating_mul(1000));
+            let show = |(host, it): &(Text, Stretch)| json!({"host": host, "from": it.from_unix_ms.map(time), "to": time(it.to_unix_ms)});
+            let until = unnamed_refusals_until_unix_ms.map(time);
+            let unreported = stretches.first().map(|(host, _)| {
+                let others = if *stretch_count > 1 {
+                    format!(" or in {} other outages", stretch_count - 1)
+                } else {
+                    String::new()
+                };
+                format!("have gone unreported in an outage of {host}{others}")
+            });
+            let unnamed =
+                until.as_ref().map(|until| format!("be among refusals up to {until} whose IDs were not kept"));
+            let caveat = format!("one may {}", Vec::from_iter(unreported.into_iter().chain(unnamed)).join(", or "));
+            let fields = json!({
+                "caveat": caveat, "unreported": Vec::from_iter(stretches.iter().map(show)),
+                "unreported_count": stretch_count, "unnamed_refusals_until": until,
+            });
+            Failure::absent(trace, "unknown", &format!("no trigger for it is known, but {caveat}"), fields)
+        }
         Absence::Pending => Failure::absent(trace, "pending", "it is still being collected", json!({})),
         Absence::Awaiting(hosts) => {
             let why = format!("no host that answers has it, but a silent one may ({})", hosts.join(", "));
             Failure::absent(trace, "pending", &why, json!({"awaited_hosts": hosts}))
         }
         Absence::MaybeLost => {
-            let why = "no trigger for it is known, but it may have been lost with the store nodes that were abandoned";
+            let why =
+                "no trigger for it is known, but it may have been lost with abandoned store nodes or in a restore";
             Failure::absent(trace, "maybe_lost", why, json!({}))
         }
         Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
@@ -265,6 +321,15 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
 impl Opened {
     pub fn revision(&self) -> usize {
         self.revisions.len()
+    }
+
+    /// Its gaps as [lines of text](warnings), after its [`Self::loss_warning`].
+    pub fn warnings(&self) -> impl Iterator<Item = (u64, String)> {
+        self.loss_warning().map(|text| (0, text.into())).into_iter().chain(warnings(&self.evidence.gaps))
+    }
+
+    pub fn loss_warning(&self) -> Option<&'static str> {
+        self.may_have_lost_revisions.then_some("the store may have lost a later revision of this trace")
     }
 
     /// The outline by which search finds and lists it.

@@ -1,5 +1,7 @@
 //! What the API needs of a store node.
 
+use std::collections::BTreeSet;
+
 use async_trait::async_trait;
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, Threshold, TraceId};
 use backtrail_pack::{Extent, Location};
@@ -30,6 +32,8 @@ pub struct Revision {
     pub seal: Stored,
     /// There may be later revisions: no quorum has confirmed its replica, or a later log entry was lost.
     pub is_unconfirmed: bool,
+    /// It is the last that is left, and the next may have been lost with abandoned nodes or in a restore.
+    pub may_have_lost_next: bool,
 }
 
 impl Revision {
@@ -68,8 +72,19 @@ pub enum Absence {
     Expired,
     /// It is pending. No host that answers has it, and these silent ones may.
     Awaiting(Vec<Text>),
-    /// No trigger for it is known, but its shard went on without some of its log when store nodes were abandoned.
+    /// No trigger for it is known, but its shard went on without some of its log, or has lost its spans.
     MaybeLost,
+    /// No trigger for it is known, but the store lacks the IDs of some.
+    UnknownDespite(BlindSpots),
+}
+
+/// The times in which a trigger may have fired, or been refused, without its trace's ID reaching the store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlindSpots {
+    /// The latest few in which a host was silent or lost its pool, each with the host's name.
+    pub stretches: Vec<(Text, Stretch)>,
+    pub stretch_count: usize,
+    pub unnamed_refusals_until_unix_ms: Option<u64>,
 }
 
 /// One committed pack.
@@ -96,6 +111,15 @@ pub struct Replica {
     pub horizon: u64,
     /// The last position given to [`Store::set_forwarded`] for this shard on any node, or an earlier one.
     pub forwarded: u64,
+}
+
+/// What a shard may have acknowledged, and no longer has.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// No such revision was committed after this time. `None` if any would have expired by now.
+    pub until_unix_us: Option<u64>,
+    /// The positions of the commits whose spans are lost, and which count as never made.
+    pub void: BTreeSet<u64>,
 }
 
 /// A time in which a host's triggers were counted only if they stored a trace.
@@ -131,7 +155,7 @@ pub struct Fleet {
     pub thresholds: Vec<Threshold>,
 }
 
-/// A store node. Only [`Store::replicas`], [`Store::commits`] and [`Store::disk_bytes`] are about this node alone; the
+/// A store node. Only `replicas`, `losses`, `commits` and `disk_bytes` are about this node alone; the
 /// other methods answer for the cluster, asking other nodes where they must, and give up within a few seconds.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -155,6 +179,9 @@ pub trait Store: Send + Sync + 'static {
     /// For each of these traces of one shard, why it has no revision.
     async fn absences(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Absence>, Unavailable>;
 
+    /// For each of these traces of one shard, which have no revision, whether the shard may have lost one.
+    async fn may_have_lost(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<bool>, Unavailable>;
+
     /// For each host, its name if the roster has it.
     async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable>;
 
@@ -166,6 +193,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// The replicas that this node holds.
     fn replicas(&self) -> Vec<Replica>;
+
+    /// By the local replica.
+    fn losses(&self, shard: u32) -> Result<Losses, Unavailable>;
 
     /// Up to `limit` of the local replica's commits after position `after`, in order, leaving none out but expired
     /// ones. Fewer than `limit` only at the end of what the replica has applied.

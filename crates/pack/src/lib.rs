@@ -34,7 +34,7 @@ mod words;
 pub use block::{Block, Content, Evidence};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
-pub use note::{FILTER_BLOCK, Note, Outline, Verdict, salted};
+pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, salted};
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;

@@ -14,7 +14,7 @@ const BITS_PER_TERM: usize = 20;
 /// A trace that is active for longer than this is more than one ordinary request.
 const LONG_LIVED_NS: u64 = 60_000_000_000;
 /// A host's time is believed if it is at most this far past the store's.
-const CLOCK_SLACK_NS: u64 = 1_000_000_000;
+pub const CLOCK_SLACK_NS: u64 = 1_000_000_000;
 /// A trace is normally stored within this time of its trigger.
 const COLLECTION_NS: u64 = 10_000_000_000;
 

@@ -12,14 +12,15 @@ mod format_3;
 mod ledger_tests;
 mod refused;
 mod sealers;
+mod unnamed;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use backtrail_api::FleetHost;
 use backtrail_model::{
-    Cause, Class, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry, Text,
-    TraceId, Trigger, TriggerId,
+    Cause, Class, Counts, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry,
+    Text, TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
@@ -208,8 +209,14 @@ impl Fleet {
     }
 
     fn report(&mut self, &HostReport { host: id, epoch, ref status, ref open, unix_ms }: &HostReport) {
-        self.books.read_refusals((id, epoch), open);
+        let named = self.books.read_refusals((id, epoch), open);
         let Some(host) = self.hosts.get_mut(&id) else { return };
+        let refused =
+            |status: &HostStatus| status.ledger.iter().map(Counts::refused_total).fold(0, u64::saturating_add);
+        if let Some((_, last)) = host.pools().find(|(pool, _)| *pool == epoch && self.books.is_open) {
+            let counted = refused(status).saturating_sub(refused(last));
+            self.books.unnamed.report((id, epoch), counted, named, self.synced_unix_ms);
+        }
         if let Some((_, last)) = host.lost.iter_mut().find(|(lost, _)| *lost == epoch) {
             if status.sequence > last.sequence {
                 *last = status.clone();

@@ -98,6 +98,7 @@ pub enum Inner {
         related: Vec<TraceId>,
     },
     /// For each trace, an `Absence` by the triggers that are pending, or refused and not yet filed with its shard.
+    /// Then the `BlindSpots`.
     Triggered(Vec<TraceId>),
     /// For each host, its name if the roster has it.
     HostNames(Vec<HostId>),

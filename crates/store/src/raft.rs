@@ -98,6 +98,8 @@ pub enum Note {
     Grant(Claims),
     /// The head at this position has lost its body, and counts as never written.
     Void(u64),
+    /// The leader's queue has dropped refusals that their shards had not taken.
+    RefusalsDropped,
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -118,6 +118,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     chunks,
                     seal: seal.stored,
                     is_unconfirmed: false,
+                    may_have_lost_next: false,
                 });
             }
             _ => return Ok(History::Expired),

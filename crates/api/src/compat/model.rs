@@ -11,7 +11,6 @@ use serde::Serialize;
 use serde_json::{Value as Json, json};
 
 use super::warned::WARNINGS;
-use crate::head::warnings;
 use crate::json::{self, comma};
 use crate::otlp::{RESOURCE, SCOPE, SPAN, bytes_of, tidy};
 use crate::reader::Opened;
@@ -132,7 +131,7 @@ impl Trace {
         Self {
             id: opened.trace.to_string(),
             start_unix_ns: opened.outline.start_unix_ns,
-            warnings: warnings(&opened.evidence.gaps).map(|(_, text)| text).collect(),
+            warnings: opened.warnings().map(|(_, text)| text).collect(),
             processes: HashMap::default(),
             started: false,
         }

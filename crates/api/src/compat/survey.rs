@@ -97,7 +97,15 @@ async fn walk(opened: &Opened, most: usize, mut each: impl FnMut(&Text, &[u8])) 
 
 impl Api {
     /// Jaeger has no paging and its page shows no errors, so a search that found nothing and was not whole fails.
-    pub(super) async fn find(&self, Query { bounds, terms, limit }: Query) -> Result<Found, Unavailable> {
+    pub(super) async fn find(&self, query: Query) -> Result<Found, Unavailable> {
+        match self.find_what_is_left(query).await? {
+            Found { traces, caveat: Some(caveat), .. } if traces.is_empty() => Err(Unavailable(caveat)),
+            found => Ok(found),
+        }
+    }
+
+    /// As [`Self::find`], but a loss, which asking again would not mend, is only a caveat.
+    async fn find_what_is_left(&self, Query { bounds, terms, limit }: Query) -> Result<Found, Unavailable> {
         let limit = limit.filter(|&limit| limit > 0).unwrap_or(DEFAULT_LIMIT).min(MAX_LIMIT);
         let results = self.search(&bounds, &terms, Page::default(), limit, |opened| opened.trace).await?;
         let has_more = results.next.is_some() && results.found.len() == limit;
@@ -106,10 +114,12 @@ impl Api {
         });
         let (missed, shards) = (results.unreachable.0.len(), self.store.shards());
         let out_of_reach = (missed > 0).then(|| format!("the search could not reach {missed} of {shards} shards"));
-        let caveat = out_of_time.into_iter().chain(out_of_reach).reduce(|one, other| format!("{one}; {other}"));
-        match caveat {
-            Some(caveat) if results.found.is_empty() => Err(Unavailable(caveat)),
-            _ => Ok(Found { traces: results.found, caveat, has_more }),
+        let has_failed = results.found.is_empty() && (out_of_time.is_some() || out_of_reach.is_some());
+        let lossy = results.maybe_lost.len();
+        let lost = (lossy > 0).then(|| format!("{lossy} of {shards} shards may have lost traces of this time"));
+        match [out_of_time, out_of_reach, lost].into_iter().flatten().reduce(|one, other| format!("{one}; {other}")) {
+            Some(caveat) if has_failed => Err(Unavailable(caveat)),
+            caveat => Ok(Found { traces: results.found, caveat, has_more }),
         }
     }
 
@@ -174,7 +184,8 @@ impl Api {
 
     /// Calls `each` with the first spans of the newest traces that have the terms.
     async fn sample(&self, terms: Terms, mut each: impl FnMut(&Text, &[u8]) + Send) -> Result<Shortfall, Unavailable> {
-        let found = self.find(Query { bounds: Bounds::default(), terms, limit: Some(SURVEYED_TRACES) }).await?;
+        let found =
+            self.find_what_is_left(Query { bounds: Bounds::default(), terms, limit: Some(SURVEYED_TRACES) }).await?;
         let (mut shortfall, mut traces, mut is_cut) = (found.shortfall(), self.latest(found.traces).boxed(), false);
         while let Some(opened) = traces.try_next().await? {
             walk(&opened, SPANS_IN_SEARCH, &mut each).await?;

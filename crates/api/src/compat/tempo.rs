@@ -15,7 +15,6 @@ use serde_json::json;
 use super::viewable::{NeverEmpty, Strict};
 use crate::Api;
 use crate::error::Failure;
-use crate::head::warnings;
 use crate::otlp::{Dialect, Json, Protobuf, SPAN, tidy, write_attribute};
 use crate::reader::{Opened, Wanted};
 use crate::spans::{Framed, Render, Window};
@@ -40,13 +39,16 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
 }
 
 fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Marked<Strict<R>>> {
-    NeverEmpty::new(opened, Marked { inner: Strict::new(opened, format), verdict: opened.outline.verdict })
+    let verdict = Some(opened.outline.verdict).filter(|verdict| *verdict != Verdict::Complete);
+    let marks = [("backtrail.verdict", verdict.map(Verdict::name)), ("backtrail.warning", opened.loss_warning())];
+    let marks = marks.into_iter().filter_map(|(key, text)| Some((key, text?))).collect();
+    NeverEmpty::new(opened, Marked { inner: Strict::new(opened, format), marks })
 }
 
-/// Gives every span of a trace that is not complete its verdict, for which the first version has no field.
+/// Gives every span of a trace that may lack some the attributes that say so, since the first version has no such field.
 struct Marked<R> {
     inner: R,
-    verdict: Verdict,
+    marks: Vec<(&'static str, &'static str)>,
 }
 
 impl<R: Render> Render for Marked<R> {
@@ -55,12 +57,14 @@ impl<R: Render> Render for Marked<R> {
     }
 
     fn spans(&mut self, source: &Arc<Source>, spans: &[&[u8]], out: &mut Vec<u8>) {
-        if self.verdict == Verdict::Complete {
+        if self.marks.is_empty() {
             return self.inner.spans(source, spans, out);
         }
         let mark = |span: &&[u8]| {
             let mut span = tidy(&SPAN, span).into_owned();
-            write_attribute(&mut span, 9, "backtrail.verdict", (1, Value::Bytes(self.verdict.name().as_bytes())));
+            for (key, text) in &self.marks {
+                write_attribute(&mut span, 9, key, (1, Value::Bytes(text.as_bytes())));
+            }
             span
         };
         let marked: Vec<_> = spans.iter().map(mark).collect();
@@ -84,7 +88,7 @@ async fn first_version(api: State<Api>, Path(id): Path<String>, headers: HeaderM
 
 async fn second_version(api: State<Api>, Path(id): Path<String>, headers: HeaderMap) -> Result<Response, Failure> {
     let opened = api.reader().find(id.parse()?, Wanted::Latest).await?;
-    let message = warnings(&opened.evidence.gaps).map(|(_, text)| text).collect::<Vec<_>>().join("; ");
+    let message = opened.warnings().map(|(_, text)| text).collect::<Vec<_>>().join("; ");
     if wants_protobuf(&headers) {
         let mut before = Vec::new();
         write_field(&mut before, 1, Value::Bytes(&[]));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use backtrail_model::Source;
 use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 
-use crate::head::warnings;
 use crate::otlp::{RESOURCE, SCOPE, SPAN, bytes_of, non_finite_as_text, text_array, tidy, write_attribute};
 use crate::reader::Opened;
 use crate::spans::Render;
@@ -26,7 +25,7 @@ impl<R> NeverEmpty<R> {
         write_field(&mut span, 2, Value::Bytes(&1u64.to_be_bytes()));
         write_field(&mut span, 5, Value::Bytes(b"no spans were collected"));
         write_times(&mut span, opened.outline.start_unix_ns, opened.outline.start_unix_ns);
-        let gaps = text_array(warnings(&opened.evidence.gaps).map(|(_, text)| text));
+        let gaps = text_array(opened.warnings().map(|(_, text)| text));
         write_attribute(&mut span, 9, "backtrail.gaps", (5, Value::Bytes(&gaps)));
         Self { inner, stand_in: Some(span) }
     }

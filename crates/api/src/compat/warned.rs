@@ -7,7 +7,6 @@ use backtrail_model::{Source, Text};
 use backtrail_pack::Verdict;
 
 use super::model::parent_of;
-use crate::head::warnings;
 use crate::otlp::{SPAN, text_array, tidy, write_attribute};
 use crate::reader::Opened;
 use crate::spans::Render;
@@ -36,7 +35,7 @@ type Rank = (bool, bool, Option<u64>);
 impl<R: Render> Warned<R> {
     /// It writes at most `most_spans`, the top one among them.
     pub fn new(opened: &Opened, also: Option<&str>, most_spans: usize, inner: R) -> Self {
-        let warnings = warnings(&opened.evidence.gaps).chain(also.map(|text| (0, text.to_owned()))).collect();
+        let warnings = opened.warnings().chain(also.map(|text| (0, text.to_owned()))).collect();
         let entry = (opened.evidence.headline.service.clone(), opened.evidence.headline.operation.clone());
         Self { inner, verdict: opened.outline.verdict, entry, warnings, top: None, room: most_spans - 1, is_cut: false }
     }

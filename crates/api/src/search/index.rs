@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
-use crate::{Commit, Replica, Revision, Store, Stored, Unavailable};
+use crate::{Commit, Losses, Replica, Revision, Store, Stored, Unavailable};
 
 /// A segment takes the first of these sizes, and on average the second more. See [`is_last`].
 const LEAST_SEGMENT_BYTES: usize = 3 << 20;
@@ -52,6 +52,7 @@ pub(super) struct View {
     pub runs: Vec<Arc<Run>>,
     /// See [`Replica::horizon`].
     pub horizon: u64,
+    pub losses: Losses,
 }
 
 struct ShardIndex {
@@ -138,7 +139,7 @@ impl Index {
 
 impl ShardIndex {
     async fn update(&mut self, store: &dyn Store, replica: Replica) -> Result<View, Unavailable> {
-        let Replica { oldest_position, horizon, .. } = replica;
+        let (Replica { oldest_position, horizon, .. }, losses) = (replica, store.losses(self.shard)?);
         let mut segments = match self.segments.take() {
             Some(segments) => segments,
             None => {
@@ -163,7 +164,7 @@ impl ShardIndex {
         };
         let result = self.extend(store, &mut segments, oldest_position).await;
         let (draft, runs) = (self.draft.clone(), self.runs.clone());
-        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon };
+        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon, losses };
         self.segments = Some(segments);
         result.map(|()| view)
     }

@@ -1,6 +1,7 @@
 //! Traces grouped by their cause, and counted over time.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
@@ -27,9 +28,13 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     let question = || Question::Tally(bounds.clone(), terms.clone());
     let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, question(), admission.deadline - READING_TIME);
     let (mut all, mut unreachable) = (Tallies::default(), Unreachable::default());
+    let mut maybe_lost = BTreeSet::new();
     for (shard, answer) in (0..).zip(join_all((0..shards).map(ask)).await) {
         match answer {
-            Ok(tallies) => all.absorb(tallies),
+            Ok(tallies) => {
+                maybe_lost.extend(tallies.maybe_lost.then_some(shard));
+                all.absorb(tallies)
+            }
             Err(error) => drop(unreachable.0.insert(shard, error)),
         }
     }
@@ -51,9 +56,11 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
         stream::iter(largest).map(|(kind, tally)| api.scheduler.read(describe(&reader, &timeline, kind, tally)));
     let mut kinds = Vec::new();
     for (tally, described) in described.buffered(READS_AT_ONCE).collect::<Vec<_>>().await {
+        let shard = tally.newest.key.trace.shard(shards);
         match described {
             Ok(kind) => kinds.push(kind),
-            Err(Failure::Unavailable(error)) => drop(unreachable.0.insert(tally.newest.key.trace.shard(shards), error)),
+            Err(Failure::Unavailable(error)) => drop(unreachable.0.insert(shard, error)),
+            Err(Failure::Absent { body, .. }) if body["state"] == "maybe_lost" => drop(maybe_lost.insert(shard)),
             // The kind's newest trace has just expired, and so have the others.
             Err(_) => {}
         }
@@ -63,6 +70,7 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
         "timeline": {"start": time_ns(timeline.start_unix_ns()), "step_ns": timeline.step_ns, "counts": totals},
         "short_by": all.short_by, "unconfirmed": all.unconfirmed, "truncated": all.searched_back_to_unix_ns.is_some(),
         "searched_back_to": all.searched_back_to_unix_ns.map(time_ns), "unreachable_shards": unreachable.to_json(),
+        "maybe_lost_shards": maybe_lost,
     })))
 }
 

@@ -21,7 +21,7 @@ mod tally;
 mod timeline;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -101,6 +101,8 @@ pub(crate) struct Results<T> {
     /// Set if time ran out: traces from before this time may be missing.
     pub searched_back_to_unix_ns: Option<u64>,
     pub unreachable: Unreachable,
+    /// The shards that may have lost traces which match.
+    pub maybe_lost: BTreeSet<u32>,
 }
 
 fn limit(params: &mut Params) -> Result<usize, Failure> {
@@ -119,7 +121,7 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
     let next = results.next.as_ref().map(Page::token);
     Ok(Json(json!({
         "traces": results.found, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
-        "unreachable_shards": results.unreachable.to_json(),
+        "unreachable_shards": results.unreachable.to_json(), "maybe_lost_shards": results.maybe_lost,
     })))
 }
 
@@ -136,12 +138,12 @@ impl Api {
         let admission = self.scheduler.admit().await?;
         let (deadline, reader, shards) = (admission.deadline, self.reader(), self.store.shards());
         let (first_below, mut is_first_round) = (page.below, true);
-        let (mut found, mut unreachable) = (Vec::new(), Unreachable::default());
+        let (mut found, mut unreachable, mut maybe_lost) = (Vec::new(), Unreachable::default(), BTreeSet::new());
         let mut seek = Seek { bounds: bounds.clone(), hashes: terms.hashes(), below: None, through: None, limit: 0 };
         let more = 'rounds: loop {
             seek.limit = (seek.limit * 8).clamp(CANDIDATES_PER_SHARD[0], CANDIDATES_PER_SHARD[1]);
             let (candidates, floor, silent) =
-                self.candidates(&seek, &mut page, &mut unreachable, deadline - READING_TIME).await;
+                self.candidates(&seek, &mut page, &mut unreachable, &mut maybe_lost, deadline - READING_TIME).await;
             // A later round has little time, so its silent shards are asked again on the next page.
             if std::mem::take(&mut is_first_round) {
                 unreachable.0.extend(silent.into_iter().map(|shard| (shard, shard::silent())));
@@ -159,8 +161,8 @@ impl Api {
                     let (reader, terms, scheduler) = (reader.clone(), terms.clone(), self.scheduler.clone());
                     let through = page.through[&candidate.key.trace.shard(shards)];
                     ahead(async move {
-                        let opened = scheduler.read(confirm(&reader, &terms, candidate, revisions?, through)).await?;
-                        Ok(opened.as_ref().map(keep))
+                        let examined = scheduler.read(confirm(&reader, &terms, candidate, revisions?, through)).await?;
+                        Ok(examined.map(|opened| keep(&opened)))
                     })
                 };
                 let lookups = stream::once(reader.revisions(&traces))
@@ -175,9 +177,12 @@ impl Api {
                     };
                     let Ok(Some(outcome)) = outcome else { break 'rounds true };
                     page.below = Some(candidate.key);
+                    let shard = candidate.key.trace.shard(shards);
                     match outcome {
-                        Ok(kept) => found.extend(kept),
-                        Err(error) => drop(unreachable.0.insert(candidate.key.trace.shard(shards), error)),
+                        Ok(Examined::Matches(kept)) => found.push(kept),
+                        Ok(Examined::Differs) => {}
+                        Ok(Examined::Lost) => drop(maybe_lost.insert(shard)),
+                        Err(error) => drop(unreachable.0.insert(shard, error)),
                     }
                     if found.len() == limit || Instant::now() > deadline {
                         break 'rounds place + 1 < rest.len() || floor.is_some();
@@ -192,7 +197,7 @@ impl Api {
         };
         let unreachable = if found.is_empty() { unreachable.unless_all(shards)? } else { unreachable };
         let searched_back_to_unix_ns = page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns);
-        Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable })
+        Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable, maybe_lost })
     }
 
     /// Every reachable shard's candidates below the page's key, greatest first, as far down as all shards have looked.
@@ -202,6 +207,7 @@ impl Api {
         seek: &Seek,
         page: &mut Page,
         unreachable: &mut Unreachable,
+        maybe_lost: &mut BTreeSet<u32>,
         deadline: Instant,
     ) -> (Vec<Candidate>, Option<Key>, Vec<u32>) {
         let shards: Vec<u32> = (0..self.store.shards()).filter(|shard| !unreachable.0.contains_key(shard)).collect();
@@ -215,6 +221,7 @@ impl Api {
             match answer {
                 Ok(answer) => {
                     page.through.insert(shard, answer.through);
+                    maybe_lost.extend(answer.maybe_lost.then_some(shard));
                     floor = floor.max(answer.floor);
                     candidates.extend(answer.found);
                 }
@@ -230,28 +237,58 @@ impl Api {
     }
 }
 
-/// Opens the candidate if it was its trace's latest revision at position `through`, and meets the terms.
+/// What reading a candidate showed.
+enum Examined<T> {
+    Matches(T),
+    /// It lacks a term, has been revised, or has expired.
+    Differs,
+    /// The read itself showed the store that the candidate's spans are lost.
+    Lost,
+}
+
+impl<T> Examined<T> {
+    fn map<U>(self, keep: impl FnOnce(T) -> U) -> Examined<U> {
+        match self {
+            Self::Matches(opened) => Examined::Matches(keep(opened)),
+            Self::Differs => Examined::Differs,
+            Self::Lost => Examined::Lost,
+        }
+    }
+}
+
+/// Examines the candidate if it was its trace's latest revision at position `through`.
 async fn confirm(
     reader: &Reader,
     terms: &Terms,
     candidate: Candidate,
     revisions: Vec<Revision>,
     through: u64,
-) -> Result<Option<Opened>, Unavailable> {
-    let latest = revisions.iter().take_while(|revision| revision.seal.position <= through).count();
-    if latest != candidate.revision as usize {
-        return Ok(None);
+) -> Result<Examined<Opened>, Unavailable> {
+    if revisions.iter().take_while(|revision| revision.seal.position <= through).count() > candidate.revision as usize {
+        return Ok(Examined::Differs);
     }
-    let Some(opened) = open(reader, candidate, revisions).await? else { return Ok(None) };
-    Ok(terms.are_met_by(&opened).await?.then_some(opened))
+    examine(reader, terms, candidate, revisions).await
 }
 
-/// Opens the candidate's revision, unless it has expired.
-async fn open(reader: &Reader, candidate: Candidate, revisions: Vec<Revision>) -> Result<Option<Opened>, Unavailable> {
+/// Opens the candidate's revision, and checks it against the terms.
+async fn examine(
+    reader: &Reader,
+    terms: &Terms,
+    candidate: Candidate,
+    revisions: Vec<Revision>,
+) -> Result<Examined<Opened>, Unavailable> {
     // A trace that expired and was stored again has the old row's revision number, but not its position.
-    let number = candidate.revision as usize;
-    if revisions.get(number - 1).is_none_or(|revision| revision.seal.position != candidate.position) {
-        return Ok(None);
+    let (trace, number) = (candidate.key.trace, candidate.revision as usize);
+    let has_it = |all: &[Revision]| all.get(number - 1).is_some_and(|it| it.seal.position == candidate.position);
+    if !has_it(&revisions) {
+        return Ok(Examined::Differs);
     }
-    reader.open(candidate.key.trace, revisions, number).await.map(Some)
+    let read = async {
+        let opened = reader.open(trace, revisions, number).await?;
+        Ok(if terms.are_met_by(&opened).await? { Examined::Matches(opened) } else { Examined::Differs })
+    };
+    match read.await {
+        Err(_) if reader.revisions(&[trace]).await.remove(0).is_ok_and(|all| !has_it(&all)) => Ok(Examined::Lost),
+        examined => examined,
+    }
 }

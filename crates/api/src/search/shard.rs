@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
+use backtrail_pack::CLOCK_SLACK_NS;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use super::skip::Skipper;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 
@@ -66,6 +67,8 @@ pub(super) struct Candidates {
     /// `None` if there are no others.
     pub floor: Option<Key>,
     pub through: u64,
+    /// See [`View::may_have_lost`].
+    pub maybe_lost: bool,
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -158,6 +161,7 @@ impl Row {
 
 /// The greatest candidates so far.
 struct Best<'a> {
+    view: &'a View,
     seek: &'a Seek,
     heap: BinaryHeap<Reverse<Candidate>>,
     /// The greatest key that was pushed out.
@@ -173,6 +177,7 @@ impl Best<'_> {
             && self.seek.bounds.admit(&row.outline)
             && self.seek.below.is_none_or(|below| candidate.key < below)
             && self.seek.through.is_none_or(|through| row.position <= through)
+            && !self.view.is_void(&row)
         {
             self.heap.push(Reverse(candidate));
             if self.heap.len() > self.seek.limit {
@@ -190,8 +195,21 @@ impl View {
         self.segments.iter().filter(move |segment| overlaps(segment))
     }
 
+    /// Whether the shard may have lost a revision within the bounds' time.
+    pub(super) fn may_have_lost(&self, bounds: &Bounds) -> bool {
+        let latest_unix_ns = |unix_us: u64| unix_us.saturating_mul(1000).saturating_add(CLOCK_SLACK_NS);
+        self.losses.until_unix_us.is_some_and(|until| *bounds.active_unix_ns.start() <= latest_unix_ns(until))
+    }
+
+    /// Whether the spans of the row's revision, or of its trace's first, were lost after the row was written.
+    #[inline]
+    pub(super) fn is_void(&self, row: &Row) -> bool {
+        let void = &self.losses.void;
+        !void.is_empty() && (void.contains(&row.position) || void.contains(&row.oldest_position))
+    }
+
     fn seek(&self, seek: &Seek, allowance: &Allowance) -> Result<Candidates, Unreadable> {
-        let mut best = Best { seek, heap: BinaryHeap::new(), dropped: None };
+        let mut best = Best { view: self, seek, heap: BinaryHeap::new(), dropped: None };
         self.draft.scan(&seek.hashes, |row, met| best.offer(row, met));
 
         let ceiling = seek.below.map_or(u64::MAX, |below| below.unix_ns);
@@ -223,6 +241,7 @@ impl View {
         let least = found.iter().map(|candidate| candidate.key).min();
         let floor = best.dropped.and(least).max(unscanned);
         found.retain(|candidate| Some(candidate.key) >= floor);
-        Ok(Candidates { found, floor, through: seek.through.unwrap_or(self.draft.through) })
+        let through = seek.through.unwrap_or(self.draft.through);
+        Ok(Candidates { found, floor, through, maybe_lost: self.may_have_lost(&seek.bounds) })
     }
 }

@@ -15,7 +15,7 @@ use super::segment::Row;
 use super::shard::{Candidate, Unreadable};
 use super::skip::Skipper;
 use super::timeline::{Buckets, Timeline, covering};
-use super::{Bounds, Terms, open};
+use super::{Bounds, Examined, Terms, examine};
 use crate::reader::Reader;
 use crate::{Revision, Unavailable};
 
@@ -96,6 +96,8 @@ pub(super) struct Tallies {
     pub unconfirmed: u64,
     /// Set if time ran out: traces from before this time may be uncounted.
     pub searched_back_to_unix_ns: Option<u64>,
+    /// See [`View::may_have_lost`]. It speaks of one shard, and is not absorbed.
+    pub maybe_lost: bool,
 }
 
 impl Tallies {
@@ -164,10 +166,13 @@ impl View {
             times.reduce(covering).map(|times| within_bounds(*times.start())..=within_bounds(*times.end()));
         let timeline = Timeline::over(range_unix_ns.clone().unwrap_or(0..=0));
 
-        let mut tallies = Tallies { range_unix_ns, ..Tallies::default() };
+        let mut tallies = Tallies { range_unix_ns, maybe_lost: self.may_have_lost(bounds), ..Tallies::default() };
         let (mut superseded, mut held) = (HashSet::default(), Vec::new());
         // Rows come latest commit first, so a revision is met before the one that it replaces.
         let mut count = |row: Row, met: u32| {
+            if self.is_void(&row) {
+                return;
+            }
             let is_superseded =
                 if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
             if is_superseded
@@ -216,16 +221,20 @@ impl Census {
             }
             let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
             let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
-                let Some(opened) = open(reader, row.candidate(), revisions?).await? else { return Ok(None) };
-                Ok::<_, Unavailable>(terms.are_met_by(&opened).await?.then_some(row))
+                Ok::<_, Unavailable>((row, examine(reader, terms, row.candidate(), revisions?).await?.map(drop)))
             };
             let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
             let checks =
                 stream::iter(lookups).map(|(row, revisions)| self.allowance.scheduler.read(check(row, revisions)));
-            let checked = checks.buffer_unordered(READS_AT_ONCE).boxed().try_collect::<Vec<Option<Row>>>();
+            let checked = checks.buffer_unordered(READS_AT_ONCE).boxed().try_collect::<Vec<(Row, Examined<()>)>>();
             let Ok(checked) = tokio::time::timeout_at(self.allowance.reply_at().into(), checked).await else { break };
-            let checked = checked?;
-            checked.iter().flatten().for_each(|row| self.tallies.add(row, &self.timeline));
+            for (row, examined) in checked? {
+                match examined {
+                    Examined::Matches(()) => self.tallies.add(&row, &self.timeline),
+                    Examined::Differs => {}
+                    Examined::Lost => self.tallies.maybe_lost = true,
+                }
+            }
             read += batch.len();
         }
         self.held[read..].iter().for_each(|row| self.tallies.add_unconfirmed(row, &self.timeline));

@@ -112,8 +112,14 @@ impl State {
                 Part::Chunk { .. } => self.chunks.entry(entry.attempt).or_default().push(seal),
                 Part::Seal { base, .. } if base as usize == revisions => {
                     let chunks = self.chunks.remove(&entry.attempt).unwrap_or_default();
-                    let revision =
-                        Revision { committed_unix_us, complete: entry.complete, chunks, seal, is_unconfirmed: false };
+                    let revision = Revision {
+                        committed_unix_us,
+                        complete: entry.complete,
+                        chunks,
+                        seal,
+                        is_unconfirmed: false,
+                        may_have_lost_next: false,
+                    };
                     self.revisions.entry(entry.trace).or_default().push(revision);
                     sealed.push(place);
                 }
@@ -159,6 +165,10 @@ impl Store for Memory {
         Ok(traces.iter().map(|trace| self.state().absences.get(trace).cloned().unwrap_or(Absence::Unknown)).collect())
     }
 
+    async fn may_have_lost(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<bool>, Unavailable> {
+        Ok(self.absences(shard, traces).await?.iter().map(|absence| *absence == Absence::MaybeLost).collect())
+    }
+
     async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {
         let names: Vec<_> = self.fleet().await?.hosts.into_iter().map(|host| host.entry.info.name).collect();
         Ok(hosts.into_iter().map(|host| names.iter().find(|name| HostId::of(name) == host).cloned()).collect())
@@ -191,6 +201,10 @@ impl Store for Memory {
             .zip(state.forwarded)
             .map(|(shard, forwarded)| Replica { shard, leads, oldest_position, horizon, forwarded })
             .collect()
+    }
+
+    fn losses(&self, _: u32) -> Result<backtrail_api::Losses, Unavailable> {
+        Ok(<_>::default())
     }
 
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {

@@ -23,7 +23,7 @@ export const REFUSALS = new Map([
  * @param {Absence} absence
  * @returns {[string, string]}
  */
-function explain({ state, reason = "", host, class: kind, latest_revision: latest, awaited_hosts: awaited }) {
+function explain({ state, reason = "", host, class: kind, latest_revision: latest, awaited_hosts: awaited, caveat }) {
   switch (state) {
     case "pending":
       if (awaited) return ["On no host that answers", `A silent host may have it: ${awaited.join(", ")}.`];
@@ -34,7 +34,7 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
         `Its ${kind} trigger${host ? ` from ${host}` : ""} was refused, because ${REFUSALS.get(reason) ?? reason}.`,
       ];
     case "maybe_lost":
-      return ["Perhaps lost", "It is not stored, but may have been lost when store nodes were abandoned."];
+      return ["Perhaps lost", "It is not stored, but may have been lost with abandoned store nodes or in a restore."];
     case "expired":
       return ["Expired", "It was stored, and has passed the retention period."];
     case "no_such_revision":
@@ -42,7 +42,7 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
     default:
       return [
         "Not stored",
-        "No trigger is known for this trace. If the request ran moments ago, its hosts still hold it.",
+        `No trigger is known for this trace${caveat ? `, but ${caveat}` : ""}. If the request ran moments ago, its hosts still hold it.`,
       ];
   }
 }

@@ -38,12 +38,13 @@ import { setNow } from "./now.js";
  */
 
 /**
- * @typedef {Summary & {latest_revision: number | null, readable_revisions?: number,
+ * @typedef {Summary & {latest_revision: number | null, readable_revisions?: number, maybe_lost_revisions?: boolean,
  *   gaps: Gap[], triggers: Trigger[], origin_unix_ns: string,
  *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
  */
 
-/** @typedef {{traces: Summary[], next: string | null, unreachable_shards: Unreachable[]}} Found */
+/** @typedef {{unreachable_shards: Unreachable[], maybe_lost_shards: number[]}} Shortfall */
+/** @typedef {Shortfall & {traces: Summary[], next: string | null}} Found */
 
 /**
  * @typedef {{kind: string, class: string, service: string, operation: string, error: string, count: number,
@@ -52,9 +53,8 @@ import { setNow } from "./now.js";
  */
 
 /**
- * @typedef {{kinds: Kind[], timeline: {start: string, step_ns: number}, total: number, unconfirmed: number,
- *   truncated: boolean, searched_back_to: string | null, short_by: number,
- *   unreachable_shards: Unreachable[]}} Kinds
+ * @typedef {Shortfall & {kinds: Kind[], timeline: {start: string, step_ns: number}, total: number, unconfirmed: number,
+ *   truncated: boolean, searched_back_to: string | null, short_by: number}} Kinds
  */
 
 /**
@@ -79,7 +79,7 @@ import { setNow } from "./now.js";
 /** @typedef {Classes & {time: string}} Sample */
 /**
  * @typedef {{state: string, reason?: string, class?: string, host?: string, latest_revision?: number,
- *   awaited_hosts?: string[]}} Absence
+ *   awaited_hosts?: string[], caveat?: string}} Absence
  */
 
 /** @type {["manual", "error", "slow"]} */

@@ -5,7 +5,7 @@ import { badge, h, note, panel, table, warning } from "./dom.js";
 import { clock, count, duration, number } from "./format.js";
 import { countsPlot } from "./plot.js";
 
-/** @import { Cause, Kind, Kinds, Unreachable } from "./api.js" */
+/** @import { Cause, Kind, Kinds, Shortfall } from "./api.js" */
 
 /** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number}} Counted */
 
@@ -17,12 +17,14 @@ const HEADINGS = ["#Traces", "Class", "Cause", "Over time", "#First", "#Newest",
 /** Whether the reader has opened the further causes. Each refresh builds the panel anew. */
 let showsAll = false;
 
-/** @param {Unreachable[]} shards */
-export function shardWarning(shards) {
-  return (
+/** @param {Shortfall} answer */
+export function shardWarning({ unreachable_shards: shards, maybe_lost_shards: lossy }) {
+  const reasons = [
     shards.length > 0 &&
-    warning(`Traces are missing here: ${count(shards.length, "shard")} could not be reached (${shards[0].error}).`)
-  );
+      `Traces are missing here: ${count(shards.length, "shard")} could not be reached (${shards[0].error}).`,
+    lossy.length > 0 && `${count(lossy.length, "shard")} may have lost traces of this time.`,
+  ].filter(Boolean);
+  return reasons.length > 0 && warning(reasons.join(" "));
 }
 
 /**
@@ -122,7 +124,7 @@ export function causesPanel(found, end, linkWith) {
   return panel(
     "What is going wrong",
     `${total} since ${clock(found.since)}, in bars of ${duration(found.timeline.step_ns)}`,
-    shardWarning(found.unreachable_shards),
+    shardWarning(found),
     found.short_by > 0 &&
       warning(`The causes are too many to count exactly: any one may lack up to ${count(found.short_by, "trace")}.`),
     found.truncated && warning("Time ran out, so the oldest traces are not counted. Choose a shorter range."),

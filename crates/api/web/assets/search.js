@@ -75,7 +75,7 @@ async function panels(query, width, linkWith, hold) {
         : "Nothing that matches was flagged in this time. ",
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
-    return [shardWarning(found.unreachable_shards), panel("No traces", "", advice)];
+    return [shardWarning(found), panel("No traces", "", advice)];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -175,7 +175,7 @@ function listPanel(filters, found, hold) {
     });
     const headings = ["Time (UTC)", "Class", "Request", "Cause", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
     fill(body, [
-      shardWarning(shards),
+      shardWarning({ ...found, unreachable_shards: shards }),
       table(headings, traces.slice(0, rows).map(row)),
       (next || rows < traces.length) && older,
     ]);

@@ -125,6 +125,7 @@ function heading(trace) {
     latest = knownRevisions(now);
     fill(revisions, [
       `revision ${trace.revision} of ${latest}`,
+      trace.maybe_lost_revisions && " (the store may have lost later ones)",
       trace.revision > 1 && revisionLink(trace, trace.revision - 1, "earlier"),
       trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);

@@ -155,6 +155,7 @@ struct Found {
     short_by: u64,
     searched_back_to: Option<String>,
     unreachable_shards: Vec<Unreachable>,
+    maybe_lost_shards: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -199,6 +200,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(time) = &found.searched_back_to {
         eprintln!("warning: time ran out, and traces from before {} may be missing", harmless(time));
+    }
+    if !found.maybe_lost_shards.is_empty() {
+        eprintln!("warning: shards {:?} may have lost traces of this time", found.maybe_lost_shards);
     }
     for Unreachable { shard, error } in &found.unreachable_shards {
         eprintln!("warning: the traces of shard {shard} are missing from this answer: {}", harmless(error));

@@ -48,6 +48,8 @@ struct Heading {
     #[serde(flatten)]
     summary: Summary,
     latest_revision: Option<u32>,
+    #[serde(default)]
+    maybe_lost_revisions: bool,
     triggers: Vec<Trigger>,
 }
 
@@ -203,14 +205,21 @@ fn explain(id: TraceId, absence: &Value) -> String {
         "refused" => {
             format!("was flagged as {} on {}, and refused: {}", field("class"), field("host"), field("reason"))
         }
-        "maybe_lost" => "is not stored, but may have been lost when store nodes were abandoned".into(),
+        "maybe_lost" if let Some(last) = absence["readable_revisions"].as_u64() => {
+            format!("has no revision after {last}, but the store may have lost some")
+        }
+        "maybe_lost" => "is not stored, but may have been lost with abandoned store nodes or in a restore".into(),
         "expired" => "was stored, and has passed the retention period".into(),
         "no_such_revision" => format!("has no such revision: its latest is {}", absence["latest_revision"]),
+        "unknown" if absence["caveat"].is_string() => format!(
+            "is not stored. No trigger for it is known, but {}. If it ran moments ago, its hosts still hold it: backtrail trigger {id}",
+            field("caveat")
+        ),
         _ => format!("is not stored. If it ran moments ago, its hosts still hold it: backtrail trigger {id}"),
     }
 }
 
-fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usize) -> String {
+fn introduce(Heading { summary, latest_revision, maybe_lost_revisions, triggers }: &Heading, gaps: usize) -> String {
     let verdict = match &*summary.verdict {
         _ if summary.span_count == 0 => "NO SPANS".into(),
         "complete" => "complete".into(),
@@ -248,6 +257,7 @@ fn introduce(Heading { summary, latest_revision, triggers }: &Heading, gaps: usi
             lines.push(format!("Revision {latest} has more: add --revision latest"))
         }
         Some(_) => {}
+        None if *maybe_lost_revisions => lines.push("The store may have lost a later revision".into()),
         None => lines.push("A later revision may exist: the store cannot tell now".into()),
     }
     lines.iter().map(|line| harmless(line) + "\n").collect()

@@ -10,6 +10,12 @@ impl Log {
         self.shared.state.lock().segments.iter().map(|segment| segment.newest_unix_us).max().filter(|&date| date > 0)
     }
 
+    /// A time that is no earlier than the date of this entry or of any before it in its segment.
+    pub fn date_bound(&self, index: u64) -> u64 {
+        let newest = self.shared.state.lock().segment(index).map(|segment| segment.newest_unix_us);
+        newest.filter(|&date| date > 0).unwrap_or(u64::MAX)
+    }
+
     /// The end of the run of committed entries after position `after` that were written before `before_us`. `None` if
     /// the run has no dated entry. It may read the disk.
     ///

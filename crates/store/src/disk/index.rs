@@ -154,6 +154,19 @@ impl Index {
         self.void.read().contains(&position)
     }
 
+    /// The void positions after this one.
+    pub fn void_after(&self, position: u64) -> BTreeSet<u64> {
+        self.void.read().range(position.saturating_add(1)..).copied().collect()
+    }
+
+    /// Whether the key was written after this position, and is void.
+    pub fn has_voided(&self, key: Key, after: u64) -> io::Result<bool> {
+        if self.void.read().is_empty() {
+            return Ok(false);
+        }
+        Ok(self.get_even_if_void(key)?.is_some_and(|it| it.stored.position > after) && self.get(key)?.is_none())
+    }
+
     fn get_even_if_void(&self, key: Key) -> io::Result<Option<Placed>> {
         self.placed.get(&key).map_or_else(|| decode(self.tree.get(encode_key(key), SeqNo::MAX)), |it| Ok(Some(it)))
     }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::account::{Account, End};
 use super::refused::{Filed, Origin, Queue, Refusals, Refused, Row, Sifted, sift};
+use super::unnamed::Unnamed;
 use super::{Fleet, close};
 
 pub(super) const API: Origin = (HostId::API, Epoch(0));
@@ -38,6 +39,9 @@ pub struct Books {
     pub(super) causes: BTreeMap<u64, Cause>,
     refused: Queue,
     progress: Progress,
+    /// A snapshot holds it last.
+    #[serde(skip)]
+    pub(crate) unnamed: Unnamed,
 }
 
 /// By shard.
@@ -106,6 +110,12 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Whether it moves a shard past refusals that this replica's queue has dropped.
+    pub fn skips_refusals_of(&self, fleet: &Fleet) -> bool {
+        let taken = |shard| self.from.get(shard).map_or(0, |cursor: &Cursor| cursor.taken);
+        self.to.iter().any(|(shard, to)| taken(shard) < to.taken.min(fleet.books.refused.first_number()))
+    }
+
     /// Whether the books stand where this tally leaves them.
     pub fn is_applied_to(&self, fleet: &Fleet) -> bool {
         self.to == fleet.books.progress
@@ -142,12 +152,19 @@ impl Books {
         }
     }
 
-    /// Reads the refusals that are new. A status that has been overtaken may have some, too.
-    pub(super) fn read_refusals(&mut self, origin: Origin, open: &OpenTriggers) {
-        let Some(account) = self.account(origin) else { return };
+    /// Whether the queue has dropped a refusal that some shard may not have taken.
+    pub fn has_dropped_refusals(&self) -> bool {
+        self.progress.values().map(|cursor| cursor.taken).min().unwrap_or(0) < self.refused.first_number()
+    }
+
+    /// Reads the refusals that are new, and counts their triggers. A status that has been overtaken may have some, too.
+    pub(super) fn read_refusals(&mut self, origin: Origin, open: &OpenTriggers) -> u64 {
+        let Some(account) = self.account(origin) else { return 0 };
         let new = open.refusals_made.saturating_sub(account.refusals_read);
         account.refusals_read += new;
-        open.refused.iter().rev().take(new as usize).for_each(|&refused| self.refuse(origin, refused));
+        let new = open.refused.iter().rev().take(new as usize);
+        new.clone().for_each(|&refused| self.refuse(origin, refused));
+        new.map(|refused| u64::from(refused.count)).sum()
     }
 
     /// Takes the newest status of a pool.
@@ -185,6 +202,7 @@ impl Books {
 
     /// Drops the account, and returns its final counts.
     pub(super) fn retire(&mut self, origin: Origin, reported: Ledger) -> Ledger {
+        self.unnamed.retire(origin);
         close(self.accounts.remove(&origin).map_or(reported, |account| account.correct(reported)))
     }
 

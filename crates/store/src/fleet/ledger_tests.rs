@@ -187,3 +187,32 @@ fn a_claim_stands_only_for_a_commit_that_no_shard_has() {
     rig.report(3, &[], &[]);
     assert_eq!((rig.counts(), rig.fleet.claims().is_empty()), ([3, 0, 3, 0, 0], true));
 }
+
+#[test]
+fn a_silent_host_is_a_blind_spot_until_it_is_heard_and_a_lost_pool_for_one_retention() {
+    let mut rig = Rig::new();
+    let count = |rig: &Rig| rig.fleet.blind_spots(rig.unix_ms, 10_000).stretch_count;
+    rig.report(2, &[], &[1]);
+    assert_eq!(rig.fleet.blind_spots(rig.unix_ms, 10_000), <_>::default());
+    (0..20).for_each(|_| rig.sync(Sync::default()));
+    assert_eq!(count(&rig), 1);
+    rig.report(2, &[], &[1]);
+    assert_eq!(count(&rig), 0);
+    rig.register(2);
+    assert_eq!(count(&rig), 1);
+    (0..11).for_each(|_| rig.sync(Sync::default()));
+    assert_eq!(count(&rig), 0);
+}
+
+#[test]
+fn refusals_that_a_snapshot_leaves_out_are_a_blind_spot_and_no_tally_passes_them_unnoticed() {
+    let mut rig = Rig::new();
+    rig.report(70_000, &[], &Vec::from_iter(0..70_000));
+    let state = |rig: &mut Rig| {
+        let is_blind = rig.fleet.blind_spots(rig.unix_ms, 10_000).unnamed_refusals_until_unix_ms.is_some();
+        (is_blind, rig.ask().unwrap().skips_refusals_of(&rig.fleet))
+    };
+    assert_eq!(state(&mut rig), (false, false));
+    rig.fleet.books = postcard::from_bytes(&crate::encode(&rig.fleet.books)).unwrap();
+    assert_eq!(state(&mut rig), (true, true));
+}

@@ -115,6 +115,10 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    pub fn first_number(&self) -> u64 {
+        self.first_number
+    }
+
     pub fn next_number(&self) -> u64 {
         self.first_number + self.rows.len() as u64
     }

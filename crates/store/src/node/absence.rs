@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use backtrail_api::{Absence, Unavailable};
+use backtrail_api::{Absence, BlindSpots, Unavailable};
 use backtrail_model::TraceId;
 use futures::future::join_all;
 
@@ -70,8 +70,8 @@ impl Context {
             return Ok(absences);
         }
         let (fleet, request) = (self.layout()?.fleet_group(), Inner::Triggered(traces.into()).into());
-        let by_fleet = self.view.call_leader::<Vec<Absence>>(fleet, &request, None, fleet_patience).await;
-        by_fleet.iter().for_each(|found| fill(&mut absences, found));
+        let by_fleet = self.view.call_leader::<(Vec<Absence>, BlindSpots)>(fleet, &request, None, fleet_patience).await;
+        by_fleet.iter().for_each(|(found, _)| fill(&mut absences, found));
         if absences.iter().all(is_pending) {
             return Ok(absences);
         }
@@ -86,10 +86,13 @@ impl Context {
         if absences.iter().any(is_unexplained) {
             self.ask_around(request(false), &mut absences).await;
         }
-        for (_, collected) in absences.iter().zip(collected).filter(|(absence, _)| is_unexplained(absence)) {
-            by_fleet.as_ref().map_err(Unavailable::clone)?;
+        for (absence, collected) in absences.iter_mut().zip(collected).filter(|(absence, _)| is_unexplained(absence)) {
+            let (_, blind_spots) = by_fleet.as_ref().map_err(Unavailable::clone)?;
             if lacks_coordinator || collected == Collected::CannotKnow {
                 return Err(unavailable("a coordinator that may be collecting it does not answer"));
+            }
+            if *absence == Absence::Unknown && *blind_spots != BlindSpots::default() {
+                *absence = Absence::UnknownDespite(blind_spots.clone());
             }
         }
         Ok(absences)

@@ -129,7 +129,9 @@ impl Context {
             Inner::Triggered(traces) => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;
-                plain(replica.fleet.lock().fleet.absences(&traces))
+                let (unix_ms, retention) = (self.now_us() / 1000, self.poll_clocks().agreement.retention);
+                let fleet = &replica.fleet.lock().fleet;
+                plain((fleet.absences(&traces), fleet.blind_spots(unix_ms, retention.as_millis() as u64)))
             }
             Inner::HostNames(hosts) => {
                 let replica = self.fleet_replica()?;

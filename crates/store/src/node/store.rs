@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use backtrail_api::{Absence, Commit, Fleet, Glance, Replica, Revision, Store, Unavailable};
+use backtrail_api::{Absence, Commit, Fleet, Glance, Losses, Replica, Revision, Store, Unavailable};
 use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
@@ -232,6 +232,12 @@ impl Store for Context {
         self.explain_absences(shard, traces).await
     }
 
+    async fn may_have_lost(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<bool>, Unavailable> {
+        let absences: Vec<Absence> =
+            self.at_leader(shard, Inner::Absences { shard, traces: traces.into(), current: true }).await?;
+        Ok(absences.iter().map(|absence| *absence == Absence::MaybeLost).collect())
+    }
+
     async fn host_names(&self, hosts: Vec<HostId>) -> Result<Vec<Option<Text>>, Unavailable> {
         self.at_leader(self.layout()?.fleet_group(), Inner::HostNames(hosts)).await
     }
@@ -260,6 +266,10 @@ impl Store for Context {
             forwarded: replica.forwarded.load(std::sync::atomic::Ordering::Relaxed),
         };
         held.map(describe).collect()
+    }
+
+    fn losses(&self, shard: u32) -> Result<Losses, Unavailable> {
+        Ok(self.replica(shard)?.losses())
     }
 
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {

@@ -53,6 +53,9 @@ impl Context {
             timeout(PATIENCE, committing).await.map_err(unavailable)?.map(drop)
         };
         if let Some(tally) = questions.draw_up(answers) {
+            if tally.skips_refusals_of(&replica.fleet.lock().fleet) {
+                commit(&Note::RefusalsDropped).await?;
+            }
             commit(&Note::Tally(Box::new(tally.clone()))).await?;
             // One that was given up in an earlier round may have committed first.
             if !tally.is_applied_to(&replica.fleet.lock().fleet) {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use backtrail_api::{Absence, Glance, Revision, Stored, Unavailable};
+use backtrail_api::{Absence, Glance, Losses, Revision, Stored, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_pack::Directory;
 use foldhash::HashMap;
@@ -34,14 +34,31 @@ impl Replica {
         })
     }
 
+    pub fn losses(&self) -> Losses {
+        let horizon = self.horizon().position;
+        let void = self.index.as_ref().map(|index| index.void_after(horizon)).unwrap_or_default();
+        // A refounding's second entry has its date. A lost entry has none, so that of the next stands for it.
+        let undated = self.refounded_at().into_iter().chain(Some(self.lost.load(Relaxed)).filter(|&at| at > horizon));
+        let last = undated.map(|position| position + 1).chain(void.last().copied()).max();
+        Losses { until_unix_us: last.map(|position| self.log.date_bound(position)), void }
+    }
+
+    /// Whether the revision that follows these may have been acknowledged, and lost in an abandon or with its body.
+    fn may_have_lost_next(&self, index: &Index, trace: TraceId, revisions: &[Revision]) -> io::Result<bool> {
+        let last = revisions.last().map(|last| last.seal.position);
+        let next = Key::Revision(trace, revisions.len() as u32 + 1);
+        Ok(last < self.refounded_at() || index.has_voided(next, last.unwrap_or_else(|| self.horizon().position))?)
+    }
+
     /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
     /// later revision of any trace from before it.
     fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
         let (mut history, lost) = (shard::history(index, trace, horizon)?, self.lost.load(Relaxed));
         if let History::Revisions(revisions) = &mut history
-            && let Some(latest) = revisions.last_mut()
+            && let Some(place) = revisions.len().checked_sub(1)
         {
-            latest.is_unconfirmed = latest.seal.position < lost;
+            revisions[place].is_unconfirmed = revisions[place].seal.position < lost;
+            revisions[place].may_have_lost_next = self.may_have_lost_next(index, trace, revisions)?;
             return Ok(history);
         }
         if lost <= horizon.position {
@@ -53,12 +70,17 @@ impl Replica {
 
     /// By what this replica has applied. It gives none if its disk hangs.
     pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        let may_have_lost = self.may_have_lost_traces();
         let glance = move |replica: &Replica, trace| {
-            let history = replica.read_index(|index, horizon| replica.history(index, trace, horizon)).ok()?;
-            let is_in_doubt =
-                history == History::MaybeLost || (may_have_lost && history == History::Revisions(Vec::new()));
-            (!is_in_doubt).then(|| Glance::of(&history.revisions()))
+            let certain = |index: &Index, horizon| {
+                Ok(match replica.history(index, trace, horizon)? {
+                    History::MaybeLost => None,
+                    History::Revisions(none) if none.is_empty() && replica.may_have_lost_next(index, trace, &[])? => {
+                        None
+                    }
+                    history => Some(Glance::of(&history.revisions())),
+                })
+            };
+            replica.read_index(certain).ok()?
         };
         let look_up = move |replica: &Replica| traces.into_iter().map(|trace| glance(replica, trace)).collect();
         self.read_disk(look_up).await.unwrap_or_default()
@@ -82,18 +104,19 @@ impl Replica {
     /// Why each trace has no revision, by what this replica has applied.
     pub async fn absences(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<Absence>, Unavailable> {
         let look_up = move |replica: &Replica| {
-            let otherwise = if replica.may_have_lost_traces() { Absence::MaybeLost } else { Absence::Unknown };
             let explain = |&trace| {
-                let (history, filed) = replica.read_index(|index, horizon| {
-                    Ok((replica.history(index, trace, horizon)?, index.refusals(trace, horizon)?))
+                let (history, filed, maybe_lost) = replica.read_index(|index, horizon| {
+                    let maybe_lost = replica.may_have_lost_next(index, trace, &[])?;
+                    Ok((replica.history(index, trace, horizon)?, index.refusals(trace, horizon)?, maybe_lost))
                 })?;
+                let otherwise = if maybe_lost { Absence::MaybeLost } else { Absence::Unknown };
                 match history {
                     History::Expired => Ok(Absence::Expired),
                     History::MaybeLost => Err(replica.problem("has lost a log entry that may have held the trace")),
                     // It has been stored since the caller looked.
                     History::Revisions(revisions) if !revisions.is_empty() => Ok(Absence::Pending),
                     History::Revisions(_) => {
-                        Ok(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise.clone(), Absence::Refused))
+                        Ok(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise, Absence::Refused))
                     }
                 }
             };

@@ -90,9 +90,9 @@ pub struct FleetState {
 }
 
 impl FleetState {
-    /// Snapshots from before version 0.4.0 end before the books, and those from before 0.5.0 end after them.
+    /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
     fn encode(&self) -> Vec<u8> {
-        crate::encode(&(&self.fleet, None::<FormerLayout>, &self.fleet.books, &self.layout))
+        crate::encode(&(&self.fleet, None::<FormerLayout>, &self.fleet.books, &self.layout, &self.fleet.books.unnamed))
     }
 
     fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -102,7 +102,10 @@ impl FleetState {
             (state.fleet.books, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            state.layout = postcard::from_bytes(rest)?;
+            (state.layout, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.fleet.books.unnamed = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -193,6 +196,7 @@ impl Replica {
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
+            Note::RefusalsDropped => self.fleet.lock().fleet.books.unnamed.lose(command.unix_us / 1000),
             Note::Grant(claims) => self.fleet.lock().fleet.grant(claims),
             Note::FormerTrigger { trace, sequence } => {
                 self.fleet.lock().fleet.trigger(trace, &[], sequence, command.unix_us)

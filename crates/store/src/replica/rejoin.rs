@@ -190,10 +190,10 @@ impl Replica {
         self.log.flush().await
     }
 
-    /// Whether the group was founded anew so lately that traces which it lost then would not have expired yet.
-    pub fn may_have_lost_traces(&self) -> bool {
-        let horizon = self.horizon().position;
-        self.log.leaders().iter().any(|id| Generation::is_refounding(id.leader_id.term) && id.index >= horizon)
+    /// The position at which the group was last founded anew, unless traces that it lost then would have expired by now.
+    pub(super) fn refounded_at(&self) -> Option<u64> {
+        let foundings = self.log.leaders().into_iter().filter(|id| Generation::is_refounding(id.leader_id.term));
+        foundings.map(|id| id.index).max().filter(|&position| position >= self.horizon().position)
     }
 
     fn is_placed_alone(&self) -> bool {

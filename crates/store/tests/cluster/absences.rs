@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use backtrail_model::{Class, OpenTriggers, PendingTrigger, RefusalReason, RefusedTriggers, TraceId};
+use backtrail_model::{Class, OpenTriggers, PendingTrigger, RefusalReason, RefusedTriggers, Seal, TraceId};
+use backtrail_wire::store::{SealResult, StoreRequest};
+use serde_json::{Value, json};
 
 use crate::harness::{CANNOT_KNOW, Cluster, SHARDS, until};
+use crate::writer::host_sync;
 
 pub fn overloaded(trace: TraceId) -> RefusedTriggers {
     RefusedTriggers { trace, class: Class::Slow, reason: RefusalReason::Overload, count: 1 }
@@ -27,6 +30,30 @@ async fn a_trigger_that_only_its_host_has_reported_is_pending_and_is_refused_onc
         let body = cluster.answer(node, &format!("/api/v1/traces/{trace}")).await.1;
         let said = ["state", "reason", "class", "host"].map(|field| body[field].as_str().unwrap_or_default());
         assert_eq!(said, ["refused", "origin_lost", "error", "host"]);
+    }
+}
+
+#[tokio::test]
+async fn unknown_says_when_a_trigger_may_have_died_unreported_or_lost_its_id() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    let path = format!("/api/v1/traces/{}", TraceId::from(1));
+    let caveats = async |cluster: &Cluster| {
+        let body = cluster.answer(0, &path).await.1;
+        json!([body["state"], body["unreported"][0]["host"], body["unnamed_refusals_until"].is_string()])
+    };
+    writer.report("host", 1, OpenTriggers::default()).await;
+    writer.report("host", 2, OpenTriggers::default()).await;
+    assert_eq!(caveats(&cluster).await, json!(["unknown", "host", false]));
+
+    let mut sync = host_sync("host", 2, OpenTriggers::default());
+    let status = &mut sync.statuses[0].status;
+    (status.sequence, status.ledger[0].fired, status.ledger[0].refused[RefusalReason::LaneFull as usize]) = (1, 1, 1);
+    writer.ask(StoreRequest::Sync(sync.into())).await;
+    for _ in 0..2 {
+        assert_eq!(caveats(&cluster).await, json!(["unknown", "host", true]));
+        cluster.stop(0).await;
+        cluster.run(0);
     }
 }
 
@@ -79,6 +106,53 @@ async fn what_an_abandon_may_have_lost_is_not_called_unknown() {
         cluster.stop(0).await;
         cluster.run(0);
     }
+}
+
+#[tokio::test]
+async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    writer.store(1).await;
+    cluster.settle().await;
+    let trace = *writer.stored.keys().next().unwrap();
+    let get = async |cluster: &Cluster, path: &str| cluster.answer(0, &path.replace("ID", &trace.to_string())).await.1;
+    assert_eq!(get(&cluster, "/api/v1/traces").await["maybe_lost_shards"], json!([]));
+    cluster.crash(0).await;
+    let second = Seal { trace, base: 1, ..writer.seal() };
+    assert_eq!(writer.commit(second.clone()).await, SealResult::Committed);
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.run(0);
+    for gone in [1, 2] {
+        cluster.abandon(gone).await;
+    }
+
+    let doubt = |body: Value| json!([body["revision"], body["latest_revision"], body["maybe_lost_revisions"]]);
+    assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([1, null, true]));
+    assert_eq!(cluster.read(0, trace, "2").await, state("maybe_lost"));
+    let ids = json!({"trace_ids": [trace.to_string(), TraceId::from(1).to_string()]});
+    until("the status in JSON is certain", async || {
+        let answer = reqwest::Client::builder().no_proxy().build().unwrap().post(cluster.url(0, "/api/v1/bulk/status"));
+        let found = answer.json(&ids).send().await.unwrap().json::<Value>().await.unwrap()["traces"].take();
+        assert_ne!(found[1]["state"], "absent");
+        found[0]["maybe_lost_revisions"] == true && found[1]["state"] == "maybe_lost"
+    })
+    .await;
+    for path in ["/api/v1/traces", "/api/v1/kinds"] {
+        assert_eq!(get(&cluster, path).await["maybe_lost_shards"], json!([0]), "{path}");
+        let later = format!("{path}?start=2200-01-01T00:00:00Z");
+        assert_eq!(get(&cluster, &later).await["maybe_lost_shards"], json!([]), "{path}");
+    }
+    let others = ["/jaeger/api/traces", "/jaeger/api/v3/traces", "/tempo/api/traces", "/tempo/api/v2/traces"];
+    for path in others.map(|path| format!("{path}/ID")) {
+        assert!(get(&cluster, &path).await.to_string().contains("may have lost a later revision"), "{path}");
+    }
+    assert!(get(&cluster, "/jaeger/api/traces").await["errors"].to_string().contains("may have lost traces"));
+
+    // A revision from after the abandon is the latest for certain.
+    assert_eq!(writer.commit(second).await, SealResult::Committed);
+    assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([2, 2, null]));
 }
 
 #[tokio::test]

@@ -97,11 +97,23 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
     (0..4).for_each(|node| cluster.run(node));
     cluster.settle().await;
 
+    // The first search that reads traces is what finds the loss.
+    let mut first = serde_json::Value::Null;
+    until("a search has not run out of time", async || {
+        first = cluster.get(1, "/api/v1/traces?limit=1000").await.1;
+        assert!(!first["unreachable_shards"].to_string().contains("does not have the pack"), "{first}");
+        first["unreachable_shards"] == serde_json::json!([]) && first["searched_back_to"].is_null()
+    })
+    .await;
+    assert!(first["maybe_lost_shards"][0].is_number(), "{}", first["maybe_lost_shards"]);
+
     let (mut kept, mut lost) = (0, Vec::new());
     for (&trace, name) in &writer.stored {
+        // The restored shard cannot know what it had. The others know which heads they gave up.
+        let absence = if trace.shard(4) as usize == shard { "unknown" } else { "maybe_lost" };
         match cluster.read(1, trace, "1").await {
             Ok(names) => kept += usize::from(names == [name.clone()]),
-            Err(state) => lost.extend((state == (404, "unknown".into())).then_some(trace)),
+            Err(state) => lost.extend((state == (404, absence.into())).then_some(trace)),
         }
     }
     assert_eq!(kept + lost.len(), writer.stored.len());
@@ -111,6 +123,7 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
     cluster.settle().await;
     let found = cluster.answer(1, "/api/v1/traces?limit=1000").await.1["traces"].take();
     assert_eq!(found.as_array().unwrap().len(), kept.min(1000));
+    assert_eq!(cluster.answer(1, "/api/v1/kinds").await.1["total"], kept);
     let again = backtrail_model::Seal { trace, ..writer.seal() };
     assert_eq!(writer.commit(again).await, backtrail_wire::store::SealResult::Committed);
     assert!(cluster.read(1, trace, "1").await.is_ok());

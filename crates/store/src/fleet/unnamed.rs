@@ -1,0 +1,72 @@
+//! When triggers may have fired, or been refused, whose traces' IDs the store does not have.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use backtrail_api::{BlindSpots, SILENT_AFTER_MS, Stretch};
+use serde::{Deserialize, Serialize};
+
+use super::refused::Origin;
+use super::{Fleet, Host};
+
+/// An answer lists this many stretches, and counts the rest.
+const MOST_LISTED: usize = 8;
+
+/// The refusals that are counted, and that no shard can file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unnamed {
+    /// How many more refusals each origin has counted than named, and when that last rose. It may still name them.
+    owed: BTreeMap<Origin, (u64, u64)>,
+    /// When IDs were last lost for good.
+    lost_unix_ms: Option<u64>,
+}
+
+impl Unnamed {
+    /// Takes what one status has added to an origin's counted and named refusals.
+    pub(super) fn report(&mut self, origin: Origin, counted: u64, named: u64, unix_ms: u64) {
+        let (before, since_unix_ms) = self.owed.remove(&origin).unwrap_or_default();
+        let owed = before.saturating_add(counted).saturating_sub(named);
+        if owed > 0 {
+            self.owed.insert(origin, (owed, if owed > before { unix_ms } else { since_unix_ms }));
+        }
+    }
+
+    pub(super) fn retire(&mut self, origin: Origin) {
+        self.owed.remove(&origin).into_iter().for_each(|(_, unix_ms)| self.lose(unix_ms));
+    }
+
+    pub fn lose(&mut self, unix_ms: u64) {
+        self.lost_unix_ms = self.lost_unix_ms.max(Some(unix_ms));
+    }
+}
+
+impl Fleet {
+    /// Those that ended within the last `retention_ms`.
+    pub fn blind_spots(&self, unix_ms: u64, retention_ms: u64) -> BlindSpots {
+        let is_recent = |time_ms: u64| unix_ms.saturating_sub(time_ms) <= retention_ms;
+        let silence = |host: &Host| {
+            let is_silent = !host.has_departed() && self.clock_ms - host.heard_clock_ms > SILENT_AFTER_MS;
+            is_silent.then_some(Stretch { from_unix_ms: host.reported_unix_ms, to_unix_ms: unix_ms })
+        };
+        let mut stretches = Vec::new();
+        for (&id, host) in &self.hosts {
+            // An expired host may still be serving, so its stretch has not ended.
+            let of_pool = |(epoch, _)| {
+                let (stretch, goes_on) =
+                    (self.books.unknown((id, epoch))?, epoch == host.info.epoch && host.may_be_serving());
+                Some(if goes_on { Stretch { to_unix_ms: unix_ms, ..stretch } } else { stretch })
+            };
+            let all = host.pools().filter_map(of_pool).chain(silence(host));
+            stretches.extend(all.filter(|it| is_recent(it.to_unix_ms)).map(|stretch| (&host.info.name, stretch)));
+        }
+        stretches.sort_by_key(|(_, stretch)| Reverse((stretch.to_unix_ms, stretch.from_unix_ms)));
+        let Unnamed { owed, lost_unix_ms } = &self.books.unnamed;
+        let unnamed = owed.values().map(|(_, unix_ms)| *unix_ms).chain(*lost_unix_ms);
+        let unnamed = unnamed.chain(self.books.has_dropped_refusals().then_some(unix_ms)).max();
+        BlindSpots {
+            stretch_count: stretches.len(),
+            stretches: stretches.into_iter().take(MOST_LISTED).map(|(host, it)| (host.clone(), it)).collect(),
+            unnamed_refusals_until_unix_ms: unnamed.filter(|&until| is_recent(until)),
+        }
+    }
+}
