@@ -26,6 +26,6 @@ pub use seal::{
     TriggerNote, Wait, Watch,
 };
 pub use trigger::{
-    Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Refusal, RefusalReason, RefusedTriggers,
-    StoredBy, Trigger, TriggerId, related_traces,
+    Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Rank, Refusal, RefusalReason,
+    RefusedTriggers, StoredBy, Trigger, TriggerId, related_traces,
 };

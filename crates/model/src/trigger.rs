@@ -22,6 +22,34 @@ impl Class {
     }
 }
 
+/// The order in which traces get room and turns: their classes, with related traces below the other slow ones.
+/// `rank as usize` indexes per-rank arrays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rank {
+    Related,
+    Slow,
+    Error,
+    Manual,
+}
+
+impl Rank {
+    pub const ALL: [Self; 4] = [Self::Related, Self::Slow, Self::Error, Self::Manual];
+
+    pub fn of(class: Class, is_related: bool) -> Self {
+        if is_related && class == Class::Slow { Self::Related } else { class.into() }
+    }
+
+    pub fn class(self) -> Class {
+        Class::ALL[(self as usize).saturating_sub(1)]
+    }
+}
+
+impl From<Class> for Rank {
+    fn from(class: Class) -> Self {
+        Self::ALL[1 + class as usize]
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TriggerId {
     pub host: HostId,
@@ -45,6 +73,10 @@ impl Trigger {
 
     pub fn is_related(&self) -> bool {
         self.kind == Self::RELATED
+    }
+
+    pub fn rank(&self) -> Rank {
+        Rank::of(self.class, self.is_related())
     }
 }
 

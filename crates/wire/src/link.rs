@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, Crumb, HostId, HostInfo, HostStatus, OpenTriggers, RefusalReason, Sketch, Source, Text, Threshold,
-    Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, Crumb, HostId, HostInfo, HostStatus, OpenTriggers, Rank, RefusalReason, Sketch, Source, Text,
+    Threshold, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_span::Template;
 use bytes::Bytes;
@@ -65,9 +65,11 @@ pub enum ToCoordinator {
     },
     Piece(Piece),
     RollAnswer(RollAnswer),
-    /// The agent had no room to make or keep this pin. The coordinator refuses the whole trace.
+    /// The agent had no room to make or keep this pin at this rank. The coordinator refuses the whole trace, unless that
+    /// has a higher rank by now.
     GaveUp {
         trace: TraceId,
+        rank: Rank,
     },
     /// The agent has offered the trace to another coordinator. This one answers [`Outcome::Later`], unless it has sealed the
     /// trace, or has begun it and [`MOVABLE_FOR_MS`] have passed.
@@ -186,7 +188,7 @@ impl Piece {
     }
 }
 
-/// Batches of [`backtrail_model::Fingerprint`]s, indexed by `Class as usize`. The host pins each trace that it holds.
+/// Batches of [`backtrail_model::Fingerprint`]s, by class or by rank. The host pins each trace that it holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollCall {
     pub round: u64,
@@ -194,7 +196,7 @@ pub struct RollCall {
     /// watched trace arrives, it makes a `Late` offer. So an old round that is sent again needs nothing but its answer.
     pub asked: [Bytes; Class::ALL.len()],
     /// These traces wait their turn at the coordinator. Their pins end after [`HOLD_MS`], unless they are renewed.
-    pub held: [Bytes; Class::ALL.len()],
+    pub held: [Bytes; Rank::ALL.len()],
     /// Where the host stands in the sender's log once it has answered.
     pub cursor: Option<Cursor>,
     /// The round's watch has ended, so the host only says what it has, and does not watch it again.

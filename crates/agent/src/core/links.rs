@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use backtrail_model::tier::{FULL_WEIGHT, Tier, claim};
-use backtrail_model::{Class, HostId, TraceId};
+use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin};
@@ -56,8 +56,8 @@ pub struct Link {
     pinged_ms: Option<u64>,
     /// The generation of each source as this link knows it, or zero.
     pub sources_sent: Vec<u32>,
-    /// Subscriptions with records to send, by class.
-    pub turns: [VecDeque<u64>; Class::ALL.len()],
+    /// Subscriptions with records to send, by rank.
+    pub turns: [VecDeque<u64>; Rank::ALL.len()],
     /// In the order in which they must go out.
     pub owed: VecDeque<Owed>,
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
@@ -204,7 +204,7 @@ impl Links {
             let link = &mut self[usize::from(subscription.link)];
             let has_more = subscription.caught_up != pin.version;
             if has_more && subscription.enqueue() {
-                link.turns[pin.class as usize].push_back(hash);
+                link.turns[pin.rank as usize].push_back(hash);
             }
             let has_crumbs = usize::from(subscription.crumbs_sent) < pin.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use backtrail_model::record::Record;
 use backtrail_model::work::step;
-use backtrail_model::{Cause, Class, Crumb, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, Class, Crumb, Rank, Ticket, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -114,8 +114,8 @@ pub struct Offered {
 #[derive(Debug)]
 pub struct Pin {
     pub trace: TraceId,
-    /// The highest class that has asked for it, which decides its turn and when it is given up.
-    pub class: Class,
+    /// The highest rank that has asked for it, which decides its turn and when it is given up.
+    pub rank: Rank,
     /// In the order of the stream.
     pub parts: SmallVec<[Part; 2]>,
     /// Where to start looking for an extent: parts reach the end of the ring roughly in order.
@@ -181,7 +181,7 @@ impl Pin {
     pub fn new(trace: TraceId, now_ms: u64) -> Self {
         Self {
             trace,
-            class: Class::Slow,
+            rank: Rank::Related,
             parts: SmallVec::new(),
             hint: 0,
             version: 0,
@@ -231,9 +231,9 @@ impl Pin {
         (24 + triggers).max(Self::BASE_CHARGE)
     }
 
-    pub fn raise_class(&mut self, least: Class) {
-        let classes = self.pending.iter().map(|pending| pending.class).chain(self.asked.map(|asked| asked.class));
-        self.class = classes.fold(self.class.max(least), Class::max);
+    pub fn raise_rank(&mut self, least: Rank) {
+        let pending = self.pending.iter().map(|pending| Rank::of(pending.class, pending.cause.related_to.is_some()));
+        self.rank = pending.chain(self.asked.map(|asked| asked.rank())).fold(self.rank.max(least), Rank::max);
     }
 
     /// Learns from the records that were there before the pin. Most pins never need it: their piece goes out whole,

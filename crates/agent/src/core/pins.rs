@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 
 use backtrail_model::record::Record;
-use backtrail_model::{Class, ClusterKey, TraceId};
+use backtrail_model::work::step;
+use backtrail_model::{ClusterKey, Rank, TraceId};
 
 use super::Now;
 use super::pin::{Part, Pin};
@@ -14,6 +16,13 @@ use crate::pool::log::Keeper;
 
 /// Timers are rounded up to this, so that a storm's pins share wake-ups.
 const TICK_MS: u64 = 50;
+
+/// The greatest is given up first. Every host gives up the same traces first, so that fewer are refused in all.
+type Victim = (Reverse<Rank>, u16, u64);
+
+fn victim((&hash, pin): (&u64, &impl AsRef<Pin>)) -> Victim {
+    (Reverse(pin.as_ref().rank), pin.as_ref().trace.shed_rank(), hash)
+}
 
 /// Pins are keyed by their trace's 64-bit keyed hash, as extents are. Records are still matched by full ID, and a
 /// trace whose hash another pin holds is refused.
@@ -27,14 +36,12 @@ pub struct Pins {
     #[allow(clippy::vec_box)]
     pub given_up: Vec<Box<Pin>>,
     timers: BinaryHeap<Reverse<(u64, u64)>>,
-    /// The next pins to give up, last first.
-    victims: Vec<u64>,
-    /// No pin was below this class at the last search, and none has been added below it since.
-    lowest: Class,
+    /// Every pin at its present rank, among entries that are out of date. It is kept only while room is short.
+    victims: Option<BinaryHeap<Victim>>,
     charged: usize,
     budget: usize,
-    /// By the class of the pin.
-    carried: [usize; Class::ALL.len()],
+    /// By the rank of the pin.
+    carried: [usize; Rank::ALL.len()],
     most_carried: usize,
     pub bytes: u64,
 }
@@ -47,11 +54,10 @@ impl Pins {
             unsaved: Vec::new(),
             given_up: Vec::new(),
             timers: BinaryHeap::new(),
-            victims: Vec::new(),
-            lowest: Class::Slow,
+            victims: None,
             charged: 0,
             budget,
-            carried: [0; Class::ALL.len()],
+            carried: [0; Rank::ALL.len()],
             most_carried,
             bytes: 0,
         }
@@ -84,16 +90,20 @@ impl Pins {
 
     /// Has the pin reviewed, and saved by the next commit. Room for any growth must have been made.
     pub fn changed(&mut self, hash: u64) {
-        self.raise(hash, Class::Slow);
+        self.raise(hash, Rank::Related);
     }
 
-    /// As [`Pins::changed`], and the pin gets at least this class.
-    pub fn raise(&mut self, hash: u64, least: Class) {
+    /// As [`Pins::changed`], and the pin gets at least this rank.
+    pub fn raise(&mut self, hash: u64, least: Rank) {
+        self.victims.take_if(|victims| victims.len() > 2 * self.all.len());
         let Some(pin) = self.all.get_mut(&hash) else { return };
-        self.carried[pin.class as usize] -= pin.carried;
-        pin.raise_class(least);
-        self.carried[pin.class as usize] += pin.carried;
-        self.lowest = self.lowest.min(pin.class);
+        let former = pin.rank;
+        pin.raise_rank(least);
+        self.carried[former as usize] -= pin.carried;
+        self.carried[pin.rank as usize] += pin.carried;
+        if let Some(victims) = self.victims.as_mut().filter(|_| pin.rank != former || pin.charge == 0) {
+            victims.push(victim((&hash, pin)));
+        }
         let charge = pin.due_charge();
         self.charged = self.charged - std::mem::replace(&mut pin.charge, charge) + charge;
         if !std::mem::replace(&mut pin.unsaved, true) {
@@ -120,7 +130,7 @@ impl Pins {
     pub fn remove(&mut self, hash: u64) -> Option<Box<Pin>> {
         let pin = self.all.remove(&hash)?;
         self.charged -= pin.charge;
-        self.carried[pin.class as usize] -= pin.carried;
+        self.carried[pin.rank as usize] -= pin.carried;
         self.bytes -= pin.bytes;
         if !pin.unsaved {
             self.unsaved.push(hash);
@@ -128,31 +138,29 @@ impl Pins {
         Some(pin)
     }
 
-    /// Whether half of both budgets is free. Related traces are pinned only then, so they crowd out no flagged one.
+    /// Whether half of both budgets is free. Related traces are pinned only then.
     pub fn has_spare_room(&self) -> bool {
         self.charged <= self.budget / 2 && self.carried.iter().sum::<usize>() <= self.most_carried / 2
     }
 
-    /// Makes room for `charge` by giving up pins of a lower class than `class`, other than `spared`.
-    pub fn make_room(&mut self, class: Class, charge: usize, spared: u64) -> bool {
+    /// Makes room for `charge` by giving up pins of a lower rank than `rank`, other than `spared`.
+    pub fn make_room(&mut self, rank: Rank, charge: usize, spared: u64) -> bool {
+        if rank == Rank::Related && charge > 0 && !self.has_spare_room() {
+            return false;
+        }
+        let mut passed_over = None;
         while self.charged + charge > self.budget {
-            let is_lower = |hash: &u64, pin: &Pin| pin.class < class && *hash != spared;
-            if self.victims.is_empty() && self.lowest < class {
-                // Every host gives up the same traces first, so that fewer are refused in all.
-                let lower = self.all.iter().filter(|(hash, pin)| is_lower(hash, pin));
-                let mut lower: Vec<_> =
-                    lower.map(|(&hash, pin)| (Reverse(pin.class), pin.trace.shed_rank(), hash)).collect();
-                lower.sort_unstable();
-                self.victims = lower.into_iter().map(|(.., hash)| hash).collect();
-                self.lowest = self.all.values().map(|pin| pin.class).min().unwrap_or(Class::Manual);
-            }
-            let Some(&hash) = self.victims.last().filter(|_| self.lowest < class) else { return false };
-            self.victims.pop();
-            if self.get(hash).is_some_and(|pin| is_lower(&hash, pin)) {
+            let victims = self.victims.get_or_insert_with(|| self.all.iter().inspect(step).map(victim).collect());
+            let Some(next) = victims.peek_mut().filter(|next| next.0.0 < rank).map(PeekMut::pop) else { break };
+            let (Reverse(listed), _, hash) = next;
+            if hash == spared {
+                passed_over = Some(next);
+            } else if self.get(hash).is_some_and(|pin| pin.rank == listed) {
                 self.give_up(hash);
             }
         }
-        true
+        self.victims.iter_mut().for_each(|victims| victims.extend(passed_over));
+        self.charged + charge <= self.budget
     }
 
     fn give_up(&mut self, hash: u64) {
@@ -210,15 +218,15 @@ impl Pins {
         if self.touched.is_empty() { self.timers.peek().map(|&Reverse((due_ms, _))| due_ms) } else { Some(0) }
     }
 
-    /// Gives up the heaviest pins of lower classes until the rest are well within the budget, or else this one.
+    /// Gives up the heaviest pins of lower ranks until the rest are well within the budget, or else this one.
     ///
     /// This one is at the ring's end, so its room is free at once. Any other's is free only after a lap, which costs
     /// the pool its whole history.
     #[cold]
-    fn shed_carried(&mut self, hash: u64, class: Class) {
-        if self.carried[..class as usize].iter().any(|&carried| carried > 0) {
-            let lower = self.all.iter().filter(|(_, pin)| pin.carried > 0 && pin.class < class);
-            let mut lower: Vec<_> = lower.map(|(&hash, pin)| (pin.class, Reverse(pin.carried), hash)).collect();
+    fn shed_carried(&mut self, hash: u64, rank: Rank) {
+        if self.carried[..rank as usize].iter().any(|&carried| carried > 0) {
+            let lower = self.all.iter().filter(|(_, pin)| pin.carried > 0 && pin.rank < rank);
+            let mut lower: Vec<_> = lower.map(|(&hash, pin)| (pin.rank, Reverse(pin.carried), hash)).collect();
             lower.sort_unstable();
             for (.., hash) in lower {
                 if self.carried.iter().sum::<usize>() > self.most_carried - self.most_carried / 16 {
@@ -235,9 +243,9 @@ impl Pins {
 impl Keeper for Pins {
     #[inline]
     fn keeps(&mut self, hash: u64, extent: u64) -> Option<TraceId> {
-        let class = self.get(hash)?.class;
+        let rank = self.get(hash)?.rank;
         if self.carried.iter().sum::<usize>() > self.most_carried {
-            self.shed_carried(hash, class);
+            self.shed_carried(hash, rank);
         }
         let pin = self.all.get_mut(&hash)?;
         let has_room = pin.carried <= self.most_carried / 10 * 9;
@@ -248,7 +256,7 @@ impl Keeper for Pins {
         // A trace that never ends must not take the whole pool. It goes on without its oldest records.
         let carried = std::mem::replace(part, Part { extent: None, carried: 0 }).carried as usize;
         pin.carried -= carried;
-        self.carried[pin.class as usize] -= carried;
+        self.carried[pin.rank as usize] -= carried;
         self.mark_evicted(hash);
         None
     }
@@ -258,7 +266,7 @@ impl Keeper for Pins {
         let Some(part) = pin.part_of(from) else { return };
         let before = std::mem::replace(part, Part { extent: Some(to), carried: weight as u32 }).carried as usize;
         pin.carried = pin.carried - before + weight;
-        self.carried[pin.class as usize] = self.carried[pin.class as usize] - before + weight;
+        self.carried[pin.rank as usize] = self.carried[pin.rank as usize] - before + weight;
     }
 }
 
@@ -286,10 +294,10 @@ impl Agent {
     }
 
     /// Makes sure that the trace has a pin with room for `charge` more. Returns false if there is no room.
-    pub(super) fn pin(&mut self, trace: TraceId, hash: u64, class: Class, charge: usize) -> bool {
+    pub(super) fn pin(&mut self, trace: TraceId, hash: u64, rank: Rank, charge: usize) -> bool {
         let held = self.pins.get(hash).map(|pin| pin.trace);
         let charge = charge + if held.is_none() { Pin::BASE_CHARGE } else { 0 };
-        let has_room = held.is_none_or(|held| held == trace) && self.pins.make_room(class, charge, hash);
+        let has_room = held.is_none_or(|held| held == trace) && self.pins.make_room(rank, charge, hash);
         self.refuse_given_up();
         if has_room && held.is_none() {
             let pin = self.gather(trace, hash);

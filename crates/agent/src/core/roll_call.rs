@@ -1,6 +1,6 @@
 //! Roll calls: pinning the traces that a batch of fingerprints names, and saying which the host has.
 
-use backtrail_model::{Class, Fingerprint, TraceId};
+use backtrail_model::{Class, Fingerprint, Rank, TraceId};
 use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator};
 use bytes::Bytes;
 
@@ -21,7 +21,7 @@ impl Agent {
                 if self.has_news(link, called, call.since_ms) {
                     answer.hits.push(before + place);
                     match self.find(called) {
-                        Some((trace, hash)) => self.pin_hit(trace, hash, class, call.is_last_look),
+                        Some((trace, hash)) => self.pin_hit(trace, hash, class.into(), call.is_last_look),
                         None => answer.evicted.push(before + place),
                     }
                 } else if call.since_ms == 0 && self.holds_as_stored(called) {
@@ -49,20 +49,20 @@ impl Agent {
     }
 
     /// Pins the traces that wait their turn at a coordinator, or renews their pins.
-    pub(super) fn hold(&mut self, link: usize, batches: &[Bytes; Class::ALL.len()]) {
-        for (class, batch) in Class::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
+    pub(super) fn hold(&mut self, link: usize, batches: &[Bytes; Rank::ALL.len()]) {
+        for (rank, batch) in Rank::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
             for (_, called) in self.pool.sift(batch) {
                 let Some((trace, hash)) = self.find(called) else { continue };
-                if !self.pin(trace, hash, class, 0) {
+                if !self.pin(trace, hash, rank, 0) {
                     self.reports.pins_given_up += 1;
-                    self.links[link].out.push(ToCoordinator::GaveUp { trace });
+                    self.links[link].out.push(ToCoordinator::GaveUp { trace, rank });
                     continue;
                 }
                 // Late work must still be offered when the hold has ended.
                 let is_watched = self.ending(hash).is_some() || self.was_called(hash);
                 let held = (!is_watched).then_some((link as u16, self.now.ms + HOLD_MS));
                 self.pins.get_mut(hash).expect("it was just pinned").held = held;
-                self.pins.raise(hash, class);
+                self.pins.raise(hash, rank);
             }
         }
     }
@@ -90,15 +90,15 @@ impl Agent {
     }
 
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
-    fn pin_hit(&mut self, trace: TraceId, hash: u64, class: Class, is_last_look: bool) {
-        if !self.pin(trace, hash, class, 0) {
+    fn pin_hit(&mut self, trace: TraceId, hash: u64, rank: Rank, is_last_look: bool) {
+        if !self.pin(trace, hash, rank, 0) {
             return self.put_off(trace, None);
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         (pin.held, pin.hold_ms) = (None, pin.hold_ms.max(self.now.ms + LATER_RETRY_MS));
         // No seal can still be on its way, so one denial is final.
         pin.denials = if is_last_look { UNFLAGGED_RETRIES } else { pin.denials };
-        self.pins.raise(hash, class);
+        self.pins.raise(hash, rank);
     }
 
     /// The newest trace in the pool with this fingerprint, and its hash.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Class, Ledger, RefusedTriggers, Source, TraceId, Trigger};
+use backtrail_model::{Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
 use super::pin::{Pending, Pin};
@@ -205,7 +205,8 @@ impl Agent {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
             pin.may_lack_ends = may_lack_ends;
-            pin.raise_class(Class::Slow);
+            let is_late_work = pin.pending.is_empty() && pin.asked.is_none();
+            pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
             }

@@ -23,10 +23,9 @@ const ROUND_TRIP_MS: u64 = 200;
 impl Agent {
     pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger, allowance: u64) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
-        let is_crowded_out = trigger.is_related() && self.pins.get(hash).is_none() && !self.pins.has_spare_room();
-        if is_crowded_out || !self.pin(trace, hash, trigger.class, 0) {
+        if !self.pin(trace, hash, trigger.rank(), 0) {
             self.reports.pins_given_up += 1;
-            return self.links[link].out.push(ToCoordinator::GaveUp { trace });
+            return self.links[link].out.push(ToCoordinator::GaveUp { trace, rank: trigger.rank() });
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         let fresh = Subscription { link: link as u16, ticket, rules: self.judge.version(), ..Subscription::default() };
@@ -42,8 +41,8 @@ impl Agent {
         subscription.asks += 1;
         subscription.allowed = subscription.allowed.max(allowance);
         subscription.owed = true;
-        // An upgrade must not wait for its turn in the lower class.
-        subscription.queued &= trigger.class <= pin.class;
+        // An upgrade must not wait for its turn in the lower rank.
+        subscription.queued &= trigger.rank() <= pin.rank;
         pin.asked_ms = if pin.asked.is_some() { pin.asked_ms } else { self.now.ms };
         (pin.asked, pin.ending, pin.held) = (Some(trigger), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
@@ -174,7 +173,7 @@ impl Agent {
         }
         let more = subscription.caught_up != pin.version;
         if more && subscription.enqueue() {
-            link.turns[pin.class as usize].push_back(hash);
+            link.turns[pin.rank as usize].push_back(hash);
         }
         if more && has_records && (left > LARGE_PIECE_BYTES || subscription.sent >= subscription.allowed) {
             let wait_ms = if left > LARGE_PIECE_BYTES { LARGE_ROUND_TRIP_MS } else { ROUND_TRIP_MS };

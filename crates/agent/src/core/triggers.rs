@@ -1,6 +1,6 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
-use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
+use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
@@ -36,8 +36,7 @@ impl Agent {
             earlier.repeats += 1;
             return self.pins.changed(hash);
         }
-        let is_crowded_out = cause.related_to.is_some() && !self.pins.has_spare_room();
-        if is_crowded_out || !self.pin(trace, hash, class, Pin::trigger_charge(&cause)) {
+        if !self.pin(trace, hash, Rank::of(class, cause.related_to.is_some()), Pin::trigger_charge(&cause)) {
             return self.refuse(trace, class, RefusalReason::PinSpace, 1);
         }
         let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };
@@ -66,7 +65,7 @@ impl Agent {
             }
             let subscribers = pin.subscriptions.iter().map(|subscription| subscription.link);
             for link in subscribers.chain(pin.held.map(|(link, _)| link)) {
-                self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace });
+                self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace, rank: pin.rank });
             }
             self.links.detach(&mut pin);
             let hash = self.settings.key.hash(pin.trace);

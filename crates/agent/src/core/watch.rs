@@ -1,7 +1,7 @@
 //! The traces whose later records must be reported: those that were stored lately, and those that roll calls named.
 
 use backtrail_model::record::Record;
-use backtrail_model::{Class, Fingerprint, TraceId};
+use backtrail_model::{Class, Fingerprint, Rank, TraceId};
 use bytes::Bytes;
 
 use super::Agent;
@@ -153,11 +153,11 @@ impl Agent {
             None if !self.was_called(hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
-        // Late work never takes the place of a trace that has no revision yet.
-        let is_pinned = self.pin(trace, hash, Class::Slow, 0);
+        // Late work never takes the place of a flagged trace that has no revision yet.
+        let is_pinned = self.pin(trace, hash, Rank::Slow, 0);
         self.doubt_ending(hash);
         match is_pinned {
-            true => self.pins.raise(hash, class),
+            true => self.pins.raise(hash, class.into()),
             false => self.put_off(trace, Some(self.now.ms)),
         }
         is_pinned
@@ -177,7 +177,7 @@ impl Agent {
         let due: Vec<TraceId> = self.unpinned.iter().filter(is_due).map(|(&trace, _)| trace).collect();
         for trace in due {
             let hash = self.settings.key.hash(trace);
-            if !self.pin(trace, hash, Class::Slow, 0) {
+            if !self.pin(trace, hash, Rank::Slow, 0) {
                 return;
             }
             let unstored_at_ms = self.unpinned.remove(&trace).and_then(|put_off| put_off.unstored_at_ms);
@@ -190,7 +190,7 @@ impl Agent {
             pin.unstored_at_ms = unstored_at_ms.or(pin.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
             pin.unstored |= pin.evicted;
-            self.pins.changed(hash);
+            self.pins.raise(hash, Rank::Slow);
         }
     }
 

@@ -48,7 +48,7 @@ mod tests {
 
     #[test]
     fn news_waits_for_the_next_frame_but_not_for_one_that_is_overdue() {
-        let (mut beat, news) = (BEAT, [ToCoordinator::GaveUp { trace: 1.into() }]);
+        let (mut beat, news) = (BEAT, [ToCoordinator::GaveUp { trace: 1.into(), rank: backtrail_model::Rank::Slow }]);
         beat.hear(1_000);
         assert_eq!([1_008, 1_009, 1_124, 1_125].map(|now_ms| beat.lets_out(&news, now_ms)), [true, false, false, true]);
         assert!(beat.lets_out(&[ToCoordinator::Ping], 1_050));

@@ -3,7 +3,7 @@
 //! In a large fleet a hold costs as much as collecting the trace. Unbounded, holds would take the bandwidth of the traces
 //! being collected, and make still more of them wait.
 
-use backtrail_model::{Class, Fingerprint, Trigger};
+use backtrail_model::{Class, Fingerprint, Rank};
 use backtrail_wire::link::HOLD_MS;
 
 use super::Place;
@@ -29,13 +29,12 @@ impl Holds {
     /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others, and related ones
     /// three quarters.
     pub(crate) fn take(&mut self, place: Place, hosts: usize, now: Time) -> bool {
-        let Place { class, kind, .. } = place;
-        let depth = match class {
-            Class::Slow if kind == Trigger::RELATED => RENEW_HOLDS_EVERY / 4,
-            Class::Slow => RENEW_HOLDS_EVERY / 2,
-            _ => RENEW_HOLDS_EVERY,
+        let depth = match place.rank() {
+            Rank::Related => RENEW_HOLDS_EVERY / 4,
+            Rank::Slow => RENEW_HOLDS_EVERY / 2,
+            Rank::Error | Rank::Manual => RENEW_HOLDS_EVERY,
         };
-        let has_room = self.empty_at - now < depth || class == Class::Manual;
+        let has_room = self.empty_at - now < depth || place.class == Class::Manual;
         if has_room {
             self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held(hosts) as Time;
         }
@@ -55,6 +54,7 @@ fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
 
 #[test]
 fn related_traces_leave_holds_for_slow_ones() {
+    use backtrail_model::Trigger;
     let mut holds = Holds::default();
     let mut taken =
         |kind| (0..100_000).filter(|_| holds.take(Place { class: Class::Slow, kind, since: 0 }, 2_000, 0)).count();

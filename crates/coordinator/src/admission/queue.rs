@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use backtrail_model::{Class, Ticket, TraceId, Trigger};
+use backtrail_model::{Class, Rank, Ticket, TraceId, Trigger};
 
 use crate::time::{DEADLINE, LONG_AGO, Time};
 
@@ -24,9 +24,8 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    /// A greater rank has priority.
-    pub(crate) fn rank(self) -> usize {
-        if self.kind == Trigger::RELATED { 0 } else { 1 + self.class as usize }
+    pub(crate) fn rank(self) -> Rank {
+        Rank::of(self.class, self.kind == Trigger::RELATED)
     }
 }
 
@@ -68,7 +67,7 @@ impl Kinds {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Queue([Kinds; 1 + Class::ALL.len()]);
+pub(crate) struct Queue([Kinds; Rank::ALL.len()]);
 
 impl Queue {
     pub(crate) fn len(&self) -> usize {
@@ -76,14 +75,14 @@ impl Queue {
     }
 
     pub(crate) fn push(&mut self, place: Place, ticket: Ticket) {
-        let kinds = &mut self.0[place.rank()];
+        let kinds = &mut self.0[place.rank() as usize];
         let is_new = kinds.queues.entry(place.kind).or_default().insert((place.since, ticket));
         assert!(is_new, "a trace is queued once");
         kinds.len += 1;
     }
 
     pub(crate) fn remove(&mut self, place: Place, ticket: Ticket) {
-        let kinds = &mut self.0[place.rank()];
+        let kinds = &mut self.0[place.rank() as usize];
         let queue = kinds.queues.get_mut(&place.kind).expect("a queued trace's kind is listed");
         assert!(queue.remove(&(place.since, ticket)), "the trace was queued");
         if queue.is_empty() {
@@ -92,10 +91,9 @@ impl Queue {
         kinds.len -= 1;
     }
 
-    /// The trace whose turn it is, unless its class is under `lowest`. The caller removes it.
-    pub(crate) fn next(&mut self, lowest: Class, now: Time) -> Option<Ticket> {
-        let from = if lowest == Class::Slow { 0 } else { 1 + lowest as usize };
-        let kinds = self.0[from..].iter_mut().rfind(|kinds| kinds.len > 0)?;
+    /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it.
+    pub(crate) fn next(&mut self, lowest: Rank, now: Time) -> Option<Ticket> {
+        let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
         kinds.next_newer_than(now - DEADLINE).or_else(|| kinds.next_newer_than(LONG_AGO))
     }
 
@@ -105,8 +103,9 @@ impl Queue {
         if free >= rationed {
             return Admission::Admit;
         }
-        let lowest = self.0.iter().position(|kinds| kinds.len > 0).filter(|&lowest| lowest <= place.rank());
-        match lowest.filter(|&lowest| lowest < place.rank() || !self.0[lowest].has_its_share(place.kind)) {
+        let rank = place.rank() as usize;
+        let lowest = self.0.iter().position(|kinds| kinds.len > 0).filter(|&lowest| lowest <= rank);
+        match lowest.filter(|&lowest| lowest < rank || !self.0[lowest].has_its_share(place.kind)) {
             None if usize::from(trace.shed_rank()) * rationed < free << 16 => Admission::Admit,
             None => Admission::Refuse,
             Some(_) if free > 0 => Admission::Admit,
@@ -150,7 +149,7 @@ mod tests {
                 }
             }
             for _ in 0..10 {
-                let Some(ticket) = queue.next(Class::Slow, since) else { break };
+                let Some(ticket) = queue.next(Rank::Related, since) else { break };
                 let (place, source) = places[ticket.0 as usize];
                 queue.remove(place, ticket);
                 counts[source].0 += u64::from(place.since == since);
@@ -186,8 +185,8 @@ mod tests {
             let mut queue = Queue::default();
             queue.push(Place { class: Class::Error, kind: 1, since: 0 }, Ticket(0));
             queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, Ticket(1));
-            assert_eq!(queue.next(Class::Slow, now), Some(Ticket(0)));
-            assert_eq!(queue.next(Class::Error, now), Some(Ticket(0)));
+            assert_eq!(queue.next(Rank::Related, now), Some(Ticket(0)));
+            assert_eq!(queue.next(Rank::Error, now), Some(Ticket(0)));
         }
     }
 

@@ -166,10 +166,14 @@ impl Fleet {
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
     }
 
+    pub(crate) fn is_congested(&self) -> bool {
+        self.further_waits > 0
+    }
+
     /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it
     /// after `since`.
     pub(crate) fn may_be_queued(&self, id: HostId, since: Time, now: Time) -> bool {
-        let is_congested = |host: &Host| self.further_waits > 0 && host.quiet_since() > Some(since);
+        let is_congested = |host: &Host| self.is_congested() && host.quiet_since() > Some(since);
         self.get(id).is_some_and(|host| host.link.is_some() && (!self.is_silent(host, now) || is_congested(host)))
     }
 

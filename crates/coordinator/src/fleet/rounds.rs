@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use backtrail_model::{Class, Fingerprint, Ticket, TraceId};
+use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
 use backtrail_proof::RollCall as Tally;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 use bytes::Bytes;
@@ -29,7 +29,7 @@ const MOST_LOGGED_BYTES: usize = 300 * 25_000 * (Fingerprint::BYTES + size_of::<
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Entrant {
     pub fingerprint: Fingerprint,
-    pub class: Class,
+    pub rank: Rank,
     pub ticket: Option<Ticket>,
     /// To be judged again if a host loses work during the watch. `None` where the trace is only being judged again, or
     /// each such revision would start a watch that could cause the next.
@@ -137,10 +137,14 @@ impl Rounds {
 
     fn start(&mut self, fleet: &mut Fleet, now: Time) {
         let (number, mut tickets, mut traces) = (self.next_number(), Vec::new(), Vec::new());
-        let (mut asked, mut held): ([Vec<u8>; 3], [Vec<u8>; 3]) = Default::default();
-        self.filling.sort_by_key(|entrant| entrant.class);
-        for Entrant { fingerprint, class, ticket, watched } in self.filling.drain(..) {
-            fingerprint.append_to(&mut if ticket.is_some() { &mut asked } else { &mut held }[class as usize]);
+        let (mut asked, mut held): ([Vec<u8>; Class::ALL.len()], [Vec<u8>; Rank::ALL.len()]) = Default::default();
+        self.filling.sort_by_key(|entrant| entrant.rank);
+        for Entrant { fingerprint, rank, ticket, watched } in self.filling.drain(..) {
+            fingerprint.append_to(if ticket.is_some() {
+                &mut asked[rank.class() as usize]
+            } else {
+                &mut held[rank as usize]
+            });
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
         }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{SpanGroup, TraceId};
+use backtrail_model::{Rank, SpanGroup, TraceId};
 use backtrail_wire::link::{Offer, ToCoordinator};
 use backtrail_wire::uplink::Label;
 
@@ -75,7 +75,7 @@ impl Share {
 pub(crate) enum Item {
     Piece(Arrival),
     Offer(Box<Offer>),
-    GaveUp(TraceId),
+    GaveUp(TraceId, Rank),
     Withdrawn(TraceId),
 }
 

@@ -114,7 +114,9 @@ impl LinkIntake {
                 (part, Item::Piece(self.unpack(parcel, part, sorter)?))
             }
             Received::Message(ToCoordinator::Offer(offer)) => (part_of_trace(offer.trace), Item::Offer(offer)),
-            Received::Message(ToCoordinator::GaveUp { trace }) => (part_of_trace(trace), Item::GaveUp(trace)),
+            Received::Message(ToCoordinator::GaveUp { trace, rank }) => {
+                (part_of_trace(trace), Item::GaveUp(trace, rank))
+            }
             Received::Message(ToCoordinator::Withdrawn { trace }) => (part_of_trace(trace), Item::Withdrawn(trace)),
             Received::Message(ToCoordinator::Source { number, source }) => {
                 self.sources.insert(number, Arc::from(source));

@@ -1,6 +1,6 @@
 //! What happens to a part's collections as time passes and room comes free.
 
-use backtrail_model::{Class, RefusalReason, Ticket};
+use backtrail_model::{Rank, RefusalReason, Ticket};
 
 use super::Turn;
 use crate::ids::PARTS;
@@ -17,16 +17,16 @@ impl Turn<'_> {
 
     /// Errors may take the work in hand to twice the limit. Otherwise slow traces that had started would keep them waiting
     /// whenever the limit shrank.
-    fn lowest_class_to_start(&self) -> Option<Class> {
+    fn lowest_rank_to_start(&self) -> Option<Rank> {
         let limits_in_hand = self.shared.stats.in_hand_bytes / self.limit_bytes.max(1);
-        [Class::Slow, Class::Error].get(limits_in_hand as usize).copied()
+        [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied()
     }
 
     /// Starts the traces whose turn it is. Half the room stays for those that wait, so that a trace of a higher class can
     /// always displace one.
     pub(super) fn start_queued(&mut self) {
         let most_started = self.shared.settings.max_traces.div_ceil(2 * PARTS);
-        while let Some(lowest) = self.lowest_class_to_start()
+        while let Some(lowest) = self.lowest_rank_to_start()
             && self.shared.stats.held_bytes < self.memory()
             && self.table.len() - self.budget.queue.len() < most_started
             && let Some(ticket) = self.budget.queue.next(lowest, self.shared.now)

@@ -1,6 +1,6 @@
 //! What hosts and the query API say of a trace: offers, pieces and triggers.
 
-use backtrail_model::{Attempt, Cause, Class, HostId, Refusal, RefusalReason, Ticket, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, HostId, Rank, Refusal, RefusalReason, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MOVABLE_FOR_MS, Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::{Manual, ManualOutcome};
 
@@ -9,7 +9,7 @@ use crate::admission::{Admission, Place, most_held};
 use crate::fleet::Revisit;
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::{Item, Share};
-use crate::time::millis;
+use crate::time::{Time, millis};
 use crate::trace::{Collection, Effect, Phase};
 
 /// Work on stored traces queues as one more kind of slow trace.
@@ -49,21 +49,41 @@ impl Turn<'_> {
                     }
                 }
                 Item::Offer(offer) => turn.handle_offer(host, *offer),
-                Item::GaveUp(trace) => turn.handle_gave_up(host, trace),
+                Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),
                 Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
             }
         });
     }
 
-    fn handle_gave_up(&mut self, host: HostIndex, trace: TraceId) {
+    /// A host that had no room for a slow trace may have room for the error that it has since become.
+    fn handle_gave_up(&mut self, host: HostIndex, trace: TraceId, rank: Rank) {
         let Some(ticket) = self.table.ticket_of(trace) else { return };
         match self.table.get(ticket) {
             Some(collection) if collection.outlives_a_pin() => {
                 collection.lose_pin(host);
                 self.table.touch(ticket);
             }
+            Some(collection) if collection.has_risen_above(rank) => {
+                // Any other host has been, or will be, asked or told to hold the trace at its present rank.
+                if collection.walk.get(host).is_some_and(|stream| stream.was_asked_at_or_below(rank)) {
+                    self.restart(ticket);
+                }
+            }
             _ => self.refuse(ticket, RefusalReason::PinSpace),
         }
+    }
+
+    /// Collects the trace afresh for the same triggers. A stream that has broken off, or a refused write, can begin again
+    /// only under another ticket.
+    pub(super) fn restart(&mut self, ticket: Ticket) {
+        let Some(former) = self.table.get(ticket) else { return };
+        let Some(Trigger { class, kind, .. }) = former.triggers.for_asks() else { return };
+        let (trace, fired_at, is_recheck) = (former.trace, former.fired_at, former.is_recheck);
+        let triggers = former.triggers.take_unplaced();
+        self.finish(ticket, |_, _| Outcome::Later);
+        let ticket = self.open(trace, Place { class, kind, since: self.shared.now }, fired_at);
+        let collection = self.table.touch(ticket).expect("it was just opened");
+        (collection.triggers, collection.is_recheck) = (triggers, is_recheck);
     }
 
     /// A second seal would cost the store a conflict and a read, and this coordinator the bytes that it is short of. Hosts
@@ -177,8 +197,8 @@ impl Turn<'_> {
         let is_stored = self.recently.stored.contains(trace.spread(0));
         let is_new = trigger.is_some() && !is_stored;
         let was_refused = |&reason: &RefusalReason| {
-            let mut classes = Class::ALL[class as usize..].iter();
-            is_new && classes.any(|&class| self.recently.refused.contains(refusal_key(trace, class, reason)))
+            let mut ranks = Rank::ALL[place.rank() as usize..].iter();
+            is_new && ranks.any(|&rank| self.recently.refused.contains(refusal_key(trace, rank, reason)))
         };
         if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
             return Err(Outcome::Refused { class, reason });
@@ -188,16 +208,20 @@ impl Turn<'_> {
             Admission::Admit => {}
             Admission::Displace(victim) => self.refuse(victim, RefusalReason::Overload),
             Admission::Refuse if is_new => {
-                self.note_refusal(trace, class, RefusalReason::Overload);
+                self.note_refusal(trace, place.rank(), RefusalReason::Overload);
                 return Err(Outcome::Refused { class, reason: RefusalReason::Overload });
             }
             Admission::Refuse => return Err(Outcome::Later),
         }
-        let sealer = self.shared.settings.sealer;
+        Ok(self.open(trace, place, fired_at))
+    }
+
+    fn open(&mut self, trace: TraceId, place: Place, fired_at: Time) -> Ticket {
+        let (sealer, is_stored) = (self.shared.settings.sealer, self.recently.stored.contains(trace.spread(0)));
         let ticket =
             self.table.open(trace, |ticket| Collection::new(trace, Attempt { sealer, ticket }, place, fired_at));
         self.table.get(ticket).expect("it was just opened").is_known_stored = is_stored;
         self.budget.queue.push(place, ticket);
-        Ok(ticket)
+        ticket
     }
 }

@@ -10,7 +10,7 @@ mod table;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use backtrail_model::{Class, RefusalReason, Ticket, TraceId};
+use backtrail_model::{Rank, RefusalReason, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
 use self::recent::Recent;
@@ -78,8 +78,8 @@ struct Memory {
 /// The reasons for a refusal that hold for a whole trace, and not only for the moment.
 const LASTING_REASONS: [RefusalReason; 2] = [RefusalReason::Overload, RefusalReason::PinSpace];
 
-fn refusal_key(trace: TraceId, class: Class, reason: RefusalReason) -> u64 {
-    trace.spread((class as u64) << 8 | reason as u64)
+fn refusal_key(trace: TraceId, rank: Rank, reason: RefusalReason) -> u64 {
+    trace.spread((rank as u64) << 8 | reason as u64)
 }
 
 /// The part's share of admission.

@@ -1,6 +1,6 @@
 //! What the store answers, and how a collection ends.
 
-use backtrail_model::{Class, HostId, Refusal, RefusalReason, Ticket, TraceId};
+use backtrail_model::{HostId, Rank, Refusal, RefusalReason, Ticket, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
@@ -21,7 +21,7 @@ impl Turn<'_> {
                     collection.spool.acknowledge(index, shared);
                 }
             }
-            StoreReply::Chunk { attempt, result: Err(reason), .. } => self.refuse(attempt.ticket, reason),
+            StoreReply::Chunk { attempt, result: Err(reason), .. } => self.handle_unwritten(attempt.ticket, reason),
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::PriorLost(ticket) => self.finish(ticket, |_, _| Outcome::Closed),
@@ -86,7 +86,15 @@ impl Turn<'_> {
                 collection.is_recheck = true;
                 collection.read_store(&mut self.shared);
             }
-            SealResult::Refused(reason) => self.refuse(ticket, reason),
+            SealResult::Refused(reason) => self.handle_unwritten(ticket, reason),
+        }
+    }
+
+    /// A store that had no room for a slow trace may have room for the error that it has since become.
+    fn handle_unwritten(&mut self, ticket: Ticket, reason: RefusalReason) {
+        match self.table.get(ticket) {
+            Some(found) if found.written_as.is_some_and(|rank| found.has_risen_above(rank)) => self.restart(ticket),
+            _ => self.refuse(ticket, reason),
         }
     }
 
@@ -109,10 +117,10 @@ impl Turn<'_> {
         });
     }
 
-    pub(super) fn note_refusal(&mut self, trace: TraceId, class: Class, reason: RefusalReason) {
-        self.shared.stats.refused[class as usize] += 1;
-        if class != Class::Manual && LASTING_REASONS.contains(&reason) {
-            self.recently.refused.insert(refusal_key(trace, class, reason));
+    pub(super) fn note_refusal(&mut self, trace: TraceId, rank: Rank, reason: RefusalReason) {
+        self.shared.stats.refused[rank.class() as usize] += 1;
+        if rank != Rank::Manual && LASTING_REASONS.contains(&reason) {
+            self.recently.refused.insert(refusal_key(trace, rank, reason));
         }
     }
 
@@ -132,7 +140,8 @@ impl Turn<'_> {
         if !collection.triggers.manual.is_empty() {
             self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: HostId::API }));
         }
-        self.note_refusal(trace, class, reason);
+        let rank = collection.triggers.rank();
+        self.note_refusal(trace, rank, reason);
         self.finish(ticket, |_, _| Outcome::Refused { class, reason });
     }
 

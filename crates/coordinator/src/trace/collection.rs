@@ -2,7 +2,7 @@
 
 use backtrail_digest::Merger;
 use backtrail_model::fetch::{fetch, fetch_end};
-use backtrail_model::{Attempt, Cause, Class, Crumb, Epoch, HostId, TraceId, Trigger};
+use backtrail_model::{Attempt, Cause, Class, Crumb, Epoch, HostId, Rank, TraceId, Trigger};
 use backtrail_proof::{Facts, VisitId};
 use backtrail_wire::facts;
 use backtrail_wire::link::ToAgent;
@@ -70,6 +70,8 @@ pub(crate) struct Collection {
     pub(super) last_records: Option<(Time, HostIndex)>,
     pub(super) digest: Merger,
     pub spool: Spool,
+    /// Its rank when it first gave the store a chunk or a seal.
+    pub written_as: Option<Rank>,
     /// Sorted visits whose spans need not be kept again.
     pub(super) whole: Vec<VisitId>,
     /// A host has begun a second stream since those were listed. Many may do so at once, so the next piece lists them.
@@ -141,6 +143,7 @@ impl Collection {
             last_records: None,
             digest: Merger::default(),
             spool: Spool::default(),
+            written_as: None,
             whole: Vec::new(),
             has_stale_whole: false,
             base: None,
@@ -191,8 +194,8 @@ impl Collection {
     }
 
     pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, shared: &mut Shared) {
-        // Its pins were made for a lower class, which hosts give up first.
-        if trigger.class > self.triggers.class {
+        // Its pins were made for a lower rank, which hosts give up first.
+        if trigger.rank() > self.triggers.rank() {
             self.hold_at = self.hold_at.min(shared.now);
         }
         if self.phase == Phase::Sealing {
@@ -292,6 +295,11 @@ impl Collection {
         self.phase == Phase::Sealing || (self.phase == Phase::Collecting && self.base.is_some())
     }
 
+    /// Whether it has no revision, and outranks what a host or the store has found no room for.
+    pub(crate) fn has_risen_above(&self, rank: Rank) -> bool {
+        self.base.is_none() && rank < self.triggers.rank()
+    }
+
     pub(crate) fn lose_pin(&mut self, index: HostIndex) {
         self.has_lost_pin = true;
         self.walk.get_mut(index).into_iter().for_each(Stream::lose_pin);
@@ -313,18 +321,20 @@ impl Collection {
         let Some(trigger) = self.triggers.for_asks().filter(|_| host.link.is_some()) else { return };
         let stream = self.stream(index, shared);
         let (is_second_stream, before) = (![0, host.generation].contains(&stream.generation), stream.asks_open());
-        stream.count_ask(host, allowance);
+        stream.count_ask(host, trigger.rank(), allowance);
         self.asks_open = stream.asks_open() + self.asks_open - before;
         shared.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger, allowance });
         self.has_stale_whole |= is_second_stream;
     }
 
     /// Asks each host whose offer has no answer yet. Once the trace's turn has come, it also asks each wanted host that
-    /// has no stream which may send.
+    /// has no stream which may send, and each whose pin has a lower rank than a trace with no revision now has.
     pub(super) fn ask_wanted(&mut self, shared: &mut Shared) {
+        let rank = self.triggers.for_asks().filter(|_| self.base.is_none()).map(|trigger| trigger.rank());
         let is_unasked = |stream: &&Stream| {
             let host = &shared.fleet[stream.host];
-            let may_send = stream.is_subscribed(host) && stream.allowed > 0;
+            let is_outranked = rank.is_some_and(|rank| stream.is_asked_below(rank));
+            let may_send = stream.is_subscribed(host) && stream.allowed > 0 && !is_outranked;
             host.link.is_some()
                 && (stream.is_offering || (stream.is_wanted && !may_send && self.phase == Phase::Collecting))
         };
@@ -467,6 +477,7 @@ impl Collection {
 
     pub(crate) fn spill(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Collecting && self.spool.buffered > 0 {
+            self.written_as.get_or_insert(self.triggers.rank());
             self.spool.spill(self.trace, self.attempt, self.triggers.class, shared);
         }
     }

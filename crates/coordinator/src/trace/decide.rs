@@ -9,7 +9,7 @@
 //!
 //! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
 
-use backtrail_model::{Class, Doubt, Gap, GapReason, HostId, RefusalReason};
+use backtrail_model::{Doubt, Gap, GapReason, HostId, Rank, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
 use backtrail_wire::link::ToAgent;
 
@@ -79,7 +79,7 @@ impl Collection {
             return due_at;
         }
         let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
-        shared.defer(Effect::Roll(Entrant { fingerprint, class: self.triggers.class, ticket: None, watched: None }));
+        shared.defer(Effect::Roll(Entrant { fingerprint, rank: self.triggers.rank(), ticket: None, watched: None }));
         (shared.stats.held, self.is_held) = (shared.stats.held + 1, true);
         // On a beat, so that a long queue needs few timers.
         self.hold_at = next_beat(now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL);
@@ -103,7 +103,8 @@ impl Collection {
             self.closing.map_or(NEVER, |since| common.fleet.after_waits(since, 1) + Rounds::interval(&common.fleet));
         let next_step = [last_call, deadline].into_iter().find(|&time| time > now).unwrap_or(NEVER);
         let look_at = next_step.min(now + SILENCE);
-        if let Some(silent_at) = self.pull(now >= deadline, shared) {
+        let is_out_of_time = now >= deadline && self.has_time_to_keep(common);
+        if let Some(silent_at) = self.pull(is_out_of_time, shared) {
             self.was_pulling = true;
             return Next::Work(self.pin_in_time(shared).min(look_at).min(silent_at));
         }
@@ -142,7 +143,9 @@ impl Collection {
         if !has_roster {
             return Next::Wait(self.pin_in_time(shared).min(now + LONGEST_ROUND_INTERVAL));
         }
-        if (is_pending && self.closing.is_none()) || tally.is_some_and(|it| self.awaits_queued(it, common)) {
+        if (is_pending && self.closing.is_none())
+            || (!is_out_of_time && tally.is_some_and(|it| self.awaits_queued(it, common)))
+        {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
@@ -190,6 +193,12 @@ impl Collection {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// A first revision has a deadline, and so has late work that has arrived. The latter gives way while this coordinator
+    /// is congested, since the hosts that it waits for are then not to blame.
+    fn has_time_to_keep(&self, common: &Common) -> bool {
+        self.base.is_none() || (self.spool.total > 0 && !common.fleet.is_congested())
     }
 
     /// When a stock SDK that took one of the calls will have made itself known. Only a roll call after that can rule it out.
@@ -268,12 +277,14 @@ impl Collection {
     }
 
     /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
-    fn pull(&self, is_past_deadline: bool, shared: &mut Shared) -> Option<Time> {
+    fn pull(&self, is_out_of_time: bool, shared: &mut Shared) -> Option<Time> {
         let Common { fleet, now, .. } = shared.common();
-        // Only a first revision has a time to keep, so a later one also waits for a piece that has not begun to come.
-        let is_awaited = |stream: &&Stream| match (self.closing, is_past_deadline && self.base.is_none()) {
+        // A later revision also waits for a piece that has not begun to come: past its time, only for one that its host has claimed.
+        let is_awaited = |stream: &&Stream| match (self.closing, is_out_of_time) {
             (None, _) => stream.owes(),
-            (Some(_), false) => stream.owes() && (stream.is_due() || self.base.is_some() && stream.is_unopened()),
+            (Some(_), true) if self.base.is_some() && stream.lead.unread().is_none() => false,
+            (Some(_), _) if self.base.is_some() => stream.owes() && (stream.is_due() || stream.is_unopened()),
+            (Some(_), false) => stream.owes() && stream.is_due(),
             (Some(_), true) => stream.is_streaming_due(),
         };
         let mut silent_at = None;
@@ -422,11 +433,11 @@ impl Collection {
             let (fingerprint, ticket) =
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.
-            let class = if self.base.is_some() { Class::Slow } else { self.triggers.class };
+            let rank = if self.base.is_some() { Rank::Slow } else { self.triggers.rank() };
             let is_only_judged_again =
                 self.revisit.is_some() && self.base.as_ref().is_some_and(|base| self.weight <= base.weight);
             let watched = (!is_only_judged_again).then_some(self.trace);
-            shared.defer(Effect::Roll(Entrant { fingerprint, class, ticket, watched }));
+            shared.defer(Effect::Roll(Entrant { fingerprint, rank, ticket, watched }));
             shared.stats.rolled += 1;
         }
     }

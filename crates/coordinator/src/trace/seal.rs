@@ -107,6 +107,7 @@ impl Collection {
         self.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
         self.keep_unread_gaps(&mut gaps);
         gaps.extend(self.limits_reached());
+        self.written_as.get_or_insert(self.triggers.rank());
         self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
         self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
         self.walk.iter_mut().filter(|stream| !stream.has_lost_pin).for_each(|stream| stream.taken = stream.received);

@@ -1,6 +1,6 @@
 //! The triggers of one trace.
 
-use backtrail_model::{Cause, Class, HostId, Text, Trigger, TriggerId, TriggerNote};
+use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerId, TriggerNote};
 
 use crate::fleet::Fleet;
 
@@ -11,7 +11,7 @@ const MOST_LISTED: usize = 32;
 pub(crate) struct Triggers {
     /// The one that stores the trace. `None` until the trace is known to be flagged.
     pub first: Option<Trigger>,
-    /// The first of the highest class.
+    /// The first of the highest rank.
     highest: Option<Trigger>,
     pub class: Class,
     pub notes: Vec<TriggerNote>,
@@ -44,18 +44,34 @@ impl Triggers {
 
     pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause) {
         self.first.get_or_insert(trigger);
-        self.highest = self.highest.filter(|highest| highest.class >= trigger.class).or(Some(trigger));
+        self.highest = self.highest.filter(|highest| highest.rank() >= trigger.rank()).or(Some(trigger));
         self.class = self.class.max(trigger.class);
         self.unplaced.push((trigger, cause));
     }
 
-    /// A host that is short of room judges a pin by this trigger's class. Hosts follow no links for a related trigger, so
+    /// A host that is short of room judges a pin by this trigger's rank. Hosts follow no links for a related trigger, so
     /// it loses that kind once the trace is itself flagged.
     pub(crate) fn for_asks(&self) -> Option<Trigger> {
         let first = self.first?;
-        let first = self.highest.filter(|highest| highest.class > first.class).unwrap_or(first);
+        let first = self.highest.filter(|highest| highest.rank() > first.rank()).unwrap_or(first);
         let is_own = |note: &TriggerNote| note.cause.related_to.is_none() && !note.cause.rule.is_empty();
         Some(if first.is_related() && self.notes.iter().any(is_own) { Trigger { kind: 0, ..first } } else { first })
+    }
+
+    pub(crate) fn rank(&self) -> Rank {
+        Rank::of(self.class, self.for_asks().is_some_and(|trigger| trigger.is_related()))
+    }
+
+    /// Takes them all for another collection, in whose walk no origin is yet. None of them may be stored.
+    pub(crate) fn take_unplaced(&mut self) -> Self {
+        let mut taken = std::mem::replace(self, Self::new());
+        let listed =
+            taken.ids.iter().zip(&taken.notes).filter_map(|(&id, TriggerNote { class, unix_us, cause, .. })| {
+                Some((Trigger { id: id?, class: *class, kind: cause.kind(), unix_us: *unix_us }, cause.clone()))
+            });
+        taken.unplaced.extend(listed);
+        taken.after_seal.clear();
+        taken
     }
 
     pub(crate) fn list(&mut self, trigger: Trigger, cause: Cause, fleet: &Fleet) {

@@ -1,7 +1,7 @@
 //! The hosts that one collection has heard of, and how far each has answered.
 
 use backtrail_model::fetch::fetch_end;
-use backtrail_model::{Crumb, HostId};
+use backtrail_model::{Crumb, HostId, Rank};
 use backtrail_proof::Lead;
 use backtrail_wire::uplink::Label;
 use foldhash::HashMap;
@@ -20,6 +20,8 @@ pub(crate) struct Stream {
     pub generation: u32,
     asks: u32,
     answered: u32,
+    /// The ranks of its first ask and of its last.
+    ranks: Option<(Rank, Rank)>,
     /// What the host last said it had yet to send.
     pub left: u64,
     /// Record bytes: those received on this stream, those that it may send, and those that the seal covers.
@@ -57,6 +59,7 @@ impl Stream {
             generation: 0,
             asks: 0,
             answered: 0,
+            ranks: None,
             left: 0,
             received: 0,
             allowed: 0,
@@ -108,7 +111,7 @@ impl Stream {
     }
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
-    pub(crate) fn count_ask(&mut self, host: &Host, allowance: u64) {
+    pub(crate) fn count_ask(&mut self, host: &Host, rank: Rank, allowance: u64) {
         if self.generation != host.generation {
             let Self { lead, due, is_wanted, is_stored, has_evicted, .. } = *self;
             let due = if due == Due::Nothing { due } else { Due::Unmeasured };
@@ -117,6 +120,16 @@ impl Stream {
         }
         (self.asks, self.is_offering) = (self.asks + 1, false);
         self.allowed = self.allowed.max(allowance);
+        self.ranks = Some((self.ranks.map_or(rank, |(first, _)| first), rank));
+    }
+
+    pub(crate) fn was_asked_at_or_below(&self, rank: Rank) -> bool {
+        self.ranks.is_some_and(|(first, _)| first <= rank)
+    }
+
+    /// Whether the host has yet to hear that the trace has risen to this rank.
+    pub(crate) fn is_asked_below(&self, rank: Rank) -> bool {
+        self.ranks.is_some_and(|(_, last)| last < rank)
     }
 
     /// Whether the stream's first piece has nothing, though the host said that it held something.

@@ -1,6 +1,6 @@
 //! Records that turn up between the last call and the deadline.
 
-use backtrail_model::Class;
+use backtrail_model::{Class, Rank};
 use backtrail_wire::link::{OfferReason, ToCoordinator};
 
 use crate::rig::{Rig, TRACE, Via};
@@ -93,7 +93,7 @@ fn late_work_that_has_arrived_is_stored_when_its_host_gives_up_the_pin() {
         rig.end(&[consumer], 0);
         rig.offer(3, OfferReason::Late);
         rig.revise(2, ms);
-        rig.send(2, ToCoordinator::GaveUp { trace: TRACE });
+        rig.send(2, ToCoordinator::GaveUp { trace: TRACE, rank: Rank::Error });
         rig.run(200);
         assert_eq!(rig.verdicts(), ["2 spans", "4 spans, host-3 running"]);
     }
@@ -117,7 +117,7 @@ fn a_running_host_that_gives_up_its_pin_during_the_commit_is_asked_again() {
     rig.held_seals = Some(Vec::new());
     rig.collect(0, 7100);
     rig.evict(0);
-    rig.send(0, ToCoordinator::GaveUp { trace: TRACE });
+    rig.send(0, ToCoordinator::GaveUp { trace: TRACE, rank: Rank::Error });
     rig.run(100);
     rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
     rig.run(8000);

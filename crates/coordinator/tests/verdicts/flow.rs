@@ -1,13 +1,13 @@
 //! Delay before refusal, and how fast a large piece may flow.
 
 use backtrail_coordinator::Settings;
-use backtrail_model::{Cause, Class, Epoch, HostId, RefusalReason, Trigger, TriggerId};
+use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, Trigger, TriggerId};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
 
 use crate::rig::{Rig, TRACE, Via};
 
 /// Host 7 offers many other traces, and never answers for them.
-fn crowd(rig: &mut Rig, class: Class) {
+pub fn crowd(rig: &mut Rig, class: Class) {
     for sequence in 1..400 {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
         let reason =
@@ -18,7 +18,7 @@ fn crowd(rig: &mut Rig, class: Class) {
     rig.run(5);
 }
 
-fn finished_request(settings: Settings) -> Rig {
+pub fn finished_request(settings: Settings) -> Rig {
     let mut rig = Rig::new(8);
     rig.pair(Via::Direct);
     rig.replace_coordinator_with(settings);
@@ -34,7 +34,7 @@ fn a_trace_that_must_wait_is_held_on_every_host_and_stored_whole_later() {
     assert!(rig.hosts.iter().all(|host| host.holds_heard == 1 && host.released.is_empty()));
     rig.run(4000);
     assert!(rig.hosts[3].holds_heard >= 2, "the hold is renewed");
-    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into() }));
+    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into(), rank: Rank::Error }));
     rig.run(200);
     assert_eq!(rig.verdicts(), ["2 spans"]);
 }
@@ -46,7 +46,7 @@ fn a_full_queue_refuses_a_slow_trace_for_good_and_makes_room_for_an_error() {
     crowd(&mut rig, Class::Slow);
     rig.fire(0, Class::Slow);
     rig.run(50);
-    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into() }));
+    (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into(), rank: Rank::Error }));
     rig.run(10_000);
     rig.fire(1, Class::Slow);
     rig.run(200);

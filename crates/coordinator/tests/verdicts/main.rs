@@ -12,6 +12,7 @@ mod limits;
 mod losses;
 mod pools;
 mod races;
+mod ranks;
 mod rig;
 mod scaling;
 mod silence;

@@ -9,8 +9,8 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, RefusalReason, RosterEntry, Seal, Source,
-    Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, Rank, RefusalReason, RosterEntry, Seal,
+    Source, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::link::{
     Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
@@ -178,6 +178,12 @@ impl Rig {
         self.hosts[host].stream = None;
         self.hosts[host].unread.clear();
         self.core.handle_link_closed(self.now(), link);
+    }
+
+    /// The host ends its pin and its stream, for want of room at that rank.
+    pub fn give_up(&mut self, host: usize, rank: Rank) {
+        self.hosts[host].stream = None;
+        self.send(host, ToCoordinator::GaveUp { trace: TRACE, rank });
     }
 
     pub fn lose_pool(&mut self, host: usize) {

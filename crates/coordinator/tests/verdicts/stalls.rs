@@ -251,3 +251,24 @@ fn a_host_that_has_sent_all_it_has_is_not_unreachable_for_a_stall_at_the_last_ca
     rig.run(1400);
     assert_eq!(rig.verdicts(), ["2 spans, host-1 running"]);
 }
+
+#[test]
+fn late_work_is_stored_in_time_beside_a_host_whose_answers_are_far_behind() {
+    for is_named in [false, true] {
+        let mut rig = Rig::new(8);
+        let (entry, trail) = rig.pair(Via::Queue);
+        assert_eq!(rig.collect(0, 500), ["2 spans"]);
+        let consumer = rig.begin(2, entry, &trail);
+        let mut visits = vec![consumer];
+        visits.extend(is_named.then(|| rig.call(consumer, 5, Via::Direct)));
+        rig.end(&visits, 0);
+        rig.hosts[5].delay_ms = 15_000;
+        rig.offer(2, OfferReason::Late);
+        run_hearing(&mut rig, 5, 7500);
+        let in_time = if is_named { "3 spans, host-5 unreachable" } else { "3 spans, host-5 unverified" };
+        assert_eq!(rig.verdicts()[1..], [in_time]);
+        rig.hosts[5].delay_ms = 0;
+        run_hearing(&mut rig, 5, 30_000);
+        assert_eq!(rig.verdicts()[2..], [if is_named { "4 spans" } else { "3 spans" }]);
+    }
+}

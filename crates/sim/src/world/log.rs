@@ -35,7 +35,7 @@ impl World<'_> {
             ToCoordinator::Piece(piece) if follow.tickets.contains(&(coordinator, piece.ticket)) => {
                 describe(piece, &self.applications.hosts[host])
             }
-            ToCoordinator::GaveUp { trace } if *trace == follow.trace => "GaveUp".into(),
+            ToCoordinator::GaveUp { trace, rank } if *trace == follow.trace => format!("GaveUp {rank:?}"),
             ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
             ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
                 format!("{answer:?}")

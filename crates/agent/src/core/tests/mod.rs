@@ -5,6 +5,7 @@ mod history;
 mod kills;
 mod offers;
 mod pods;
+mod ranks;
 mod redaction;
 mod related;
 mod room;
@@ -105,15 +106,16 @@ fn ask(trace: u64, ticket: u64, class: Class) -> ToAgent {
 
 /// About slow traces.
 fn roll_call(asked: &[u64], held: &[u64]) -> ToAgent {
-    let batches = |traces: &[u64]| {
+    let batch = |traces: &[u64]| {
         let mut batch = Vec::new();
         traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
-        [batch.into(), <_>::default(), <_>::default()]
+        batch.into()
     };
+    let none = bytes::Bytes::new;
     ToAgent::RollCall(Box::new(RollCall {
         round: 5,
-        asked: batches(asked),
-        held: batches(held),
+        asked: [batch(asked), none(), none()],
+        held: [none(), batch(held), none(), none()],
         ..RollCall::default()
     }))
 }

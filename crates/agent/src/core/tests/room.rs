@@ -6,7 +6,7 @@ use super::*;
 
 fn gave_up(rig: &mut Rig) -> Vec<u64> {
     rig.take(|_, message| {
-        if let ToCoordinator::GaveUp { trace } = message {
+        if let ToCoordinator::GaveUp { trace, .. } = message {
             (0..10_000).find(|&number| id(number) == *trace)
         } else {
             None
