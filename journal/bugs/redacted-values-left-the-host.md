@@ -19,5 +19,13 @@ Leaving a hidden name out was the first plan. Then a cause has no callee to name
 `a_redacted_value_is_in_no_answer_and_no_file_of_the_store` does so on a cluster, and checks the gap and the causes.
 
 **Cost, and what is left.** Rules that hide `exception.message` now hide every status message. A call's record does not say which attribute its address came from, so hiding
-`url.full` alone makes it an alias in gaps. Span names and `tracestate` are not attributes, and no rule covers them. Hiding a name that repeats a value would
-change the span's identity, and was not tried: `known_issue_a_redacted_value_does_not_leave_in_its_spans_name`.
+`url.full` alone makes it an alias in gaps. `tracestate` is not an attribute, and no rule covers it.
+
+**Names.** A span named `GET /users/ada` still gave away a hidden `url.path`: in the span, the trigger's cause, the digest, and the sketch of every request, flagged or not. So did an event
+whose message repeats a field. The repeated part is now an alias. `[redacted]` was ruled out, since operations would share one threshold and one kind of failure.
+A name can now differ between two copies, so it moved from the identity's frame to its values. Identities that were stored under the former hashes are read as absent.
+With redaction on, each request's attributes are searched once more; that was not timed. Tests: `a_redacted_value_does_not_leave_in_a_name`,
+`a_span_is_the_same_one_whether_or_not_its_names_are_redacted`, `an_identity_that_was_stored_under_the_former_hashes_doubles_no_span`.
+
+**Still open.** A visit that is running or has crashed has a name and no attributes, so only a path or a URL can be told in it. Making an alias of every such name would hide the operation
+of every crash and hang on a host with any rule, which changes the cause. See `known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`.

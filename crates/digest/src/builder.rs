@@ -56,14 +56,26 @@ impl Builder {
                 let is_consumer = header.flags & flag::ENTRY != 0 && !trail.is_empty();
                 let kind = if is_consumer { CONSUMER } else { 0 };
                 let head = SpanHead { parent: parent_span, start_unix_ns, ..SpanHead::default() };
-                self.add_node(header.flags | flag::TOP, &head, Outline::new(operation, Some(kind)), source, None);
+                self.add_node(
+                    header.flags | flag::TOP,
+                    &head,
+                    Outline::new(&redactor.bare_name(operation), Some(kind)),
+                    source,
+                    None,
+                );
             }
             Body::Span(span) => {
                 self.has_loose_spans |= header.visit == LOOSE_VISIT;
                 let head = SpanHead::scan_timing(span);
                 if head.id != 0 {
                     let failure = failure_of(span, &head, header.flags, redactor);
-                    self.add_node(header.flags, &head, Outline::new(head.name, None), source, failure);
+                    self.add_node(
+                        header.flags,
+                        &head,
+                        Outline::new(&redactor.name(head.name, span), None),
+                        source,
+                        failure,
+                    );
                 }
             }
             Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {

@@ -42,6 +42,11 @@ pub fn is_alias(name: &[u8]) -> bool {
     name.starts_with(PREFIX.as_bytes())
 }
 
+/// Whether a part of the name is an alias.
+pub fn has_alias(name: &[u8]) -> bool {
+    name.contains(&b'~') && name.windows(PREFIX.len()).any(is_alias)
+}
+
 /// The first name that is neither empty nor an alias, or else the first alias.
 pub fn plainest<T: AsRef<[u8]>>(names: impl IntoIterator<Item = T>) -> Option<T> {
     names.into_iter().filter(|name| !name.as_ref().is_empty()).min_by_key(|name| is_alias(name.as_ref()))

@@ -6,9 +6,9 @@
 //!
 //! | part | of |
 //! | --- | --- |
-//! | frame | what no agent changes: IDs, name, kind, times, events' names and times, links' IDs, and attributes' keys |
+//! | frame | what no agent changes: IDs, kind, times, events' times, links' IDs, and attributes' keys |
 //! | mask | the places of the values that an agent has replaced or supplied |
-//! | values | all other values, and the status |
+//! | values | all other values, the span's and its events' names, and the status |
 //!
 //! Spans with different frames are different. Those with one frame and one mask are different if their values are.
 //! Under different masks values cannot be compared, so a frame has as many spans as the mask that shows the most.
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Source;
+use crate::conceal::has_alias;
 use crate::proto::{Fields, Value, repeated};
 
 /// What stands for a redacted value or status message.
@@ -31,6 +32,7 @@ const VALUE_BITS: u32 = 40;
 const MAX_DEPTH: u32 = 40;
 /// The status adds nothing to the frame, so only this tells its place from that of the attribute before it.
 const STATUS_PATH: u64 = 15;
+const NAME_PATH: u64 = 5;
 
 /// Stored with each revision's proof, so a change to its hashes is a change of format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,7 +86,12 @@ impl Identifier {
     pub fn identify(mut self, span: &[u8]) -> SpanIdentity {
         self.add_fields(span, |hashes, field| match field {
             (9, Value::Bytes(pair)) => hashes.add_pair(pair),
-            (11, Value::Bytes(event)) => hashes.add_message(event, 3),
+            (5, Value::Bytes(name)) => hashes.add_name(name),
+            (11, Value::Bytes(event)) => hashes.add_fields(event, |hashes, field| match field {
+                (2, Value::Bytes(name)) => hashes.add_name(name),
+                (3, Value::Bytes(pair)) => hashes.add_pair(pair),
+                (number, value) => mix(&mut hashes.frame, number, value),
+            }),
             (13, Value::Bytes(link)) => hashes.add_message(link, 4),
             (15, Value::Bytes(status)) => hashes.add_fields(status, |hashes, field| match field {
                 (2, Value::Bytes(message)) if message == REDACTED.as_bytes() => hashes.mask_place(STATUS_PATH),
@@ -110,6 +117,13 @@ impl Identifier {
             (number, Value::Bytes(pair)) if number == attributes => hashes.add_pair(pair),
             (number, value) => mix(&mut hashes.frame, number, value),
         });
+    }
+
+    fn add_name(&mut self, name: &[u8]) {
+        mix(&mut self.values, 0, Value::Bytes(name));
+        if has_alias(name) {
+            self.mask_place(NAME_PATH);
+        }
     }
 
     fn add_pair(&mut self, pair: &[u8]) {

@@ -43,8 +43,8 @@ pub struct Judge {
     pub unjudged: u64,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
-    /// The labels of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
-    labels: BTreeMap<(TraceId, u64), Text>,
+    /// The labels and names of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
+    labels: BTreeMap<(TraceId, u64), (Text, Text)>,
     labels_made: u64,
 }
 
@@ -100,10 +100,17 @@ impl Default for Judge {
 }
 
 impl Judge {
-    /// Thresholds and unreported durations stay, unless services now leave the host under other names.
+    /// Thresholds stay, unless services now leave the host under other names. Unreported durations stay unless what is redacted has
+    /// changed, since their operations' names may now be private.
     pub fn set_rules(&mut self, rules: Rules) {
         if rules.redact.hides_service != self.rules.redact.hides_service {
             self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
+        }
+        if rules.redact != self.rules.redact {
+            for (_, _, operation) in self.operations.iter_mut() {
+                operation.latest.clear();
+                operation.unreported.clear();
+            }
         }
         self.wanted = std::array::from_fn(|flags| {
             let flags = flags as u8;
@@ -144,8 +151,11 @@ impl Judge {
         let label = waiting.filter(|_| is_spans).and_then(|key| self.labels.remove(&key));
         // Without its span, nothing tells whether a status message repeats a hidden value.
         let is_hidden = if is_spans { !redactor.is_empty() } else { redactor.hides_messages() };
-        let error = label.unwrap_or_else(|| failure_label(if is_hidden { b"" } else { cause.error.as_bytes() }));
-        Some(Cause { error, service: redactor.service(&cause.service).into_owned(), ..cause.clone() })
+        let (error, operation) = label.unwrap_or_else(|| {
+            let error = failure_label(if is_hidden { b"" } else { cause.error.as_bytes() });
+            (error, operations::name(&redactor.bare_name(cause.operation.as_bytes())))
+        });
+        Some(Cause { error, operation, service: redactor.service(&cause.service).into_owned(), ..cause.clone() })
     }
 
     /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
@@ -165,7 +175,7 @@ impl Judge {
         }
         let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
-        let passed_ns = is_request.then(|| self.time_request(&SpanHead::scan_timing(span), source, now_ms)).flatten();
+        let passed_ns = is_request.then(|| self.time_request(span, source, now_ms)).flatten();
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
@@ -173,7 +183,8 @@ impl Judge {
                 self.labels.retain(|&(_, number), _| number + MOST_LABELS as u64 / 2 > self.labels_made);
             }
             self.labels_made += 1;
-            self.labels.insert((header.trace, self.labels_made), failure(span, &self.rules.redact).unwrap_or_default());
+            let Cause { error, operation, .. } = self.cause(FAILED_RULE, span, source);
+            self.labels.insert((header.trace, self.labels_made), (error, operation));
             return None;
         }
         let (class, rule, threshold_ns) =
@@ -209,23 +220,25 @@ impl Judge {
         Cause {
             rule: rule.into(),
             service: operations::name(self.redactor().service(&source.service).as_bytes()),
-            operation: operations::name(SpanHead::scan(span).name),
+            operation: operations::name(&self.redactor().name(SpanHead::scan(span).name, span)),
             error: failure(span, self.redactor()).unwrap_or_default(),
             ..Cause::default()
         }
     }
 
     /// Counts a request's duration, and returns the threshold if it is over it.
-    fn time_request(&mut self, head: &SpanHead<'_>, source: &Source, now_ms: u64) -> Option<u64> {
+    fn time_request(&mut self, span: &[u8], source: &Source, now_ms: u64) -> Option<u64> {
+        let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
-        if let Ok(name) = str::from_utf8(head.name)
+        let name = self.rules.redact.name(head.name, span);
+        if let Ok(name) = str::from_utf8(&name)
             && let Some(operation) = self.operations.get_mut(&service, name)
         {
             self.has_samples = true;
             return operation.time(duration_ns, now_ms);
         }
-        let (service, name) = (operations::name(service.as_bytes()), operations::name(head.name));
+        let (service, name) = (operations::name(service.as_bytes()), operations::name(&name));
         // Even without room: the next report is what forgets idle operations.
         self.has_samples = true;
         let operation = self.operations.entry(service, name);

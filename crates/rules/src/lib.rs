@@ -11,6 +11,7 @@ mod file;
 mod judge;
 mod links;
 mod merger;
+mod names;
 mod operations;
 mod pattern;
 mod redact;

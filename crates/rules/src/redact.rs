@@ -12,18 +12,22 @@ use serde::Deserialize;
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
 use crate::failure::{STATUS_ERROR, has_failed};
+use crate::names::Secrets;
 use crate::pattern::Pattern;
 
 /// Values nested deeper than this many messages are not searched, so they are hidden.
 const MAX_DEPTH: u32 = 64;
 /// So are the members of a map whose dotted path is longer than this.
 const MAX_PATH_LEN: usize = 1024;
-/// A shorter value, such as `1`, is in a status message by chance.
+/// A shorter value, such as `1`, is in a name or a status message by chance.
 const SHORTEST_REPEATED: usize = 3;
-/// A status message is hidden if searching it for the span's hidden values would compare more bytes than this.
-const MOST_COMPARED: usize = 1 << 22;
+/// A name or a status message is hidden if searching it for the span's hidden values would compare more bytes than this.
+pub(crate) const MOST_COMPARED: usize = 1 << 22;
 /// OpenTelemetry's name for the status message, and the attribute that its SDKs copy there.
 const STATUS_KEYS: [&str; 2] = ["otel.status_description", "exception.message"];
+/// The attributes from which instrumentations take the path in a span's name.
+const PATH_KEYS: [&str; 3] = ["url.path", "http.target", ROUTE];
+const ROUTE: &str = "http.route";
 const SERVICE_NAME: &str = "service.name";
 
 /// Hides attributes by key, in any letter case, wherever they occur. A member of a map is also known by its dotted
@@ -100,6 +104,26 @@ impl Redactor {
         if self.hides_service { Cow::Owned(self.cluster_key.conceal(name.as_bytes())) } else { Cow::Borrowed(name) }
     }
 
+    /// The name of `span`, which is `name`, as it may leave the host.
+    pub fn name<'a>(&self, name: &'a [u8], span: &[u8]) -> Cow<'a, [u8]> {
+        if self.is_empty() {
+            return name.into();
+        }
+        let mut search = Search::new(self, REDACTED);
+        search.rewrite(span, Message::Span, 0);
+        search.secrets(span).conceal(name)
+    }
+
+    /// A name as it may leave the host without its span, whose values are not known. Only a path or a URL can be told in it.
+    pub fn bare_name<'a>(&self, name: &'a [u8]) -> Cow<'a, [u8]> {
+        let is_hidden = |word: &&[u8]| match word {
+            [b'/', _, ..] => self.hides_any(&PATH_KEYS),
+            _ => memchr::memmem::find(word, b"://").is_some() && self.hides_any(&URL_KEYS),
+        };
+        let values = name.split(|&byte| byte == b' ').filter(is_hidden).map(Cow::Borrowed).collect();
+        Secrets::new(values, Some(self.cluster_key)).conceal(name)
+    }
+
     /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
     /// they are left out.
     pub fn records(&self, records: &[u8], out: &mut Vec<u8>) {
@@ -138,6 +162,7 @@ impl Redactor {
     fn span_with_mark<'a>(&self, span: &'a [u8], mark: &str) -> Cow<'a, [u8]> {
         let mut search = Search::new(self, mark);
         let redacted = search.rewrite(span, Message::Span, 0).map_or(Cow::Borrowed(span), Cow::Owned);
+        let redacted = search.secrets(span).conceal_names(&redacted).map_or(redacted, Cow::Owned);
         let statuses = || attribute::repeated(span, field::SPAN_STATUS);
         let mut messages = statuses().flat_map(|status| attribute::repeated(status, field::STATUS_MESSAGE));
         let hides_message =
@@ -248,22 +273,31 @@ impl<'a> Search<'a> {
         (copied > 0 || start < bytes.len()).then(|| [&out, &bytes[copied..start]].concat())
     }
 
-    /// Whether `message` has the text of a hidden value, or of anything in one.
-    fn is_repeated_in(&self, message: &[u8]) -> bool {
-        let (mut unread, mut compared) = (self.hidden.clone(), 0);
+    /// The text of each hidden value, and of everything in one, unless it is short.
+    fn hidden_texts(&self) -> Vec<Cow<'a, [u8]>> {
+        let (mut unread, mut texts) = (self.hidden.clone(), Vec::new());
         while let Some(value) = unread.pop() {
             let items =
                 |number| attribute::repeated(value, number).flat_map(|all| attribute::repeated(all, field::ITEMS));
             unread.extend(items(field::ARRAY));
             unread.extend(items(field::MAP).flat_map(|pair| attribute::repeated(pair, field::VALUE)));
-            let text = attribute::text(value);
-            if text.len() >= SHORTEST_REPEATED {
-                compared += message.len();
-                if compared > MOST_COMPARED || memchr::memmem::find(message, &text).is_some() {
-                    return true;
-                }
-            }
+            texts.extend(Some(attribute::text(value)).filter(|text| text.len() >= SHORTEST_REPEATED));
         }
-        false
+        texts
+    }
+
+    fn is_repeated_in(&self, message: &[u8]) -> bool {
+        let texts = self.hidden_texts();
+        texts.len().saturating_mul(message.len()) > MOST_COMPARED
+            || texts.iter().any(|text| memchr::memmem::find(message, text).is_some())
+    }
+
+    /// What the names in `span` must not repeat. A path that equals a route which leaves anyway is no secret.
+    fn secrets(&self, span: &[u8]) -> Secrets<'a> {
+        let mut values = self.hidden_texts();
+        let route = (!values.is_empty() && !self.redactor.hides(ROUTE.as_bytes()))
+            .then(|| attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).map(attribute::text));
+        values.retain(|value| Some(value.as_ref()) != route.as_ref().and_then(Option::as_deref));
+        Secrets::new(values, (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
     }
 }

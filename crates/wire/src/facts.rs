@@ -45,7 +45,9 @@ mod call_flag {
 }
 
 /// Set in the count of marks. The revisions of 0.4.0 and earlier lack it.
-const IDENTIFIED: u64 = 1 << 32;
+const IDENTIFIED: u64 = 1 << 33;
+/// Set in its place where the identities have the span's name in their frame. They cannot be compared with today's.
+const FORMERLY_IDENTIFIED: u64 = 1 << 32;
 
 pub type Crumbs = SmallVec<[Crumb; 32]>;
 
@@ -213,11 +215,12 @@ impl Reader<'_> {
             facts.calls.push(self.call(&facts.visits[first..])?);
         }
         let marks: u64 = self.take()?;
-        for _ in 0..marks & !IDENTIFIED {
-            let (mark, identity): (Mark, _) = (self.take()?, self.optional(marks & IDENTIFIED != 0, Self::take)?);
+        let bits = marks & (IDENTIFIED | FORMERLY_IDENTIFIED);
+        for _ in 0..marks - bits {
+            let (mark, identity): (Mark, _) = (self.take()?, self.optional(bits != 0, Self::take)?);
             facts.marks.push(Mark {
                 visit: self.placed(mark.visit),
-                identity: identity.flatten(),
+                identity: identity.flatten().filter(|_| bits == IDENTIFIED),
                 layer: FRESH,
                 ..mark
             });

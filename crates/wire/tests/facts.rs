@@ -124,3 +124,16 @@ fn copies_of_a_record_count_once_whether_or_not_their_revision_kept_identities()
         assert_eq!((facts.spans(), facts.best_visits()[0].records, facts.weight()), (1, 2, stored.weight()));
     }
 }
+
+#[test]
+fn an_identity_that_was_stored_under_the_former_hashes_doubles_no_span() {
+    let visit = VisitId { host: pool(0).host, id: 1 };
+    let identity = |span: &[u8]| Some(Identifier::default().identify(span));
+    let mark = |identity| Mark { visit, hash: 7, span: 5, parent_span: 0, identity, layer: FRESH };
+    let (mut bytes, mut facts) = (written(&Facts::default()), Facts::default());
+    bytes.pop();
+    backtrail_model::plain::append(&(1_u64 << 32 | 1, mark(None), identity(&[8, 1])), &mut bytes);
+    facts::read(&bytes, NOBODY, 0, &mut facts).unwrap();
+    facts.marks.push(mark(identity(&[8, 2])));
+    assert_eq!((facts.marks.len(), facts.spans()), (2, 1));
+}

@@ -25,6 +25,8 @@ struct Survey {
     /// From its Begin, if that is still here.
     service: Text,
     operation: Text,
+    /// The operation as it may leave the host.
+    shown_operation: Text,
     age_ms: Option<u64>,
     has_end: bool,
     /// A visit that has begun its response, like an event stream, is open on purpose.
@@ -145,7 +147,8 @@ impl Agent {
     }
 
     fn fire_for_visit(&mut self, trace: TraceId, class: Class, (rule, error): (&str, &str), survey: Survey) {
-        let (service, operation) = (self.judge.redactor().service(&survey.service).into_owned(), survey.operation);
+        let (service, operation) =
+            (self.judge.redactor().service(&survey.service).into_owned(), survey.shown_operation);
         let cause = Cause { rule: rule.into(), error: error.into(), service, operation, ..Cause::default() };
         self.fire(trace, class, self.now.unix_us, cause);
     }
@@ -188,7 +191,9 @@ impl Agent {
                         survey.age_ms = survey.age_ms.or(Some(now.age_of(&record, now.ms)));
                         if let Some(held) = self.sources.named(record.header.source, came_ms) {
                             survey.service = held.source.service.chars().take(128).collect();
-                            survey.operation = String::from_utf8_lossy(operation).chars().take(128).collect();
+                            let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
+                            survey.operation = cut(operation);
+                            survey.shown_operation = cut(&self.judge.redactor().bare_name(operation));
                         }
                     }
                     Body::End { .. } => survey.has_end = true,

@@ -109,6 +109,8 @@ fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> boo
     let is_changed = !redactor.is_empty() && piece.records[start..] != *record;
     if is_changed && record[3] == kind::SPAN {
         piece.originals.keep(start, &record[HEADER_LEN..], redactor);
+    } else if !redactor.is_empty() && record[3] == kind::BEGIN {
+        piece.originals.keep_begin(start, redactor);
     }
     is_changed
 }

@@ -162,7 +162,8 @@ impl Sender {
             match original {
                 Some((span, redactor)) => {
                     self.gatherer.add(&record, (bytes[3], body), source.identifier);
-                    self.digests.add(&Record { header: *header, body: Body::Span(span) }, &source.source, redactor);
+                    let body = span.as_deref().map_or(record.body, Body::Span);
+                    self.digests.add(&Record { header: *header, body }, &source.source, redactor);
                 }
                 None => self.read(&record, (bytes[3], body), source),
             }

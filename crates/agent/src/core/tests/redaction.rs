@@ -98,15 +98,73 @@ fn a_trigger_of_the_rust_sdk_takes_its_label_from_its_span() {
     assert_eq!(cause.error, "HTTP 502");
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a span's name is not redacted")]
-fn known_issue_a_redacted_value_does_not_leave_in_its_spans_name() {
+/// Whether the marker leaves under this rule, from a visit with this name. With `attributes` its span has ended.
+fn leaves_in_a_name(rule: &str, name: &[u8], attributes: Option<&[u8]>, flags: u8) -> bool {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.agent.set_rules(Rules::parse("redact = ['url.path']").unwrap());
-    let span = [wrap(&[5], MARKER), pair(&[9], "url.path", &wrap(&[1], MARKER))].concat();
-    rig.record(&[record(1, 1, 0, Body::Span(&span))]);
-    let (stream, _) = rig.pull(0, 1);
-    let has = |text: &[u8]| stream.windows(text.len()).any(|bytes| bytes == text);
-    assert!(has(b"[redacted]"));
-    assert!(!has(MARKER), "KNOWN ISSUE: a span's name is not redacted");
+    rig.agent.set_rules(Rules::parse(&format!("redact = [{rule:?}]")).unwrap());
+    let begin = Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation: name };
+    let mut records = record(1, 1, flag::AUTOMATIC | flag::ENTRY, begin);
+    if let Some(attributes) = attributes {
+        let span = failed_span(&[&wrap(&[5], name), attributes].concat(), b"");
+        records.extend(record(1, 1, REQUEST | flags, Body::Span(&span)));
+        records.extend(record(1, 1, 0, Body::End { records: 1 }));
+    }
+    let cause = Cause { rule: "failed".into(), operation: Text::from_utf8_lossy(name), ..Cause::default() };
+    let triggers = Vec::from_iter((flags & flag::FIRED != 0).then(|| Fired { cause, ..fired(1, Class::Error) }));
+    let sources = &[source("rates")];
+    rig.agent.ingest(
+        rig.now,
+        &Batch { sources, records: &records, triggers: &triggers, closed: true, ..Batch::new(PROCESS) },
+    );
+    rig.ask(0, 1, Class::Error);
+    rig.wait(2_000);
+    traffic(&mut rig).windows(MARKER.len()).any(|bytes| bytes == MARKER)
+}
+
+#[test]
+fn a_redacted_value_does_not_leave_in_a_name() {
+    let (name, path) = ([b"GET /", MARKER].concat(), [b"/", MARKER].concat());
+    let user = pair(&[9], "user.name", &wrap(&[1], MARKER));
+    let event = wrap(&[11], &[wrap(&[2], &name), pair(&[3], "user.name", &wrap(&[1], MARKER))].concat());
+    for (key, name, attributes, flags) in [
+        ("user.name", &name[..], Some(&user[..]), 0),
+        ("user.name", &name, Some(&user), flag::FIRED),
+        ("user.name", b"quote", Some(&event), 0),
+        ("url.path", &name, Some(&pair(&[9], "url.path", &wrap(&[1], &path))), 0),
+        ("url.path", &name, None, 0),
+        ("url.full", &[b"GET http://rates/", MARKER].concat(), None, 0),
+    ] {
+        assert_eq!(["other", key].map(|rule| leaves_in_a_name(rule, name, attributes, flags)), [true, false], "{key}");
+    }
+}
+
+#[test]
+fn a_name_keeps_a_path_that_is_its_route() {
+    let path = wrap(&[1], b"/quote");
+    let span = [wrap(&[5], b"GET /quote"), pair(&[9], "url.path", &path), pair(&[9], "http.route", &path)].concat();
+    let is_kept = |keys: &[&str]| {
+        let redactor = backtrail_rules::Redactor::from(Vec::from_iter(keys.iter().map(|&key| String::from(key))));
+        *redactor.name(b"GET /quote", &span) == *b"GET /quote"
+    };
+    assert_eq!([is_kept(&["url.*"]), is_kept(&["url.*", "http.*"])], [true, false]);
+}
+
+#[test]
+fn a_span_is_the_same_one_whether_or_not_its_names_are_redacted() {
+    use backtrail_model::identity::{DistinctSpans, Identifier};
+    let user = pair(&[9], "user.name", &wrap(&[1], MARKER));
+    let mut distinct = DistinctSpans::default();
+    let mut is_new = |rule: &str, name: &[u8]| {
+        let (span, mut out) =
+            (failed_span(&[wrap(&[5], name), wrap(&[11, 2], MARKER), user.clone()].concat(), b""), vec![]);
+        backtrail_rules::Redactor::from(vec![rule.into()]).records(&record(1, 1, 0, Body::Span(&span)), &mut out);
+        distinct.insert(Identifier::default().identify(&out[backtrail_model::record::HEADER_LEN..]))
+    };
+    assert_eq!([is_new("other", MARKER), is_new("user.name", MARKER), is_new("other", b"other")], [true, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an unfinished span's name")]
+fn known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span() {
+    assert!(!leaves_in_a_name("user.name", MARKER, None, 0), "KNOWN ISSUE: an unfinished span's name is not searched");
 }

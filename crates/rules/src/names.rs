@@ -1,0 +1,120 @@
+//! Aliases for the parts of a span's or an event's name that repeat a redacted value.
+//!
+//! The rest of the name stays, and equal values have equal aliases, so operations can still be told apart.
+
+use std::borrow::Cow;
+
+use backtrail_model::ClusterKey;
+use backtrail_model::proto::{Fields, Value, write_field};
+
+use crate::attribute::field;
+use crate::redact::MOST_COMPARED;
+
+/// A shorter value must stand alone in a name, since `ate` is in `GET /rates` by chance.
+const SHORTEST_INSIDE_A_WORD: usize = 6;
+/// Most spans of HTTP are named by one of these, which tells nothing that is private.
+const METHODS: [&str; 9] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH"];
+
+/// The hidden values of one span.
+pub struct Secrets<'a> {
+    values: Vec<Cow<'a, [u8]>>,
+    /// Without one, a repeat is left out, so that no name grows.
+    key: Option<ClusterKey>,
+    /// The bytes that were searched so far.
+    compared: usize,
+}
+
+impl<'a> Secrets<'a> {
+    pub fn new(values: Vec<Cow<'a, [u8]>>, key: Option<ClusterKey>) -> Self {
+        Self { values, key, compared: 0 }
+    }
+
+    pub fn conceal<'n>(&mut self, name: &'n [u8]) -> Cow<'n, [u8]> {
+        let alias = |part: &[u8]| self.key.map(|key| key.conceal(part).as_bytes().to_vec()).unwrap_or_default();
+        self.compared = self.compared.saturating_add(self.values.len().saturating_mul(name.len()));
+        if self.compared > MOST_COMPARED { alias(name).into() } else { without(name, &self.values, alias) }
+    }
+
+    /// The span with its own name and its events' names concealed. `None` where nothing changes.
+    pub fn conceal_names(&mut self, span: &[u8]) -> Option<Vec<u8>> {
+        if self.values.is_empty() {
+            return None;
+        }
+        let span = self.replace(span, field::SPAN_NAME, Self::changed).map_or(Cow::Borrowed(span), Cow::Owned);
+        let in_event = |secrets: &mut Self, event: &[u8]| secrets.replace(event, field::EVENT_NAME, Self::changed);
+        self.replace(&span, field::SPAN_EVENTS, in_event).or(owned(span))
+    }
+
+    fn changed(&mut self, name: &[u8]) -> Option<Vec<u8>> {
+        owned(self.conceal(name))
+    }
+
+    /// The message with each field `wanted` as `change` makes it. `None` where nothing changes.
+    fn replace(
+        &mut self,
+        message: &[u8],
+        wanted: u32,
+        change: impl Fn(&mut Self, &[u8]) -> Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        let (mut out, mut is_changed) = (Vec::new(), false);
+        for (number, value) in Fields::new(message) {
+            let changed = match value {
+                Value::Bytes(bytes) if number == wanted => change(self, bytes),
+                _ => None,
+            };
+            is_changed |= changed.is_some();
+            write_field(&mut out, number, changed.as_deref().map_or(value, Value::Bytes));
+        }
+        is_changed.then_some(out)
+    }
+}
+
+fn owned(bytes: Cow<'_, [u8]>) -> Option<Vec<u8>> {
+    if let Cow::Owned(bytes) = bytes { Some(bytes) } else { None }
+}
+
+/// `name` with `alias` in the place of each run of bytes that repeats one of `values`.
+fn without<'a>(name: &'a [u8], values: &[Cow<'_, [u8]>], alias: impl Fn(&[u8]) -> Vec<u8>) -> Cow<'a, [u8]> {
+    let mut is_hidden = Vec::new();
+    for value in values.iter().filter(|value| !METHODS.iter().any(|method| method.as_bytes() == value.as_ref())) {
+        for start in memchr::memmem::find_iter(name, value) {
+            let end = start + value.len();
+            if value.len() >= SHORTEST_INSIDE_A_WORD || is_boundary(name, start) && is_boundary(name, end) {
+                is_hidden.resize(name.len(), false);
+                is_hidden[start..end].fill(true);
+            }
+        }
+    }
+    if is_hidden.is_empty() {
+        return name.into();
+    }
+    let (mut out, mut rest) = (Vec::new(), name);
+    for run in is_hidden.chunk_by(|a, b| a == b) {
+        let part;
+        (part, rest) = rest.split_at(run.len());
+        out.extend(if run[0] { alias(part) } else { part.to_vec() });
+    }
+    out.into()
+}
+
+/// Whether this place is neither inside a number nor inside a word, where a capital begins a new one.
+fn is_boundary(name: &[u8], place: usize) -> bool {
+    let Some((before, after)) = place.checked_sub(1).and_then(|last| name.get(last).zip(name.get(place))) else {
+        return true;
+    };
+    let is_in_word = before.is_ascii_alphabetic() && after.is_ascii_lowercase()
+        || before.is_ascii_uppercase() && after.is_ascii_uppercase();
+    !(is_in_word || before.is_ascii_digit() && after.is_ascii_digit())
+}
+
+#[test]
+fn only_real_repeats_are_replaced_and_overlapping_ones_together() {
+    let hidden = |name: &str, values: &[&str]| {
+        let values: Vec<_> = values.iter().map(|value| value.as_bytes().into()).collect();
+        let alias = |part: &[u8]| format!("<{}>", part.len()).into_bytes();
+        String::from_utf8(without(name.as_bytes(), &values, alias).into()).unwrap()
+    };
+    assert_eq!(hidden("GET /rates/404", &["ate", "GET", "40"]), "GET /rates/404");
+    assert_eq!(hidden("loadAda order123 Ada", &["Ada", "123"]), "load<3> order<3> <3>");
+    assert_eq!(hidden("GET /users/ada/xlovelacex", &["/users/ada", "ada/", "lovelace"]), "GET <11>x<8>x");
+}
