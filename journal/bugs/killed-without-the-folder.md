@@ -16,5 +16,8 @@ which a paused agent did not take kept the process from ending, so such a write 
 
 **Cost.** Without the folder, a failed Python request makes a connection, up to 16 in 0.2 s. A Node process keeps one more connection, and sends each failure twice.
 
-**Still open.** A tester of the fixes saw that gap called `evicted`, since the visit has its End and lacks records. Sending the visit's unsent lines with the failure was not tried:
-`known_issue_a_failure_takes_its_visits_unsent_lines_with_it`.
+**Afterwards.** A tester of the fixes saw that gap called `evicted`, in 24 of 64 traces, since the visit had its End and lacked records. A failure now takes its visit's unsent lines with it, and
+0 of 64 have that gap. They are sent again the usual way. Test: `a_failure_takes_its_visits_unsent_lines_with_it`, in both plug-ins.
+
+**Still open.** Only 48 KiB go with a failure. More might not fit in the socket's buffer, and then the request would wait or the failure itself be lost:
+`known_issue_a_failure_takes_a_large_visits_unsent_lines_with_it`.

@@ -13,16 +13,22 @@ const { UNKNOWN_CRUMB } = require("./trail.js");
 const INTERVAL_MS = 200;
 const INTRODUCTION_LIFE_MS = 1000;
 const MAX_UNSENT_CHARACTERS = 16 << 20;
+// A failure takes this much of its visit with it, which an idle connection holds without waiting.
+const MAX_COMPANION_CHARACTERS = 48 << 10;
 const KEY_FILE = "trail.key";
 // The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 const HEARTBEAT_TRACE = "f".repeat(32);
+
+/** @typedef {[source: string, span: string, visit: string]} Line */
 
 /** An outlet whose lines wait for the link's timer. A line that finds it full leaves its visit short, and a failure is counted. */
 class Outbox {
   /** How long a line may wait in this process, with time to send it. */
   delayMs = 700;
-  /** @type {[string, string][]} */
+  /** @type {Line[]} */
   #lines = [];
+  /** @type {Map<string, Set<Line>>} Those of each visit that have not been sent, or gone with a failure. */
+  #byVisit = new Map();
   #characters = 0;
   /** The failures that were dropped since the last note about them, and the source of the latest. */
   #dropped = { failures: 0, source: "" };
@@ -39,32 +45,43 @@ class Outbox {
    * @param {string} source
    * @param {string} span
    * @param {boolean} [isFailure]
+   * @param {string} [visit]
    */
-  write(source, span, isFailure) {
+  write(source, span, isFailure, visit = "") {
     if (this.#characters + span.length > MAX_UNSENT_CHARACTERS + (isFailure ? FAILURES_BYTES : 0)) {
       if (isFailure) this.#dropped = { failures: this.#dropped.failures + 1, source };
       return;
     }
-    this.#queue(source, span);
-    if (!isFailure) return;
-    this.hotline.post(requestOf([[source, span]]));
+    /** @type {Line} */
+    const line = [source, span, visit];
+    const unsent = this.#byVisit.get(visit) ?? new Set();
+    this.#queue(line);
+    if (!isFailure) return void this.#byVisit.set(visit, unsent.add(line));
+    this.#byVisit.delete(visit);
+    let room = MAX_COMPANION_CHARACTERS;
+    this.hotline.post(requestOf([...[...unsent].filter(([, earlier]) => (room -= earlier.length) >= 0), line]));
     this.#hurry();
   }
 
-  /**
-   * @param {string} source
-   * @param {string} span
-   */
-  #queue(source, span) {
-    this.#characters += span.length;
-    this.#lines.push([source, span]);
+  /** @param {Line} line */
+  #queue(line) {
+    this.#characters += line[1].length;
+    this.#lines.push(line);
+  }
+
+  /** @param {Line} line */
+  #forget(line) {
+    const [, span, visit] = line;
+    const unsent = this.#byVisit.get(visit);
+    this.#characters -= span.length;
+    if (unsent?.delete(line) && unsent.size === 0) this.#byVisit.delete(visit);
   }
 
   /** Queues a note of the dropped failures. The agent knows one that is sent again by its random trace ID. */
   noteDrops() {
     const { failures, source } = this.#dropped;
     this.#dropped = { failures: 0, source: "" };
-    if (failures > 0) this.#queue(source, otlp.stamped(otlp.note(randomBytes(16).toString("hex")), `dropped ${failures}`));
+    if (failures > 0) this.#queue([source, otlp.stamped(otlp.note(randomBytes(16).toString("hex")), `dropped ${failures}`), ""]);
   }
 
   /**
@@ -83,12 +100,12 @@ class Outbox {
         return;
       }
     }
-    for (const [, span] of this.#lines.splice(0, count)) this.#characters -= span.length;
+    for (const line of this.#lines.splice(0, count)) this.#forget(line);
   }
 }
 
 /**
- * @param {[string, string][]} lines
+ * @param {Line[]} lines
  * @returns {string} An export request.
  */
 function requestOf(lines) {

@@ -2,6 +2,7 @@
 // How a request or a call ended, where its span's status does not say.
 
 const { SpanKind, SpanStatusCode } = require("@opentelemetry/api");
+const { leftUnanswered } = require("./grpc.js");
 const { endedHere } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
@@ -59,7 +60,9 @@ function interruption({ socket, response }) {
  * @param {ReadableSpan} span
  * @returns {{error?: string, message?: string, isCancelled?: boolean}}
  */
-function grpcFailure({ kind, instrumentationScope: scope, attributes }) {
+function grpcFailure(span) {
+  if (leftUnanswered.has(span)) return { isCancelled: true };
+  const { kind, instrumentationScope: scope, attributes } = span;
   const isStock = kind === SpanKind.SERVER && scope.name === "@opentelemetry/instrumentation-grpc";
   if (!isStock || GRPC_STATUS_KEYS.some((key) => key in attributes)) return {};
   return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };

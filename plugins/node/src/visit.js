@@ -37,7 +37,7 @@ function bootMs() {
  * @property {string} operation
  */
 
-/** @typedef {{delayMs: number, write(source: string, span: string, isFailure?: boolean): void}} Outlet */
+/** @typedef {{delayMs: number, write(source: string, span: string, isFailure?: boolean, visit?: string): void}} Outlet */
 
 /**
  * Open from its first span's start until its last span's end.
@@ -140,7 +140,7 @@ class Visit {
   #write(role, source, unstamped, isFailure) {
     const stamp = `1 ${this.id} ${role} ${this.#outlet.delayMs}\n${this.#pending}.`;
     this.#pending = "";
-    this.#outlet.write(source, otlp.stamped(unstamped, stamp), isFailure);
+    this.#outlet.write(source, otlp.stamped(unstamped, stamp), isFailure, this.id);
   }
 }
 

@@ -128,12 +128,12 @@ test("failures that a full outbox drops are told to the agent once", async (t) =
 });
 
 /** The stamps that reach the agent from a process that has no folder, and is killed just after a visit has failed. */
-async function stampsBeforeKill(t) {
+async function stampsBeforeKill(t, earlier = "earlier") {
   const { agent } = await start(t, { mounted: false });
   const program = `
     const link = new (require("../src/link.js").Link)("${agent.address}", { source: () => ${JSON.stringify(SOURCE)}, seesCalls: () => true, onAgent() {} });
     link.flush().then(() => {
-      link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "earlier"))});
+      link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), earlier))});
       link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "failure"))}, true);
       process.kill(process.pid, "SIGKILL");
     });`;
@@ -147,8 +147,13 @@ test("without the folder, a failure just before a kill reaches the agent", async
   assert.ok((await stampsBeforeKill(t)).includes("failure"));
 });
 
-knownIssue("a_failure_takes_its_visits_unsent_lines_with_it", "only the failure's line is hurried", async (t, issue) => {
-  if (!(await stampsBeforeKill(t)).includes("earlier")) throw issue;
+test("a failure takes its visit's unsent lines with it", async (t) => {
+  assert.ok((await stampsBeforeKill(t)).includes("earlier"));
+});
+
+knownIssue("a_failure_takes_a_large_visits_unsent_lines_with_it", "only 48 KiB are hurried", async (t, issue) => {
+  const large = "x".repeat(50 << 10);
+  if (!(await stampsBeforeKill(t, large)).includes(large)) throw issue;
 });
 
 test("a failure that the agent does not read keeps no process from ending", async (t) => {

@@ -339,7 +339,7 @@ test("a call from a server's or consumer's span does not name that span's own ad
 });
 
 /** The code with which a gRPC handler answers a caller that is not traced. */
-async function callGrpc(handler, responseStream) {
+async function callGrpc(handler, responseStream, leaving) {
   const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
   const own = new grpc.Server();
   own.addService({ one: { path: "/S/one", responseStream, requestDeserialize: same, responseSerialize: same } }, { one: handler });
@@ -348,6 +348,7 @@ async function callGrpc(handler, responseStream) {
   const request = session.request({ ":method": "POST", ":path": "/S/one", "content-type": "application/grpc", te: "trailers" });
   const code = await new Promise((resolve) => {
     const note = (headers) => "grpc-status" in headers && resolve(Number(headers["grpc-status"]));
+    leaving?.then(() => resolve(1));
     request.on("response", note).on("trailers", note).resume().end(Buffer.alloc(5));
   });
   session.destroy();
@@ -361,11 +362,27 @@ for (const [name, handler, isStream, expected] of [
   ["gives an error with no code", (_, answer) => answer(new Error("the database is down")), false, [2, 2]],
   ["throws", throwing, false, [2, 2]],
   ["throws in a stream", throwing, true, [2, 2]],
+  ["answers what cannot be encoded", (_, answer) => answer(null, undefined), false, [13, 2]],
+  ["writes what cannot be encoded", (call) => call.write({}), true, [13, 2]],
   ["answers", (_, answer) => answer(null, Buffer.alloc(0)), false, [0, 0]],
 ]) {
   test(`a gRPC handler that ${name} is recorded as its client saw it`, async () => {
     assert.deepEqual([await callGrpc(handler, isStream), spooled().at(-1).status?.code], expected);
     assert.deepEqual(outlines().at(-1), ["entry", "end 1"]);
+  });
+}
+
+for (const [writes, role] of [[true, "entry"], [false, "cancelled"]]) {
+  test(`a gRPC stream that its client leaves ends as ${role}, and has not failed`, async () => {
+    let closed, leave;
+    const handler = (call) => {
+      closed = once(call, "close");
+      if (writes) call.write(Buffer.alloc(1));
+      leave();
+    };
+    await callGrpc(handler, true, new Promise((resolve) => (leave = resolve)));
+    await closed;
+    assert.deepEqual([outlines().at(-1), spooled().at(-1).status?.code], [[role, "end 1"], 0]);
   });
 }
 

@@ -173,6 +173,18 @@ def test_without_the_folder_a_failure_leaves_at_once_and_is_not_sent_again(agent
     assert stamps(agent).count("failure") == 1
 
 
+def test_a_failure_takes_its_visits_unsent_lines_with_it(agent):
+    agent.mounted = False
+    link = link_to(agent)
+    for stamp, visit in [("earlier", 1), ("other", 2), ("failure", 1)]:
+        link.outlet().write(SOURCE, otlp.stamped(otlp.note(1), stamp), stamp == "failure", visit)
+    deadline = time.monotonic() + 20
+    while "failure" not in stamps(agent):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert stamps(agent)[-2:] == ["earlier", "failure"] and "other" not in stamps(agent)
+
+
 def test_failures_that_a_full_outbox_drops_are_told_to_the_agent_in_one_note_however_often_that_is_sent():
     outbox, bodies = Outbox(), []
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import copy
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp.web
 import django.conf
@@ -14,7 +14,7 @@ import grpc
 import pytest
 import tornado.web
 from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, KnownIssue, outlines
+from conftest import INBOUND, outlines
 from django.http import StreamingHttpResponse
 from django.test import RequestFactory
 from opentelemetry import propagate, trace
@@ -22,7 +22,7 @@ from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
 from opentelemetry.instrumentation.django import DjangoInstrumentor, _DjangoMiddleware
 from opentelemetry.instrumentation.flask import FlaskInstrumentor
-from opentelemetry.instrumentation.grpc import server_interceptor
+from opentelemetry.instrumentation.grpc import aio_server_interceptor, server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
 from werkzeug.test import Client
 
@@ -228,11 +228,83 @@ def test_a_grpc_abort_with_a_status_is_judged_by_its_code(sdk, code, status):
     assert (call_grpc(sdk, handler), sdk.spooled()[-1]["status"]["code"]) == (code, status)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="gRPC encodes a response outside its handler's span")
-def test_known_issue_a_grpc_response_that_cannot_be_encoded_fails_its_request(sdk):
+def test_a_grpc_response_that_cannot_be_encoded_fails_its_request(sdk):
     assert call_grpc(sdk, lambda *_: iter([b"moved"]), response_serializer=Mock(side_effect=TypeError)) == "INTERNAL"
-    if not any(span.get("status", {}).get("code") == 2 for span in sdk.spooled()):
-        raise KnownIssue
+    assert [span.get("status", {}).get("code") for span in sdk.spooled()].count(2) == 1
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize(("code", "failures"), [(None, 1), (grpc.StatusCode.NOT_FOUND, 0)])
+def test_a_grpc_handler_that_returns_nothing_has_failed_unless_it_has_set_a_code(sdk, is_async, code, failures):
+    def plain(_, context):
+        return code and context.set_code(code)
+
+    async def awaited(*arguments):
+        return plain(*arguments)
+
+    async def call():
+        handler = grpc.unary_unary_rpc_method_handler(awaited if is_async else plain, response_serializer=bytes)
+        make, interceptor = (grpc.aio.server, aio_server_interceptor) if is_async else (grpc.server, server_interceptor)
+        with ThreadPoolExecutor(1) as pool:
+            server = make(
+                pool, [grpc.method_handlers_generic_handler("a.B", {"C": handler})], [interceptor(sdk.provider)]
+            )
+            address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+            await (server.start() or asyncio.sleep(0))
+            async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+                answered = await channel.unary_unary("/a.B/C")(b"").code()
+            await (server.stop(None) if is_async else asyncio.to_thread(server.stop(None).wait))
+        return answered
+
+    assert asyncio.run(call()) in ([code] if code else [grpc.StatusCode.INTERNAL, grpc.StatusCode.UNKNOWN])
+    assert [span.get("status", {}).get("code") for span in sdk.spooled()].count(2) == failures
+
+
+def marks_around(sdk, monkeypatch, begin_response):
+    """How many spans show that a request is a stream, before and after its response begins."""
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+    marks = []
+
+    async def handle(*arguments):
+        for step in (begin_response(*arguments), asyncio.sleep(0)):
+            sdk.processor.streams.mark()
+            own = trace.get_current_span().get_span_context()
+            marks.append(
+                sum(span.parent == own and span.name == "http send" for span in sdk.exporter.get_finished_spans())
+            )
+            await step
+
+    return handle, marks
+
+
+async def flush_tornado():
+    handler = tornado.web.RequestHandler(tornado.web.Application(), Mock(method="GET", headers={}))
+    handler._transforms = []
+    get_global_response_propagator().inject(handler, setter=FuncSetter(tornado.web.RequestHandler.add_header))
+    handler.flush()
+
+
+async def prepare_aiohttp():
+    await aiohttp.web.StreamResponse().prepare(make_mocked_request("GET", "/"))
+
+
+@pytest.mark.parametrize("begin_response", [flush_tornado, prepare_aiohttp])
+def test_a_stream_of_tornado_or_aiohttp_is_marked_once_it_has_begun(sdk, monkeypatch, begin_response):
+    handle, marks = marks_around(sdk, monkeypatch, begin_response)
+
+    async def request():
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            await handle()
+
+    asyncio.run(request())
+    assert marks == [0, 1]
+
+
+def test_an_asgi_websocket_is_marked_once_it_is_accepted(sdk, monkeypatch):
+    handle, marks = marks_around(sdk, monkeypatch, lambda _scope, _receive, send: send({"type": "websocket.accept"}))
+    scope = {"type": "websocket", "path": "/", "scheme": "ws", "server": ("rates", 80), "headers": []}
+    asyncio.run(traced(sdk, handle)(scope, AsyncMock(), AsyncMock()))
+    assert marks == [0, 1]
 
 
 def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, monkeypatch):

@@ -280,6 +280,14 @@ def test_a_call_from_a_span_that_takes_work_does_not_name_that_spans_own_address
     assert outlines(sdk)[1] == ["note", "call request"] and "rates:80" not in stamps(sdk)[1]
 
 
+def test_a_span_that_is_dropped_without_its_end_is_recorded_and_ends_its_visit(sdk):
+    with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER):
+        sdk.tracer.start_span("publish")
+    assert [span.get("name") for span in sdk.spooled()[1:]] == ["publish", "request"]
+    assert outlines(sdk)[-1] == ["entry", "end 2"]
+    assert [span.name for span in sdk.exporter.get_finished_spans()] == ["request"]
+
+
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is never ended cannot be told from running work")
 def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk):
     leaked = []

@@ -7,7 +7,7 @@ import select
 import socket
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from . import otlp
@@ -18,6 +18,8 @@ _MAX_UNSENT_BYTES = 16 << 20
 # Each keeps a connection until the link's thread has read its answer.
 _MAX_HURRIED = 16
 _ANSWER_WAIT_MS = 2000
+# A failure takes this much of its visit with it, which a new connection holds without waiting.
+_MAX_COMPANION_BYTES = 48 << 10
 _POST = b"POST /v1/traces HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
 
 #: A source, and a stamped span.
@@ -41,18 +43,21 @@ class Outbox:
         #: The family and address of the socket on which the agent last answered.
         self.agent: tuple[int, Any] | None = None
         self._lines: deque[_Line] = deque()
+        #: The lines of each visit that were queued since the last send began, and those that it is sending.
+        self._by_visit: tuple[dict[int, list[_Line]], dict[int, list[_Line]]] = {}, {}
         self._hurried: deque[tuple[_Line, Descriptor]] = deque()
         self._bytes = 0
         #: The failures that were dropped since the last note about them, and the source of the latest.
         self._dropped = 0, ""
         self._lock = threading.RLock()
 
-    def write(self, source: str, span: str, is_failure: bool = False) -> None:
-        if is_failure and self._hurry((source, span)):
+    def write(self, source: str, span: str, is_failure: bool = False, visit: int = 0) -> None:
+        if is_failure and self._hurry((source, span), visit):
             return
         with self._lock:
             if self._bytes + len(span) <= _MAX_UNSENT_BYTES + is_failure * FAILURES_BYTES:
                 self._queue((source, span))
+                self._by_visit[0].setdefault(visit, []).append((source, span))
             elif is_failure:
                 self._dropped = self._dropped[0] + 1, source
 
@@ -69,14 +74,24 @@ class Outbox:
             note = otlp.note(int.from_bytes(os.urandom(16), "big"))
             self._queue((source, otlp.stamped(note, f"dropped {failures}")))
 
-    def _hurry(self, line: _Line) -> bool:
-        """Hands a line to the kernel, where it outlives this process, if that takes no waiting.
+    def _companions(self, visit: int) -> Iterator[_Line]:
+        """The visit's first unsent lines. They stay queued, and the agent takes each once."""
+        with self._lock:
+            newer, older = (lines.pop(visit, []) for lines in self._by_visit)
+        room = _MAX_COMPANION_BYTES
+        for line in older + newer:
+            if (room := room - len(line[1])) < 0:
+                return
+            yield line
+
+    def _hurry(self, line: _Line, visit: int) -> bool:
+        """Hands a line and its visit's earlier ones to the kernel, where they outlive this process, without waiting.
 
         A connection within one host is made by the time `connect` returns.
         """
         if (agent := self.agent) is None or len(self._hurried) >= _MAX_HURRIED:
             return False
-        body = _body([line])
+        body = _body([*self._companions(visit), line])
         request = _POST % (len(body), body)
         with contextlib.suppress(OSError), socket.socket(agent[0]) as stream:
             stream.setblocking(False)
@@ -95,8 +110,11 @@ class Outbox:
             if not is_answering:
                 self._queue(line)
         self._note_drops()
-        if lines := list(self._lines.copy()):
+        with self._lock:
+            self._by_visit, lines = ({}, self._by_visit[0]), list(self._lines.copy())
+        if lines:
             self._send_oldest(lines, post)
+        self._by_visit[1].clear()
 
     def _send_oldest(self, lines: list[_Line], post: Callable[[bytes], object]) -> None:
         try:

@@ -34,6 +34,10 @@ def has_failed(span: ReadableSpan) -> bool:
     )
 
 
+def has_grpc_code_ok(span: ReadableSpan) -> bool:
+    return any(otlp.attributes_of(span).get(key) in _GRPC_OK for key in _GRPC_STATUS_KEYS)
+
+
 def interruption(span: ReadableSpan) -> BaseException | None:
     """The error that is ending a request's span, where the stock instrumentation sets no status for it."""
     error, attributes = sys.exc_info()[1], otlp.attributes_of(span)

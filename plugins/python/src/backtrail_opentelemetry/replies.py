@@ -1,4 +1,7 @@
-"""The trail on a server's response: this visit's is added for a caller inside the fleet, and any other is taken off."""
+"""The trail on a server's response: this visit's is added for a caller inside the fleet, and any other is taken off.
+
+These hooks are also where a response is seen to begin.
+"""
 
 import functools
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -13,7 +16,8 @@ from opentelemetry.trace import get_current_span, set_span_in_context
 from . import trail
 from .guard import guarded
 from .patches import STOCK, on_import
-from .processor import Processor, place_of
+from .processor import LAST_REQUEST, Processor, place_of
+from .streams import Streams
 
 _REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
 
@@ -24,10 +28,10 @@ def install(processor: Processor) -> None:
     previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
     propagator = _ReplyPropagator(previous, processor)
     responses.set_global_response_propagator(propagator)  # type: ignore[no-untyped-call]
-    on_import(f"{STOCK}.asgi", _copy_asgi_messages)
+    on_import(f"{STOCK}.asgi", functools.partial(_copy_asgi_messages, processor.streams))
     on_import(f"{STOCK}.wsgi", _filter_wsgi_headers)
-    on_import("tornado.web", functools.partial(_set_tornado_trails_last, propagator))
-    on_import("aiohttp.web_response", _filter_aiohttp_headers)
+    on_import("tornado.web", functools.partial(_set_tornado_trails_last, propagator, processor.streams))
+    on_import("aiohttp.web_response", functools.partial(_filter_aiohttp_headers, processor.streams))
 
 
 class _ReplyPropagator(responses.ResponsePropagator):
@@ -71,12 +75,12 @@ def _without_trail(headers: Iterable[Iterable[Any]]) -> list[Any]:
     return [(name, value) for name, value in headers if name.lower() not in _REPLY_HEADER_NAMES]
 
 
-def _copy_asgi_messages(asgi: ModuleType) -> None:
+def _copy_asgi_messages(streams: Streams, asgi: ModuleType) -> None:
     """A message and its headers are the application's, which may send them again. The trail goes on a copy."""
     stock_wrap = asgi.OpenTelemetryMiddleware._get_otel_send
 
-    def wrap(*args: Any, **kwargs: Any) -> _Send:
-        stock_send: _Send = stock_wrap(*args, **kwargs)
+    def wrap(middleware: object, server_span: object, *args: Any, **kwargs: Any) -> _Send:
+        stock_send: _Send = stock_wrap(middleware, server_span, *args, **kwargs)
 
         @functools.wraps(stock_send)
         async def send(message: Mapping[str, Any]) -> None:
@@ -84,6 +88,8 @@ def _copy_asgi_messages(asgi: ModuleType) -> None:
                 message = {**message, "headers": _without_trail(message.get("headers") or ())}
             elif "headers" in message:
                 message = {**message, "headers": list(message["headers"])}
+            if message.get("type") == "websocket.accept":
+                streams.sending.add(server_span)
             await stock_send(message)
 
         return send
@@ -107,7 +113,7 @@ def _filter_wsgi_headers(wsgi: ModuleType) -> None:
     wsgi.OpenTelemetryMiddleware._create_start_response = staticmethod(wrap)
 
 
-def _set_tornado_trails_last(propagator: _ReplyPropagator, web: ModuleType) -> None:
+def _set_tornado_trails_last(propagator: _ReplyPropagator, streams: Streams, web: ModuleType) -> None:
     """Tornado's instrumentation offers a response before its handler has run."""
     stock_flush = web.RequestHandler.flush
     setter = responses.FuncSetter(web.RequestHandler.set_header)  # type: ignore[no-untyped-call]
@@ -117,18 +123,21 @@ def _set_tornado_trails_last(propagator: _ReplyPropagator, web: ModuleType) -> N
         handler.clear_header(trail.REPLY_HEADER)
         if context := propagator.handlers.get(handler):
             propagator.set_trail(handler, context, setter)
+            streams.sending.add(get_current_span(context))
         return stock_flush(handler, *args, **kwargs)
 
     web.RequestHandler.flush = flush
 
 
-def _filter_aiohttp_headers(web_response: ModuleType) -> None:
+def _filter_aiohttp_headers(streams: Streams, web_response: ModuleType) -> None:
     """Its instrumentation offers no response to a propagator."""
     stock_prepare = web_response.StreamResponse.prepare
 
     @functools.wraps(stock_prepare)
     async def prepare(response: Any, *args: Any, **kwargs: Any) -> object:
         response.headers.popall(trail.REPLY_HEADER, None)
+        if span := LAST_REQUEST.get():
+            streams.sending.add(span)
         return await stock_prepare(response, *args, **kwargs)
 
     web_response.StreamResponse.prepare = prepare

@@ -1,11 +1,7 @@
 """The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
 import asyncio
-import contextlib
-import functools
-import importlib
 import sys
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
@@ -16,10 +12,9 @@ from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, outcome, replies
+from . import bodies, replies, rpc
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
-from .streams import Streams
 
 _START_SPAN = "_start_internal_or_server_span"
 
@@ -27,9 +22,8 @@ _START_SPAN = "_start_internal_or_server_span"
 def install(processor: Processor) -> None:
     replies.install(processor)
     bodies.install(processor)
+    rpc.install(processor)
     _read_every_requests_headers()
-    on_import(f"{STOCK}.grpc", functools.partial(_watch_grpc_streams, processor.streams))
-    on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
     on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
 
 
@@ -91,55 +85,3 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
             raise
 
     kind.__call__ = call
-
-
-def _watch_grpc_streams(streams: Streams, grpc: ModuleType) -> None:
-    """Nothing on a gRPC server's span shows that its stream has begun. Its handler runs with that span current."""
-    plain = importlib.import_module(f"{grpc.__name__}._server").OpenTelemetryServerInterceptor
-    aio = importlib.import_module(f"{grpc.__name__}._aio_server").OpenTelemetryAioServerInterceptor
-    stock_plain, stock_aio = plain._intercept_server_stream, aio._intercept_aio_server_stream
-
-    def intercept_plain(self: object, handler: Callable[..., Iterable[object]], *args: Any) -> Any:
-        def watched(*arguments: Any) -> Iterator[object]:
-            span = get_current_span()
-            for message in handler(*arguments):
-                streams.sending.add(span)
-                yield message
-
-        return stock_plain(self, watched, *args)
-
-    def intercept_aio(self: object, handler: Callable[..., AsyncIterator[object]], *args: Any) -> Any:
-        async def watched(*arguments: Any) -> AsyncIterator[object]:
-            span = get_current_span()
-            async for message in handler(*arguments):
-                streams.sending.add(span)
-                yield message
-
-        return stock_aio(self, watched, *args)
-
-    plain._intercept_server_stream, aio._intercept_aio_server_stream = intercept_plain, intercept_aio
-
-
-def _watch_grpc_aborts(grpc: ModuleType) -> None:
-    """The stock instrumentation puts the code of `abort` on the span, but not that of `abort_with_status`."""
-    plain = importlib.import_module(f"{grpc.__name__}._server")._OpenTelemetryServicerContext
-    aio = importlib.import_module(f"{grpc.__name__}._aio_server")._OpenTelemetryAioServicerContext
-    stock_plain = plain.abort_with_status
-
-    @contextlib.contextmanager
-    def naming_its_code(status: Any) -> Iterator[None]:
-        try:
-            yield
-        except Exception as abort:
-            setattr(abort, outcome.ABORT_CODE, getattr(getattr(status, "code", None), "name", None))
-            raise
-
-    def abort_plain(self: object, status: object) -> None:
-        with naming_its_code(status):
-            stock_plain(self, status)
-
-    async def abort_aio(self: Any, status: object) -> None:
-        with naming_its_code(status):
-            await self.__wrapped__.abort_with_status(status)
-
-    plain.abort_with_status, aio.abort_with_status = abort_plain, abort_aio

@@ -183,8 +183,8 @@ class Spool:
             self._open()
         return self._file
 
-    def write(self, source: str, span: str, is_failure: bool = False) -> None:
-        """`is_failure` says that the span fires a trigger."""
+    def write(self, source: str, span: str, is_failure: bool = False, visit: int = 0) -> None:
+        """`is_failure` says that the span fires a trigger. Only an outlet that holds lines back needs their `visit`."""
         with self._lock:
             self._held_file().append(source, span, is_failure)
 

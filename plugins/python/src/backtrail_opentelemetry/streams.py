@@ -21,7 +21,7 @@ class Streams:
         self._tracer = tracer
         #: The spans of entry requests that have not been marked.
         self.requests: weakref.WeakValueDictionary[int, Span] = weakref.WeakValueDictionary()
-        #: The spans of gRPC requests that have sent a message.
+        #: The spans of requests whose response has begun, where no attribute shows that.
         self.sending: weakref.WeakSet[object] = weakref.WeakSet()
 
     def mark(self) -> None:

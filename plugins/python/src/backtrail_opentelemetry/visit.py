@@ -108,4 +108,4 @@ class Visit:
     def _write(self, role: str, source: str, unstamped: str, is_failure: bool = False) -> None:
         lines, self._pending = self._pending, ""
         stamp = f"1 {self.id:x} {role} {self._outlet.delay_ms}\n{lines}."
-        self._outlet.write(source, otlp.stamped(unstamped, stamp), is_failure)
+        self._outlet.write(source, otlp.stamped(unstamped, stamp), is_failure, self.id)

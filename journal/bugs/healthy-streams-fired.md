@@ -1,0 +1,12 @@
+# Healthy streams fired `still_open` and `crash`
+
+**Found by** a tester of the clients.
+
+**How it showed.** An event stream of Tornado or aiohttp, and a WebSocket of those or FastAPI, was stored as hung after 30 s. A Node gRPC stream that its client left stayed `running`, fired `still_open`, and
+fired `crash` at an orderly exit.
+
+**Cause.** The Python plug-in knew a begun response by the status on its span, which these frameworks set at the end. Node's instrumentation ends a stream's span on `finish` or an error, and a cancelled stream has neither.
+
+**Fix.** Python notes Tornado's `flush`, aiohttp's `prepare` and ASGI's `websocket.accept`. Node ends the span with the code `CANCELLED` when the call closes, and fires `cancelled` if no message had been sent.
+
+**Tests.** `test_a_stream_of_tornado_or_aiohttp_is_marked_once_it_has_begun`, `test_an_asgi_websocket_is_marked_once_it_is_accepted`, and `a gRPC stream that its client leaves ends as …`.
