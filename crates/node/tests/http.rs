@@ -111,6 +111,18 @@ async fn off_loopback_only_the_api_token_over_https_reads_traces() {
 }
 
 #[tokio::test]
+async fn the_manuals_wait_for_a_node_ends_on_one_that_listens_beyond_loopback() {
+    let dir = tempfile::tempdir().unwrap();
+    let (node, port) = serve(&everywhere(dir.path()));
+    node.set_ready(true);
+    let (_, rest) = include_str!("../../../docs/backup.md").split_once("\nuntil ").unwrap();
+    let check = rest.split_once(';').unwrap().0.replace(":7431", &format!(":{port}"));
+    let run = move || std::process::Command::new("sh").args(["-c", &check]).env("no_proxy", "*").output().unwrap();
+    let output = tokio::task::spawn_blocking(run).await.unwrap();
+    assert_eq!(output.stdout, b"ready\n", "{output:?}");
+}
+
+#[tokio::test]
 async fn a_client_that_stops_reading_is_disconnected() {
     const LENGTH: usize = 64 << 20;
     let app = Router::new().route("/large", any(async || vec![0u8; LENGTH]));
