@@ -27,6 +27,3 @@ The same holds, by up to a minute, where the entry's first record was evicted. T
 
 **A stall at the end of the wait for a new stock SDK can give a gap.** Found by a tester of the fixes. The roll call that counts begins 5.4 s after the trigger, and the seal is due at 7 s.
 Ending the wait before the last call took it from 61 to 3 of 500 traces.
-
-**A clock step that no coordinator saw happen moves a trace by the whole step.** Found by a tester of the fixes. A coordinator dates a step by the pong that shows it, so an idle link dates it late,
-and a new coordinator knows of none. The agent would have to report when its clock was stepped. That was not tried.

@@ -39,6 +39,8 @@ pub const HEARTBEAT_MS: u64 = 750;
 pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+/// Wall clocks that differ by less than this, beyond the error of measuring, count as the same.
+pub const SAME_WALL_TIME_US: u64 = 100_000;
 /// Among [`Hello::stock_services`], it stands for stock SDKs whose names are lost. No declared route can clear it.
 pub const UNNAMED_EXPORTERS: &str = "(services whose names were lost)";
 
@@ -93,6 +95,8 @@ pub enum ToCoordinator {
         sent_at_ms: u64,
         /// The same moment on the host's wall clock, which dates its spans.
         unix_us: u64,
+        /// When the wall clock was last seen to be stepped, or zero.
+        stepped_ms: u64,
     },
     /// The host is leaving the fleet for good, and the coordinator answers roll calls in its place. An agent that will
     /// restart does not send it.

@@ -17,6 +17,7 @@ mod report;
 mod roll_call;
 mod saved;
 mod sources;
+mod steps;
 mod stream;
 pub mod templates;
 #[cfg(test)]
@@ -53,12 +54,6 @@ pub struct Now {
     pub ms: u64,
     /// The wall clock, which may be stepped. It dates triggers for people to read.
     pub unix_us: u64,
-}
-
-impl Now {
-    fn pong(self) -> ToCoordinator {
-        ToCoordinator::Pong { sent_at_ms: self.ms, unix_us: self.unix_us }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -239,7 +234,7 @@ impl Agent {
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
-            ToAgent::Welcome => self.links[link].out.push(now.pong()),
+            ToAgent::Welcome => self.send_pong(link),
             ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
             ToAgent::Draining => {
@@ -261,6 +256,7 @@ impl Agent {
     /// leaves the rest to a deadline that is the present.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
+        self.note_steps();
         if now.ms >= self.sweep_ms {
             self.sweep();
         }

@@ -8,6 +8,7 @@ use backtrail_model::{Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
 use super::pin::{Pending, Pin};
+use super::steps::Steps;
 use super::{Agent, new_map};
 use crate::pool::Unusable;
 
@@ -33,6 +34,7 @@ pub struct Totals {
     pub exporter: Option<(u32, u64)>,
     /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
+    pub steps: Steps,
 }
 
 /// What the next commit must write.

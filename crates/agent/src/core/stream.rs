@@ -78,7 +78,7 @@ impl Agent {
             match owed {
                 Owed::Piece(hash) => work += self.send_piece(link, hash, false),
                 Owed::RollAnswer(call) => work += self.answer_roll_call(link, &call),
-                Owed::Pong => self.links[link].out.push(self.now.pong()),
+                Owed::Pong => self.send_pong(link),
             }
         }
         self.trim_turns(link);

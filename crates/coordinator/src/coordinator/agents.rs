@@ -99,9 +99,9 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
-            ToCoordinator::Pong { sent_at_ms, unix_us } => {
+            ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms } => {
                 fleet[host].take_pong(sent_at_ms, *now);
-                fleet[host].clock.note_wall(sent_at_ms, unix_us, *now);
+                fleet[host].clock.note_wall(sent_at_ms, unix_us, stepped_ms, *now);
             }
             ToCoordinator::Progress { transaction } => {
                 fleet[host].progress = Some((fleet[host].info.epoch, transaction))

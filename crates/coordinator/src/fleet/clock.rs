@@ -3,6 +3,8 @@
 //! A pong was made after its ping left and before it was read, so each one bounds the offset. The quickest lately gives
 //! the tightest bounds, and a slow one leaves them as they were.
 
+use backtrail_wire::link::SAME_WALL_TIME_US;
+
 use crate::time::{LONG_AGO, Time, millis};
 
 /// Clocks drift apart by at most one part in this many: twice NTP's greatest slew, which is 500 ppm.
@@ -18,12 +20,11 @@ pub(crate) struct RemoteClock {
 #[derive(Clone, Copy, Debug)]
 struct Wall {
     ahead_us: i64,
-    /// When `ahead_us` was last seen to jump.
+    /// No earlier than `ahead_us` last jumped.
     stepped_at: Time,
+    /// What the agent last said of that.
+    stepped_ms: u64,
 }
-
-/// Wall clocks that differ by less than this, beyond the error of measuring, count as the same.
-pub(crate) const SAME_WALL_TIME: Time = millis(100);
 
 /// The coordinator's time less the remote one, as it was at `measured_at`.
 #[derive(Clone, Copy, Debug)]
@@ -48,11 +49,19 @@ impl RemoteClock {
         self.bounds = Some(Bounds { least, most, measured_at: now });
     }
 
-    pub(crate) fn note_wall(&mut self, remote_ms: u64, unix_us: u64, now: Time) {
+    /// The agent dates its clock's steps, since a quiet link has no pongs and a new coordinator has seen none.
+    pub(crate) fn note_wall(&mut self, remote_ms: u64, unix_us: u64, stepped_ms: u64, now: Time) {
         let ahead_us = (unix_us as i64).saturating_sub(millis(remote_ms));
-        let has_stepped = |wall: Wall| wall.ahead_us.abs_diff(ahead_us) > SAME_WALL_TIME as u64;
-        let stepped_at = self.wall.map_or(LONG_AGO, |wall| if has_stepped(wall) { now } else { wall.stepped_at });
-        self.wall = Some(Wall { ahead_us, stepped_at });
+        let stepped_at = match self.wall {
+            Some(wall) if wall.stepped_ms == stepped_ms && wall.ahead_us.abs_diff(ahead_us) <= SAME_WALL_TIME_US => {
+                wall.stepped_at
+            }
+            // The agent has yet to notice, or has a new pool.
+            Some(wall) if wall.ahead_us.abs_diff(ahead_us) > SAME_WALL_TIME_US && stepped_ms <= wall.stepped_ms => now,
+            _ if stepped_ms == 0 => self.wall.map_or(LONG_AGO, |wall| wall.stepped_at),
+            _ => self.latest(stepped_ms, now),
+        };
+        self.wall = Some(Wall { ahead_us, stepped_at, stepped_ms });
     }
 
     /// The least that the host's wall clock reads now, and by how much that may be short. `None` unless the clock is

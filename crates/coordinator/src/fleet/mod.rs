@@ -18,7 +18,7 @@ use backtrail_wire::link::ToAgent;
 use foldhash::{HashMap, HashSet};
 
 pub(crate) use self::absences::{Absences, Revisit};
-pub(crate) use self::clock::{RemoteClock, SAME_WALL_TIME};
+pub(crate) use self::clock::RemoteClock;
 pub(crate) use self::host::{Departure, Host};
 pub(crate) use self::inherited::Inherited;
 pub use self::links::LinkAction;

@@ -2,9 +2,9 @@
 
 use backtrail_digest::Clocks;
 use backtrail_model::{HostId, Text};
+use backtrail_wire::link::SAME_WALL_TIME_US;
 
 use super::shared::Common;
-use crate::fleet::SAME_WALL_TIME;
 use crate::time::{Time, millis};
 
 /// The store's clock is known only as well as a round trip to it, so a smaller difference may be no host's fault.
@@ -33,7 +33,7 @@ fn align(readings: &[Reading<'_>], as_of_unix_us: u64) -> Clocks {
     let mut distinct = vec![(nearest.1, nearest.2)];
     let offset = |&(name, ahead_us, error_us): &Reading<'_>| {
         let agrees = |&&(other_us, its_error_us): &&(i64, Time)| {
-            other_us.abs_diff(ahead_us) <= (SAME_WALL_TIME + error_us + its_error_us) as u64
+            other_us.abs_diff(ahead_us) <= SAME_WALL_TIME_US + (error_us + its_error_us) as u64
         };
         let same_us = distinct.iter().find(agrees).map(|&(other_us, _)| other_us);
         distinct.extend(same_us.is_none().then_some((ahead_us, error_us)));

@@ -33,6 +33,27 @@ fn a_request_that_is_still_running_lasts_until_its_verdict() {
 }
 
 #[test]
+fn a_clock_that_is_stepped_after_a_request_does_not_move_its_trace() {
+    let mut rig = Rig::new(2);
+    rig.loose_span(0, 0, 10);
+    rig.run(1000);
+    rig.step_clock(0, 3_600_000_000);
+    rig.replace_coordinator();
+    assert!(rig.collect(0, 7100)[0].starts_with("1 spans"));
+    assert_eq!(rig.revisions[0].1.headline.clock_ahead_ns, 0);
+}
+
+#[test]
+fn a_clock_that_was_stepped_in_a_quiet_time_is_allowed_for() {
+    let mut rig = Rig::new(2);
+    rig.step_clock(0, 3_600_000_000);
+    rig.run(30_000);
+    rig.loose_span(0, 0, 10);
+    assert!(rig.collect(0, 7100)[0].starts_with("1 spans"));
+    assert_eq!((rig.revisions[0].1.headline.clock_ahead_ns as f64 / 1e9).round(), 3600.0);
+}
+
+#[test]
 fn triggers_of_one_instant_are_each_listed_once() {
     let mut rig = chain(Via::Direct);
     fire_together(&mut rig, [1, 2, 1]);

@@ -193,15 +193,3 @@ fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
     rig.run(3000);
     assert_eq!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
 }
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a clock")]
-fn known_issue_a_clock_that_is_stepped_after_a_request_does_not_move_its_trace() {
-    let mut rig = Rig::new(2);
-    rig.loose_span(0, 0, 10);
-    rig.run(1000);
-    rig.hosts[0].wall_ahead_us = 3_600_000_000;
-    rig.replace_coordinator();
-    assert!(rig.collect(0, 7100)[0].starts_with("1 spans"));
-    assert_eq!(rig.revisions[0].1.headline.clock_ahead_ns, 0, "KNOWN ISSUE: a clock's later step moves the trace");
-}

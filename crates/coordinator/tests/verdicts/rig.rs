@@ -41,7 +41,8 @@ pub struct Host {
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
     pub pong_age_ms: u64,
-    pub wall_ahead_us: u64,
+    wall_ahead_us: u64,
+    stepped_ms: u64,
     /// Its link carries nothing until then, and loses nothing.
     pub stalled_until_ms: u64,
     unread: VecDeque<(u64, ToAgent)>,
@@ -253,6 +254,10 @@ impl Rig {
         self.append(host, &record);
     }
 
+    pub fn step_clock(&mut self, host: usize, ahead_us: u64) {
+        (self.hosts[host].wall_ahead_us, self.hosts[host].stepped_ms) = (ahead_us, self.now_ms);
+    }
+
     pub fn evict(&mut self, host: usize) {
         self.hosts[host].records.clear();
         self.hosts[host].has_evicted = true;
@@ -457,7 +462,8 @@ impl Rig {
             ToAgent::Welcome | ToAgent::Ping => {
                 let sent_at_ms = self.now_ms - host.pong_age_ms;
                 let unix_us = sent_at_ms * 1000 + host.wall_ahead_us;
-                self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us })
+                let stepped_ms = host.stepped_ms;
+                self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms })
             }
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),

@@ -144,3 +144,27 @@ fn a_stamp_from_another_boot_clock_does_not_hide_the_time_in_a_ring() {
     rig.record(&[begun(1, Now { ms: 3_605_000, ..at(5_000, LEAD_MS) })]);
     assert_eq!(age_ms(&mut rig, 1), 10_000);
 }
+
+#[test]
+fn a_pong_says_when_the_wall_clock_was_stepped_even_after_a_restart() {
+    let stepped_ms = |rig: &mut Rig, readings: &[Now]| {
+        for &now in readings {
+            rig.now = now;
+            rig.advance();
+        }
+        rig.receive(0, ToAgent::Ping);
+        let pick =
+            |_, sent: &_| if let &ToCoordinator::Pong { stepped_ms, .. } = sent { Some(stepped_ms) } else { None };
+        rig.take(pick).pop().unwrap()
+    };
+    let mut rig = new_pool(at(1_000, LEAD_MS));
+    assert_eq!(stepped_ms(&mut rig, &[at(2_000, LEAD_MS + 60), at(3_000, LEAD_MS + 120)]), 0, "drift is no step");
+    assert_eq!(
+        stepped_ms(&mut rig, &[at(4_000, LEAD_MS + 900), at(5_000, LEAD_MS + 120)]),
+        0,
+        "nor is one stray reading"
+    );
+    assert_eq!(stepped_ms(&mut rig, &[at(6_000, 0), at(7_000, 0)]), 6_000);
+    let mut rig = rig.restart();
+    assert_eq!(stepped_ms(&mut rig, &[at(8_000, 0)]), 6_000);
+}

@@ -284,10 +284,10 @@ fn a_heap_of_asks_is_pinned_at_once_and_answered_in_slices_before_its_ping() {
         rig.receive(0, ToAgent::Ping);
         assert!(rig.sent.len() < 600 && rig.agent.deadline_ms() <= rig.now.ms, "{} at once", rig.sent.len());
         rig.wait(0);
-        assert_eq!(
-            rig.sent.last(),
-            Some(&(0, ToCoordinator::Pong { sent_at_ms: rig.now.ms, unix_us: rig.now.unix_us }))
-        );
+        let Some(&(0, ToCoordinator::Pong { sent_at_ms, unix_us, .. })) = rig.sent.last() else {
+            panic!("no pong is last")
+        };
+        assert_eq!(Now { ms: sent_at_ms, unix_us }, rig.now);
         let mut pieces = rig.pieces();
         pieces.sort_by_key(|piece| piece.ticket.0);
         assert_eq!(pieces.len(), 3_000);
