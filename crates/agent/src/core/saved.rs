@@ -34,7 +34,7 @@ pub struct Totals {
     pub exporter: Option<(u32, u64)>,
     /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
-    pub steps: Steps,
+    pub steps: Box<Steps>,
 }
 
 /// What the next commit must write.
