@@ -19,5 +19,20 @@ sorts of SDK, with and without a revision midway. The old code differed in 66 of
 which will join up, and 5 of the 1,200 were wrong. It now has the same 128 as a piece.
 
 **Cost.** The stored digest of the test's trace with 90,000 failures grew from under 2,500 bytes to 6,114, and that test's limit
-is now 8,000. A bounded digest can still drop the deciding failure where hundreds wait for parents in other pieces. The cause is then
-a failure above or beside the true one, as `known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees` shows.
+is now 6,500.
+
+## A callee that came before its caller
+
+Of a thousand failed callees whose callers had not come, the reduction kept 128, and could not know which mattered. The cause then stopped at the call.
+
+**Fix.** Merging takes repeats in any order, so the coordinator keeps such pieces of a large trace as they came, up to 4 MiB (`callees.rs`). Before a seal it merges
+again those that carry on where a chain of failures ends, a host at a time. Keeping the dropped nodes was the first plan. It would have brought back links that a
+reduction had passed over, and lost the spans that never fail between a visit and its calls.
+
+**Test.** `the_cause_is_followed_into_one_of_a_thousand_failed_callees`, which gave `gateway: upstream` without the fix.
+
+**Cost.** Up to 4 MiB for a trace with some 20,000 failed visits.
+
+**What is left.** The pieces are not stored, so a call that comes in a later revision than its callee can still end the chain. The cause is then a true failure on the way to the origin.
+A flag for "failed callees were dropped" was worked through and not built: it cannot tell such a call from one to an outside API, so it would take the right cause from those.
+Test: `known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees_of_an_earlier_revision`.

@@ -6,6 +6,7 @@
 //! digests, in any order and with any repeats, and [finishes](Digest::finish) the result when it seals the trace.
 
 mod builder;
+mod callees;
 mod cause;
 mod chains;
 mod clocks;

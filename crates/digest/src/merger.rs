@@ -3,23 +3,30 @@
 //! Pieces arrive far apart, so whatever a trace holds has left the cache each time. Appending a digest's 70 bytes touches
 //! one cache line, where placing its nodes among the others would touch dozens.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use serde::de::DeserializeSeed;
 
+use crate::callees::Callees;
 use crate::reduce::Budget;
 use crate::wire::Appended;
-use crate::{Call, Digest};
+use crate::{Call, Digest, node};
 
 /// So many bytes hold about a third of the nodes that a digest may have.
 const MOST_UNREAD: usize = 8 << 10;
 /// The digests of a usual trace fit in this.
 const USUAL_BYTES: usize = 1536;
+/// A chain of failures is recalled through at most this many pieces.
+const MOST_HOPS: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Merger {
     merged: Digest,
     /// Digests as postcard, end to end.
     unread: Vec<u8>,
+    /// `None` until the trace has shown itself to be large.
+    callees: Option<Box<Callees>>,
 }
 
 impl Merger {
@@ -28,25 +35,64 @@ impl Merger {
         self.unread.reserve(USUAL_BYTES.saturating_sub(self.unread.len()));
         self.unread.extend_from_slice(digest);
         if self.unread.len() > MOST_UNREAD {
-            self.merged();
+            self.callees.get_or_insert_default();
+            self.read();
         }
     }
 
     /// All that has been added.
     pub fn merged(&mut self) -> &mut Digest {
-        let unread = &mut postcard::Deserializer::from_bytes(&self.unread);
-        self.merged.nodes.reserve(self.unread.len() / 32);
-        while Appended(&mut self.merged).deserialize(&mut *unread).is_ok()
-            && let Ok((calls, replies)) = <(Vec<Call>, Vec<u32>)>::deserialize(&mut *unread)
-        {
+        self.read();
+        if let Some(callees) = self.callees.take() {
+            self.recall(&callees);
+            self.callees = Some(callees);
+        }
+        &mut self.merged
+    }
+
+    /// Merges again the pieces that carry on where a chain of failures ends, each at most once.
+    fn recall(&mut self, callees: &Callees) {
+        let mut recalled = BTreeSet::new();
+        for _ in 0..MOST_HOPS {
+            let nodes = &self.merged.nodes;
+            let is_end = |id: u64| nodes[node::children(nodes, id)].iter().all(|child| child.failure.is_none());
+            let ends = nodes.iter().filter(|node| node.failure.is_some() && is_end(node.id));
+            let places = ends.flat_map(|end| callees.of(end.id)).filter(|place| recalled.insert(place.start));
+            let pieces: Vec<&[u8]> = places.map(|place| callees.piece(place)).collect();
+            if pieces.is_empty() {
+                return;
+            }
+            for piece in pieces {
+                self.unread.extend_from_slice(piece);
+                if self.unread.len() > MOST_UNREAD {
+                    self.read();
+                }
+            }
+            self.read();
+        }
+    }
+
+    fn read(&mut self) {
+        let mut unread = &self.unread[..];
+        self.merged.nodes.reserve(unread.len() / 32);
+        loop {
+            let (mut piece, known) = (postcard::Deserializer::from_bytes(unread), self.merged.nodes.len());
+            let rows = Appended(&mut self.merged).deserialize(&mut piece);
+            let Ok((calls, replies)) = rows.and_then(|()| <(Vec<Call>, Vec<u32>)>::deserialize(&mut piece)) else {
+                break;
+            };
             self.merged.calls.extend(calls);
             self.merged.replies.extend(replies);
+            let rest = piece.finalize().unwrap_or_default();
+            if let Some(callees) = &mut self.callees {
+                callees.keep(&unread[..unread.len() - rest.len()], &self.merged.nodes[known..]);
+            }
+            unread = rest;
         }
         self.unread = Vec::new();
         self.merged.tidy();
         if self.merged.is_full() {
             self.merged.reduce(Budget::WIDE);
         }
-        &mut self.merged
     }
 }

@@ -98,23 +98,42 @@ fn a_digest_that_version_0_4_0_stored_gives_its_headline() {
     assert_eq!(case.headline(&stored).cause.unwrap().error, "no table");
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: the cause stops at the call")]
-fn known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees() {
-    // Every lookup fails, and the gateway gets by without all but one.
+/// Every lookup fails two hosts down, and the gateway gets by without all but one. Its piece comes last, and after a
+/// revision if `is_stored`.
+fn cause_among_failed_callees(is_stored: bool) -> String {
     let lookup = |at: u64| {
-        let call = call(server("rates", "lookup", 2 + at, 9 + at).failed("no tariff"));
+        let tariff = server("tariffs", "get", 4 + at, 7 + at)
+            .http_500()
+            .over([inner("SELECT", 5 + at, 6 + at).failed("no tariff")]);
+        let call = call(server("rates", "lookup", 2 + at, 9 + at).http_500().over([call(tariff).http_500()]));
         if at == 500 { call.failed("upstream") } else { call }
     };
     let tree = server("gateway", "quote", 0, 1100).http_500().over((0..1000).map(lookup));
-    let case = kept(Class::Error, "gateway", "quote", tree);
-    let mut digest = Digest::default();
-    for Visit { source, records, .. } in case.tree.visits(false) {
-        digest.merge(postcard::from_bytes(&piece(&mut Builder::default(), &source, &records)).unwrap());
+    let (case, mut merger) = (kept(Class::Error, "gateway", "quote", tree), Merger::default());
+    let mut visits = case.tree.visits(false);
+    visits.sort_by_key(|visit| visit.source.service == "gateway");
+    for Visit { source, records, .. } in visits {
+        if is_stored && source.service == "gateway" {
+            let stored = std::mem::take(&mut merger).merged().compacted();
+            merger.merged().merge(stored);
+        }
+        merger.add(&piece(&mut Builder::default(), &source, &records));
     }
-    let cause = case.headline(&digest).cause.unwrap();
-    assert!(["no tariff", "upstream"].contains(&cause.error.as_str()), "{cause:?}");
-    assert_eq!(cause.site.service, "rates", "KNOWN ISSUE: the cause stops at the call");
+    let cause = case.headline(&merger.merged().compacted()).cause.unwrap();
+    format!("{}: {}", cause.site.service, cause.error)
+}
+
+#[test]
+fn the_cause_is_followed_into_one_of_a_thousand_failed_callees() {
+    assert_eq!(cause_among_failed_callees(false), "tariffs: no tariff");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the cause stops at the call")]
+fn known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees_of_an_earlier_revision() {
+    let cause = cause_among_failed_callees(true);
+    assert!(cause != "gateway: upstream", "KNOWN ISSUE: the cause stops at the call");
+    assert_eq!(cause, "tariffs: no tariff");
 }
 
 #[test]
