@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, NAMED_FILE, write_private};
+use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, NAMED_FILE, check_host, write_private};
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
@@ -110,8 +110,11 @@ struct Cluster<'a> {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    // Every argument is checked before anything is written or remembered.
+    args.agents.iter().chain(&args.web_names).try_for_each(|name| check_host(name))?;
     let mut used = HashSet::new();
     for place in args.stores.iter().chain(&args.coordinators) {
+        check_host(&place.host)?;
         for address in [place.dialled(), place.with_port(place.port + 1)] {
             ensure!(used.insert(address.clone()), "two nodes would use {address}: each takes its port and the next");
         }

@@ -54,9 +54,7 @@ impl Authority {
     /// Writes a node's TLS folder. With no `name`, any node of the role may use it. `hosts` are the names and
     /// addresses by which browsers and Prometheus reach the node.
     pub fn issue(&self, role: Role, name: Option<&str>, hosts: &[String], dir: &Path) -> anyhow::Result<()> {
-        for host in hosts {
-            ensure!(!host.to_ascii_lowercase().ends_with(".backtrail"), "{host}: names under .backtrail mark roles");
-        }
+        hosts.iter().try_for_each(|host| check_host(host))?;
         let name = name.unwrap_or(SHARED);
         let mut params = CertificateParams::new([&[role_host(role)], hosts].concat())?;
         params.subject_alt_names.push(SanType::URI(format!("backtrail://{role}/{name}").try_into()?));
@@ -70,6 +68,12 @@ impl Authority {
         write_private(&dir.join(KEY_FILE), &key.serialize_pem())?;
         write_private(&dir.join(CA_FILE), &self.certificate)
     }
+}
+
+/// Refuses a host's name that no certificate may carry.
+pub fn check_host(host: &str) -> anyhow::Result<()> {
+    ensure!(!host.to_ascii_lowercase().ends_with(".backtrail"), "{host}: names under .backtrail mark roles");
+    Ok(())
 }
 
 /// Writes a file that only its owner can read, in folders that only its owner can enter.

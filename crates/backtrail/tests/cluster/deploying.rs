@@ -132,6 +132,22 @@ fn running_init_again_keeps_each_nodes_folder_the_secrets_and_the_operators_sett
 }
 
 #[test]
+fn a_name_that_init_refuses_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = |more: &[&str]| {
+        output(backtrail(&["init", "--stores", "a", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more))
+    };
+    let authority = || std::fs::read(dir.path().join("authority/ca.pem")).unwrap();
+    init(&[]).unwrap();
+    let before = authority();
+    for flag in ["--web-names", "--agents", "--stores", "--coordinators"] {
+        assert!(init(&[flag, "web.backtrail", "--new-authority"]).unwrap_err().contains("mark roles"));
+        assert!(authority() == before, "{flag} replaced the authority");
+        init(&[]).unwrap();
+    }
+}
+
+#[test]
 fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_authority_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let init = |more: &[&str]| output(backtrail(&["init", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more));
