@@ -21,4 +21,4 @@ The tester proposed to put the time above the era. Then two abandoned nodes that
 **Tests.** `a_store_that_grows_again_after_a_restore_takes_nothing_from_a_node_of_its_first_growth` and `a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon`.
 
 **What is left.** A restored lone node is the same as an old copy of one, and a store restored only on abandoned nodes is the same as those nodes returning. There the later era still wins,
-and nothing is deleted (`known_issue_restored_nodes_that_were_once_abandoned_exit_if_they_alone_meet_a_missed_node`). [The manual](../../docs/backup.md#restoring) has every folder emptied first.
+and nothing is deleted, unless [they have seen the witness](missed-node-outlived-its-witness.md). [The manual](../../docs/backup.md#restoring) has every folder emptied first.

@@ -66,34 +66,20 @@ pub struct FormerLayout {
 impl From<FormerLayout> for Layout {
     fn from(FormerLayout { version, members, places }: FormerLayout) -> Self {
         let cluster = ClusterId::migrated(places.len().saturating_sub(1) as u32);
-        Self {
-            cluster,
-            version,
-            members,
-            places,
-            bars: BTreeMap::new(),
-            retention: None,
-            unnamed: BTreeSet::new(),
-            in_earlier_era: BTreeSet::new(),
-        }
+        Self::new(cluster, version, members, places)
     }
 }
 
 impl Layout {
+    fn new(cluster: ClusterId, version: u64, members: BTreeMap<String, Standing>, places: Vec<Vec<String>>) -> Self {
+        let (bars, retention, unnamed, in_earlier_era) = <_>::default();
+        Self { cluster, version, members, places, bars, retention, unnamed, in_earlier_era }
+    }
+
     pub fn founding(addresses: &[String], shards: u32) -> Self {
         let members: BTreeMap<_, _> = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
         let cluster = ClusterId::founded(&members.keys().collect::<Vec<_>>(), shards);
-        let places = vec![Vec::new(); shards as usize + 1];
-        let mut layout = Self {
-            cluster,
-            version: 1,
-            members,
-            places,
-            bars: BTreeMap::new(),
-            retention: None,
-            unnamed: BTreeSet::new(),
-            in_earlier_era: BTreeSet::new(),
-        };
+        let mut layout = Self::new(cluster, 1, members, vec![Vec::new(); shards as usize + 1]);
         layout.place(&Space::empty(addresses, shards as usize + 1));
         layout
     }
@@ -114,13 +100,18 @@ impl Layout {
         self.bars.get(address).is_some_and(|bar| bar.is_abandoned)
     }
 
+    /// Whether an operator has removed or abandoned the node, and it is no longer listed.
+    pub fn has_dismissed(&self, address: &String) -> bool {
+        self.bars.contains_key(address) && !self.members.contains_key(address)
+    }
+
     pub fn is_placed(&self, address: &String) -> bool {
         self.places.iter().any(|nodes| nodes.contains(address))
     }
 
     /// The replicas that each group should have: three, unless the cluster never had that many nodes.
     pub fn wanted_replicas(&self) -> usize {
-        let unlisted = self.bars.keys().filter(|address| !self.members.contains_key(*address));
+        let unlisted = self.bars.keys().filter(|address| self.has_dismissed(address));
         REPLICAS.min(self.members.len() + unlisted.count())
     }
 

@@ -24,6 +24,7 @@ use crate::placement::Body;
 use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
 use crate::space::Disk;
+use crate::view::Sightings;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -224,6 +225,7 @@ pub struct Status {
     pub declared: Vec<(String, u64)>,
     /// Nodes outside its layout that it has to hear from.
     pub rumoured: Vec<String>,
+    pub sightings: Sightings,
 }
 
 impl Status {

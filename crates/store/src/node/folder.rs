@@ -14,6 +14,7 @@ use crate::disk::log::{Limits, Log};
 use crate::disk::{self, small};
 use crate::layout::{FormerLayout, Layout};
 use crate::raft::{Group, founding_entry, log_id};
+use crate::view::Sightings;
 
 const MAX_SHARDS: u32 = 256;
 /// A folder that has logs is refused without its owner, so two files hold it. Older versions read only the first.
@@ -29,6 +30,8 @@ pub struct Owner {
     pub layout: Layout,
     /// See [`super::members::Members::declared`].
     pub declared: BTreeMap<String, u64>,
+    /// A file may end before them.
+    pub sightings: Sightings,
 }
 
 impl Owner {
@@ -70,9 +73,10 @@ impl Owner {
             joined: 0,
             layout: layout.into(),
             declared: BTreeMap::new(),
+            sightings: Sightings::new(),
         };
         let owner = match version {
-            small::VERSION => postcard::from_bytes(&bytes),
+            small::VERSION => postcard::from_bytes(&[&bytes[..], &[0]].concat()),
             _ => postcard::from_bytes(&bytes).map(former),
         };
         Ok(Some((owner.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?, version)))
@@ -107,8 +111,8 @@ pub(super) fn founding_layout(address: &str, founders: &[String], shards: u32) -
 
 /// The folder must not be in use by a cluster. What an earlier try with other founders left in it is removed.
 pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout) -> anyhow::Result<()> {
-    let owner =
-        Owner { address: address.into(), joined: layout.version, layout: layout.clone(), declared: BTreeMap::new() };
+    let (declared, sightings) = <_>::default();
+    let owner = Owner { address: address.into(), joined: layout.version, layout: layout.clone(), declared, sightings };
     if Owner::load(dir)?.as_ref() == Some(&owner) {
         return Ok(());
     }

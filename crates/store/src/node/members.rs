@@ -17,6 +17,7 @@ use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::raft::{Group, Note, node_id};
 use crate::replica::Replica;
+use crate::view::Sightings;
 use crate::{blocking, unavailable};
 
 /// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
@@ -37,8 +38,8 @@ pub struct Members {
     /// The nodes that an operator has declared gone and that the layout does not show so yet, each with the version
     /// of the layout at that time. The fleet's group may have no quorum to commit it.
     pub declared: Mutex<BTreeMap<String, u64>>,
-    /// `declared` as it is on disk. It is held while the layout is saved.
-    saved: tokio::sync::Mutex<BTreeMap<String, u64>>,
+    /// `declared` and the sightings as they are on disk. It is held while the layout is saved.
+    saved: tokio::sync::Mutex<(BTreeMap<String, u64>, Sightings)>,
     hearsay: Mutex<Hearsay>,
     /// The groups of which no live node has had a log since the last abandon. Only these may be founded again empty.
     given_up: Mutex<BTreeSet<Group>>,
@@ -178,16 +179,17 @@ impl Context {
     pub(super) async fn save_layout(&self) -> Result<(), Unavailable> {
         let mut saved = self.members.saved.lock().await;
         let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
-        let joined = self.joined(&layout);
-        let is_saved = layout.version == self.members.saved_version.load(Relaxed) && declared == *saved;
+        let (joined, sightings) = (self.joined(&layout), self.view.sightings.lock().clone());
+        let rest = (declared.clone(), sightings.clone());
+        let is_saved = layout.version == self.members.saved_version.load(Relaxed) && rest == *saved;
         if is_saved || layout.shuts_out(&self.address, joined) {
             return Ok(());
         }
         let (address, dir, lock) = (self.address.clone(), self.data_dir.clone(), self.lock.clone());
-        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared: declared.clone() };
+        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings };
         let saving = blocking(move || owner.save(&dir).map(|()| drop(lock))).await;
         saving.inspect_err(|error| throttled!(error, %error, "cannot save the layout")).map_err(unavailable)?;
-        *saved = declared;
+        *saved = rest;
         self.members.saved_version.store(layout.version, Relaxed);
         Ok(())
     }

@@ -62,6 +62,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     if let Some(saved) = saved {
         *context.members.joined.lock() = Some(saved.joined);
         *context.members.declared.lock() = saved.declared;
+        *context.view.sightings.lock() = saved.sightings;
         context.view.offer(&saved.layout);
     }
     context.view.export_metrics(&node.metrics);

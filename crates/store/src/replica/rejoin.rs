@@ -58,6 +58,9 @@ impl Replica {
         heard.insert(self.context.id, self.log.testimony());
         // The peers are listed again, to include those that the statuses above have named.
         let known = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
+        // A sole voter's layout may be from before a removed node joined again, and no other voter can tell it so.
+        let is_alone = heard[&self.context.id].membership.voter_ids().eq([self.context.id]);
+        let known = known.filter(|address| is_alone || view.layout().is_none_or(|it| !it.has_dismissed(address)));
         let known = known.chain(self.context.rumoured()).map(|address| (node_id(&address), address)).collect();
         // An abandon from before the group's logs went missing does not give them up.
         let counts = heard.values().any(|one| one.last.is_some()) || self.context.is_given_up(self.group);

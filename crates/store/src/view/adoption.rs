@@ -43,7 +43,8 @@ impl View {
         let offer = |peer: &Arc<Peer>| if own.is_some() { peer.seen().foreign } else { peer.fresh() };
         let statuses: Vec<_> = asked.iter().filter_map(offer).collect();
         let is_new = |layout: &&Layout| own.as_ref().is_none_or(|own| !own.cluster.matches(layout.cluster));
-        let layouts: Vec<_> = statuses.iter().filter_map(|status| status.layout.as_ref()).filter(is_new).collect();
+        let layouts = statuses.iter().filter_map(|status| status.layout.as_ref()).filter(is_new);
+        let layouts: Vec<_> = layouts.filter(|layout| !self.is_given_up(layout)).collect();
         let support = |layout: &Layout| layouts.iter().filter(|other| other.cluster.matches(layout.cluster)).count();
         let Some(best) = layouts.iter().max_by_key(|layout| (support(layout), layout.version)) else { return };
         let is_majority = 2 * support(best) > asked.len();

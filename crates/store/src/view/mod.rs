@@ -19,6 +19,7 @@ use futures::future::{Either, select};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 pub use peer::{Peer, Seen};
+pub use restore::Sightings;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -52,6 +53,7 @@ pub struct View {
     peers: Mutex<BTreeMap<String, Arc<Peer>>>,
     layout: watch::Sender<Option<Arc<Layout>>>,
     leaders: watch::Sender<Vec<Option<String>>>,
+    pub sightings: Mutex<Sightings>,
     hurry: Arc<Notify>,
     judge: Mutex<Judge>,
     found_slow: Notify,
@@ -70,6 +72,7 @@ impl View {
             peers: Mutex::default(),
             layout: watch::Sender::default(),
             leaders: watch::Sender::default(),
+            sightings: Mutex::default(),
             hurry: Arc::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
@@ -311,7 +314,7 @@ impl View {
 
     /// Asks for one status, and says whether to go on.
     async fn poll_once(&self, peer: &Peer) -> bool {
-        let layout = self.layout();
+        let layout = self.layout().filter(|_| self.layout_to_replace().is_none());
         let layout_version = layout.as_ref().map_or(0, |layout| layout.version);
         let may_be_behind = peer.fresh().is_none_or(|status| status.layout_version < layout_version);
         let members = layout.iter().filter(|_| may_be_behind).flat_map(|layout| layout.active().cloned()).collect();
@@ -348,7 +351,9 @@ impl View {
     }
 
     fn take_status(&self, peer: &Peer, status: Status, asked: Instant) {
+        self.note_sighting(&status);
         if self.layout().is_some() {
+            status.layout.iter().for_each(|layout| self.follow_restore(layout));
             status.layout.iter().filter(|layout| !self.is_given_up(layout)).for_each(|layout| self.offer(layout));
         }
         if self.is_foreign(&status) {

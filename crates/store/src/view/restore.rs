@@ -2,7 +2,15 @@
 //!
 //! Such a node can have the later era, if the store had grown from one node or gone on after an abandon since the backup.
 //! Abandoned nodes that start together look just like a restored store, but for one thing: a restored store includes a
-//! node that has been in the later era.
+//! node that has been in the later era. That node is the *witness*.
+//!
+//! The witness may be down, so each node saves how it last saw the others, and tells its callers. Such a [`Sighting`] may
+//! be out of date. It therefore keeps a process from taking a later era's layout, and never makes one give its own up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 
 use super::View;
 use crate::generation::Generation;
@@ -10,21 +18,71 @@ use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
 use crate::raft::node_id;
 
+/// A node's folder and history, by its status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    joined: u64,
+    generation: Generation,
+}
+
+/// The last of each member, by address.
+pub type Sightings = BTreeMap<String, Sighting>;
+
+impl Sighting {
+    fn of(status: &Status) -> Option<Self> {
+        Some(Self { joined: status.joined?, generation: Generation::of(status.layout_version) })
+    }
+
+    /// Whether the node at this address is a member of the layout, and runs in a restored store.
+    fn is_witness_against(self, layout: &Layout, address: &String) -> bool {
+        layout.members.get(address) == Some(&Standing::Active)
+            && !layout.in_earlier_era.contains(address)
+            && !layout.shuts_out(address, self.joined)
+            && self.generation.is_restarted_behind(Generation::of(layout.version))
+    }
+}
+
 impl View {
-    /// Whether a member of this layout now runs in a restored store.
+    /// Whether a member of this layout runs in a restored store, or did when this process's own history last saw it.
     pub fn is_given_up(&self, layout: &Layout) -> bool {
-        let is_restored = |address: &String, joined: u64, version: u64| {
-            layout.members.get(address) == Some(&Standing::Active)
-                && !layout.in_earlier_era.contains(address)
-                && !layout.shuts_out(address, joined)
-                && Generation::of(version).is_restarted_behind(Generation::of(layout.version))
-        };
+        let (own, live) = (self.layout().map(|own| Generation::of(own.version)), self.live());
         // A node that has just started has no status of itself yet. It counts only if it was never barred.
-        self.own.as_ref().zip(self.layout()).is_some_and(|(address, own)| is_restored(address, 0, own.version))
-            || self
-                .live()
-                .iter()
-                .any(|(_, it)| it.joined.is_some_and(|at| is_restored(&it.address, at, it.layout_version)))
+        let itself = self.own.as_ref().zip(own.map(|generation| Sighting { joined: 0, generation }));
+        let present = live.iter().filter_map(|(_, status)| Some((&status.address, Sighting::of(status)?)));
+        if itself.into_iter().chain(present).any(|(address, it)| it.is_witness_against(layout, address)) {
+            return true;
+        }
+        if own.is_some_and(|own| !own.is_restarted_behind(Generation::of(layout.version))) {
+            return false;
+        }
+        let (seen, told) = (self.sightings.lock().clone(), live.iter().flat_map(|(_, status)| &status.sightings));
+        let is_silent =
+            |address: &str| self.peer(address).fresh().is_none() && self.peer(address).seen().foreign.is_none();
+        let is_witness = |(address, it): (&String, &Sighting)| it.is_witness_against(layout, address);
+        seen.iter().any(is_witness) || told.filter(|&one| is_witness(one)).any(|(address, _)| is_silent(address))
+    }
+
+    pub(super) fn note_sighting(&self, status: &Status) {
+        let Some(layout) = self.layout().filter(|own| status.cluster.is_some_and(|its| own.cluster.matches(its)))
+        else {
+            return;
+        };
+        let mut sightings = self.sightings.lock();
+        sightings.extend(Sighting::of(status).map(|sighting| (status.address.clone(), sighting)));
+        sightings.retain(|address, _| layout.members.contains_key(address));
+    }
+
+    /// A client's layout, if a restore gave it up. Unlike a store node, a client has nothing to keep, and takes another.
+    pub(super) fn layout_to_replace(&self) -> Option<Arc<Layout>> {
+        self.layout().filter(|layout| self.own.is_none() && self.is_given_up(layout))
+    }
+
+    pub(super) fn follow_restore(&self, offered: &Layout) {
+        let is_behind = |own: &Layout| Generation::of(offered.version).is_restarted_behind(Generation::of(own.version));
+        if let Some(own) = self.layout_to_replace().filter(|own| own.cluster.matches(offered.cluster) && is_behind(own))
+        {
+            self.take_layout(offered, |known| known == Some(&own));
+        }
     }
 
     /// Whether neither the layout nor any member's replica knows of the node at this address.

@@ -277,6 +277,24 @@ async fn a_lost_nodes_replicas_are_rebuilt_on_the_others_without_an_operator() {
 }
 
 #[tokio::test]
+async fn a_removed_node_that_is_still_in_the_peers_is_not_awaited_by_emptied_ones() {
+    let mut cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(2)).await;
+    cluster.admin(Action::Remove { address: cluster.address(3) }).await.unwrap();
+    cluster.stop(3).await;
+    until("it is unlisted", async || {
+        cluster.get(0, "/api/v1/cluster").await.1["stores"].as_array().unwrap().len() == 3
+    })
+    .await;
+    cluster.settle().await;
+    for node in 1..3 {
+        cluster.crash(node).await;
+        cluster.wipe(node);
+    }
+    (1..3).for_each(|node| cluster.run(node));
+    cluster.writer().store(10).await;
+}
+
+#[tokio::test]
 async fn a_node_that_was_emptied_before_its_abandon_committed_joins() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.crash(2).await;

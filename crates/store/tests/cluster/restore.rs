@@ -255,19 +255,47 @@ async fn a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon() {
     check_missed_node_exits(3).await;
 }
 
-/// Without the first node, the two look just like abandoned nodes that have come back.
+/// Without the first node, the other two look just like abandoned nodes that have come back.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: restored nodes give way to a missed one")]
-async fn known_issue_restored_nodes_that_were_once_abandoned_exit_if_they_alone_meet_a_missed_node() {
-    let (mut cluster, _writer, added) = restore_across_an_era(3).await;
+async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they_meet_alone() {
+    let (mut cluster, writer, added) = restore_across_an_era(3).await;
     cluster.crash(0).await;
     cluster.await_voters(2).await;
+    for node in 1..3 {
+        cluster.stop(node).await;
+        cluster.stores[node].config.peers = cluster.addresses();
+    }
     cluster.run(added);
-    let has_exited = async |node| cluster.get(node, "/ready").await.0 == 0;
-    let is_serving = async || cluster.get(added, "/api/v1/cluster").await.0 == 200;
-    until("it has started, or a node has exited", async || is_serving().await || has_exited(1).await).await;
-    until("a node has exited", async || has_exited(1).await || has_exited(added).await).await;
-    assert!(!has_exited(1).await, "KNOWN ISSUE: restored nodes give way to a missed one");
+    until("it has started", async || cluster.get(added, "/api/v1/cluster").await.0 == 200).await;
+    (1..3).for_each(|node| cluster.run(node));
+    let stored = writer.stored.clone();
+    let mut writer = writer.restarted(&cluster);
+    writer.stored = stored;
+    writer.store(10).await;
+    cluster.check(&[1, 2], &writer.stored).await;
+    cluster.run(0);
+    assert!(cluster.refusal(added).await.contains("the cluster went on without"));
+    cluster.settle().await;
+    cluster.check(&cluster.up(), &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_taken_a_missed_nodes_layout_turns_to_the_restored_store() {
+    let (mut cluster, writer, added) = restore_across_an_era(3).await;
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    cluster.run(added);
+    let mut writer = writer.restarted(&cluster);
+    until("it is called", async || cluster.get(added, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+    cluster.crash(added).await;
+    (0..3).for_each(|node| cluster.run(node));
+    for node in 0..3 {
+        until("it is called", async || cluster.get(node, "/api/v1/cluster").await.1["coordinators"][1].is_object())
+            .await;
+    }
+    writer.store(10).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
 }
 
 #[tokio::test]
