@@ -21,6 +21,7 @@ class Setup(NamedTuple):
     errors_overload: bool = False  # the errors alone are more than the tier can take
     p99_seconds: float = 0  # the most that the p99 wait may be, if there is a limit
     all_calls_direct: bool = False  # the coordinators were told that every call is traced and direct
+    pool_bytes: int = 0
 
 
 class Visit(NamedTuple):
@@ -34,6 +35,7 @@ class Visit(NamedTuple):
     replies: bool  # its caller waits for it to the end
     begin: float
     end: float
+    span_bytes: int = 0
 
 
 class Request(NamedTuple):

@@ -20,7 +20,7 @@ class Profile:
     followed: float = 1  # the share of flagged traces that are polled during the load; all are read at the end
     longest_trigger_delay: float = 3
     span_bytes: int = 200
-    pool_size: str = "64MiB"
+    pool_mib: int = 64
     flags: tuple[str, ...] = ()  # for `backtrail up`
     relayed: bool = False  # links between nodes pass through a relay, which can cut or slow them
     evicts: bool = False
@@ -57,7 +57,7 @@ _EVICTION = Profile(
     flagged=0.05,
     longest_trigger_delay=20,
     span_bytes=500,
-    pool_size="1MiB",
+    pool_mib=1,
     evicts=True,
 )
 _LONG = Profile(
@@ -66,7 +66,7 @@ _LONG = Profile(
     hosts=48,
     rps=100,
     long_rps=20,
-    pool_size="32MiB",
+    pool_mib=32,
 )
 _HANDOVER = Profile(
     "tables are over 30% full, so coordinators pass traces on, and none may refuse",
@@ -138,7 +138,7 @@ PROFILES = {
         (*(AGENTS,) * 4, COORDINATORS, ONE_STORE),
         hosts=120,
         coordinators=3,
-        pool_size="16MiB",
+        pool_mib=16,
         flags=("--tls",),
     ),
     "crowd": Profile(
@@ -146,14 +146,14 @@ PROFILES = {
         (("agents-kill", "agents-pause"),),
         hosts=120,
         seconds=25,
-        pool_size="16MiB",
+        pool_mib=16,
     ),
     "stranded": Profile(
         "half of 120 agents fall silent, and most of those stay away until after the load",
         (("agents-strand",),),
         hosts=120,
         seconds=20,
-        pool_size="16MiB",
+        pool_mib=16,
     ),
     "cuts": Profile(
         "nodes of every role are cut off, in one direction or both",
@@ -177,7 +177,7 @@ PROFILES = {
         (STORES, ("store-pause",)),
         rps=200,
         span_bytes=4000,
-        pool_size="256MiB",
+        pool_mib=256,
     ),
     "bursts": Profile(
         "both coordinators are paused, and wake to a backlog that several threads decide",

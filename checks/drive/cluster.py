@@ -70,7 +70,7 @@ class Node:
 class Cluster:
     def __init__(self, programs: Path, folder: Path, profile: Profile) -> None:
         self.folder = folder
-        command = [str(programs / "backtrail"), "up", f"--dir={folder}", f"--pool-size={profile.pool_size}"]
+        command = [str(programs / "backtrail"), "up", f"--dir={folder}", f"--pool-size={profile.pool_mib}MiB"]
         command += [f"--hosts={profile.hosts}", f"--coordinators={profile.coordinators}", f"--stores={profile.stores}"]
         command += profile.flags
         log_path, listing = folder.parent / "up.log", folder / "cluster.json"

@@ -35,7 +35,7 @@ class Run:
         replay.write_files(folder, self._workload)
         with closing(Recorder(self._history, "plan")) as plan:
             limits = (profile.evicts, profile.overloads, profile.errors_overload, profile.p99_seconds)
-            plan.add(Setup(name, seed, profile.coordinators, *limits, profile.all_calls_direct))
+            plan.add(Setup(name, seed, profile.coordinators, *limits, profile.all_calls_direct, profile.pool_mib << 20))
             for request in self._workload.requests:
                 plan.add(request)
 

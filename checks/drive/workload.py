@@ -56,9 +56,8 @@ def _plan(root: Call, at: float, via: str) -> list[Visit]:
         place, waits = len(visits), call.get("mode") != "detach"
         begin = sent + call.get("delay_us", 0) / US
         dialled, replies = waits and via == "direct", waits and via != "otlp" and "timeout_us" not in call
-        visits.append(
-            Visit(parent, f"host-{call['host']}", call["service"], call["spans"], dialled, replies, begin, begin)
-        )
+        host, spans = f"host-{call['host']}", call["spans"]
+        visits.append(Visit(parent, host, call["service"], spans, dialled, replies, begin, begin, call["span_bytes"]))
         worked = end = begin + call["work_us"] / US
         for callee in call["calls"]:
             end = max(end, play(callee, place, worked if call.get("parallel") else end))

@@ -1,10 +1,12 @@
 """A history, arranged for judging."""
 
 import math
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 from checks import events
@@ -15,6 +17,8 @@ from checks.judge.timeline import Timeline
 UNSEEN_LAG_SECONDS = 1.0
 # A revision is dated as it is proposed. After the faults, it commits within this time.
 COMMIT_SECONDS = 1.0
+# What a span may take in a pool beyond its planned bytes, with its share of its visit's other records.
+SPAN_OVERHEAD_BYTES = 200
 
 
 class Finding(NamedTuple):
@@ -109,6 +113,14 @@ class Case:
         return Finding(kind, self.request.trace, detail, min(self.fired, end), end, late)
 
 
+def _begin(visit: events.Visit) -> float:
+    return visit.begin
+
+
+def _bytes(visit: events.Visit) -> int:
+    return visit.spans * (visit.span_bytes + SPAN_OVERHEAD_BYTES)
+
+
 class Facts:
     def __init__(self, history: Iterable[events.Event]) -> None:
         of: dict[type, list[Any]] = defaultdict(list)
@@ -136,6 +148,23 @@ class Facts:
             self.cases[read.trace].reads.append(read)
             if read.status == 200:
                 self.cases[read.trace].bodies[read.key] = bodies[read.key]
+
+    @cached_property
+    def _planned(self) -> dict[str, tuple[list[float], list[int]]]:
+        """For each host, the planned beginnings of its visits, and the bytes of those that come before each."""
+        visits = defaultdict(list)
+        for visit in sorted((visit for case in self.cases.values() for visit in case.request.visits), key=_begin):
+            visits[visit.host].append(visit)
+        return {
+            host: ([self.start + visit.begin for visit in own], list(accumulate(map(_bytes, own), initial=0)))
+            for host, own in visits.items()
+        }
+
+    def may_have_evicted(self, host: str, since: float, until: float) -> bool:
+        """The host has a small pool, and was to record half as many bytes in a period."""
+        begins, before = self._planned.get(host, ([], [0]))
+        recorded = before[bisect_right(begins, until)] - before[bisect_left(begins, since)]
+        return self.setup.evicts and 2 * recorded >= self.setup.pool_bytes
 
     def is_harmed(self, case: Case, until: float) -> bool:
         """A fault struck one of the request's own hosts."""

@@ -10,6 +10,8 @@ from checks.judge.facts import Case, Facts, Finding
 NEWS_SECONDS = 2.0
 # Without its entry nothing dates a request, so it may be as old as a pool's horizon.
 UNKNOWN_AGE_SECONDS = 60.0
+# An eviction from this long before a request may have been of a caller behind a hop that replaced the parent ID.
+CALLER_SECONDS = 10.0
 # More doubtful hosts than this, with one cause, may share a gap whose detail names them.
 MOST_HOSTS_LISTED = 64
 NAMED_WAIT_SECONDS = 5.8
@@ -58,7 +60,7 @@ def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> 
         case "crashed":
             return facts.timeline.wiped(host, case.began, body.stored_at)
         case "evicted":
-            return _is_cause(facts, case, body, reason, host)
+            return facts.may_have_evicted(host, case.began, body.stored_at)
         case "unreachable":
             return _is_cause(facts, case, body, reason, host) and _was_waited_for(facts, case, body, host)
         case "running":
@@ -81,7 +83,7 @@ def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str
         case "crashed":
             return facts.timeline.wiped(host, _seeming_start(facts, case, body), body.stored_at)
         case "evicted":
-            return facts.setup.evicts
+            return facts.may_have_evicted(host, _seeming_start(facts, case, body) - CALLER_SECONDS, body.stored_at)
         case "no_counts":
             return host in facts.first_exports
     return False

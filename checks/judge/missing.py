@@ -54,7 +54,8 @@ def _faults_of(facts: Facts, case: Case, body: Body) -> Iterator[tuple[str, str]
     is_undisturbed = not (facts.setup.evicts or facts.first_exports or facts.timeline.of("host", case.began, math.inf))
     is_proved = is_undisturbed and body.spans and not lacking and case.request.via != "otlp"
     # A pool evicts a visit's beginning before its spans, and the proof needs both.
-    may_lack_records = facts.setup.evicts and any(gap.reason == "evicted" for gap in body.gaps)
+    evicted = (gap.host for gap in body.gaps if gap.reason == "evicted" and gap.host)
+    may_lack_records = any(facts.may_have_evicted(host, case.began, body.stored_at) for host in evicted)
     if is_last and reasons and not may_lack_records and (is_proved or owes_nothing(facts, case, body)):
         yield "never complete", "it has every span, and no harmed host matters to it"
 

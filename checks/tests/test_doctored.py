@@ -23,6 +23,7 @@ from checks.events import (
     Setup,
     Trigger,
     View,
+    Visit,
 )
 from checks.profiles import PROFILES
 from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
@@ -252,6 +253,16 @@ class Doctored(unittest.TestCase):
         self.shows(Sample().holding(SPANS, ("host-2", "evicted")), "untrue gap: evicted", "never complete")
         doubted = Sample().change(Setup, evicts=True).holding(SPANS, ("host-7", "unverified:evicted"))
         self.shows(doubted, "needless gap", "never complete")
+
+    def test_a_small_pool_evicts_nothing_until_its_host_has_recorded_much_more(self) -> None:
+        def evicted(host: str, begin: float) -> Sample:
+            sample = Sample().change(Setup, evicts=True, pool_bytes=1 << 20).holding(SPANS, ("host-2", "evicted"))
+            heavy = Visit(-1, host, "svc/0", 500, True, True, begin, 9, 900)
+            return sample.change(Request, lambda request: request.trace == UNFLAGGED, visits=[heavy])
+
+        self.shows(evicted("host-2", 0.7))
+        for host, begin in (("host-1", 0.7), ("host-2", 0.4), ("host-2", 1.3)):
+            self.shows(evicted(host, begin), "untrue gap: evicted", "never complete")
 
     def test_other_ways_to_read(self) -> None:
         names = [span.id for span in SPANS]

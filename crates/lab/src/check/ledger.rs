@@ -1,7 +1,7 @@
 //! Holds the product's ledger against the lab's own count of triggers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use backtrail_model::Class;
 use serde::Serialize;
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::audit::{Audit, Audited, Fate, Outcome};
 use super::{Findings, Promise};
 use crate::api::{Counts, Ledger, Refused};
-use crate::load::host_number;
+use crate::load::{Key, host_number};
 
 const RETRY: Duration = Duration::from_millis(250);
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
@@ -53,7 +53,8 @@ pub async fn check(audit: &Audit, audited: &Audited) -> (Accounts, Findings) {
         let ledger = audit.subject.ledger().await;
         match &ledger {
             Ok((ledger, refusals)) => {
-                compare(ledger, fired, audit, audited, &mut findings);
+                let stored_since = stored_since_census(ledger, audit, audited, &mut findings).await;
+                compare(ledger, fired, audit, (audited, &stored_since), &mut findings);
                 compare_refusals(ledger, refusals, audit, &mut findings).await;
             }
             Err(error) => findings.add(Promise::Counted, "ledger unavailable", format!("{error:#}")),
@@ -64,6 +65,30 @@ pub async fn check(audit: &Audit, audited: &Audited) -> (Accounts, Findings) {
         }
         tokio::time::sleep(RETRY).await;
     }
+}
+
+/// The census takes a request that it neither read back nor found for a refused one, though it may only have been waiting
+/// its turn. Returns those that have been stored since, in order. Each must have been so within the time to settle.
+async fn stored_since_census(ledger: &Ledger, audit: &Audit, audited: &Audited, findings: &mut Findings) -> Vec<Key> {
+    let found = audited.outcomes.iter().filter(|outcome| outcome.fate == Fate::Stored).count() as u64;
+    if ledger.values().map(|counts| counts.stored).sum::<u64>() <= found + audited.unflagged_stored {
+        return Vec::new();
+    }
+    let assumed = audited.outcomes.iter().filter(|outcome| outcome.fate == Fate::Refused && !outcome.is_read);
+    let assumed: Vec<Key> = assumed.map(|outcome| outcome.key).collect();
+    let stamps = audit.limits.hold(audit.stamps(&assumed)).await.unwrap_or_default();
+    let due = SystemTime::now() - Instant::now().saturating_duration_since(audit.limits.settle_until);
+    let mut stored = Vec::new();
+    for (key, first) in
+        assumed.into_iter().zip(stamps).filter_map(|(key, stamps)| Some((key, stamps.first()?.stored_at)))
+    {
+        if first > due {
+            let detail = format!("{} was stored only after the time to settle", audit.subject.schedule.trace(key));
+            findings.add(Promise::Counted, "neither stored nor refused", detail);
+        }
+        stored.push(key);
+    }
+    stored
 }
 
 /// As they stand, without a judgement.
@@ -84,6 +109,23 @@ fn fired(audit: &Audit) -> [(u64, u64); 3] {
     fired
 }
 
+/// What an agent's metrics count of one class.
+#[derive(Clone, Copy, Debug)]
+struct Shown {
+    for_reason: u64,
+    /// Stored, merged, refused for any reason, or pending.
+    outcomes: u64,
+    fired: u64,
+}
+
+impl Shown {
+    /// A counter cannot fall, so it keeps the refusals that the ledger withdrew when their traces were stored after all.
+    /// Each of those must be a trigger that fired, and that has no other outcome.
+    fn agrees(self, in_ledger: u64, most_fired: u64) -> bool {
+        self.for_reason >= in_ledger && self.outcomes == self.fired && self.fired <= most_fired
+    }
+}
+
 /// The refusals by class, reason and host must add up, and the largest must show in its host's metrics too.
 async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, findings: &mut Findings) {
     for (class, counts) in ledger {
@@ -97,19 +139,41 @@ async fn compare_refusals(ledger: &Ledger, refusals: &[Refused], audit: &Audit, 
     let unharmed = unharmed.filter(|(_, host)| !audit.circumstances.harms.contains_key(host));
     if let Some((row, host)) = unharmed.max_by_key(|(row, _)| row.count) {
         let metrics = audit.subject.agent_api.metrics(&audit.subject.agents[host as usize]).await;
-        let shown = metrics.map(|metrics| metrics.sum(&["triggers_refused_total", row.class.name(), &row.reason]));
-        // A counter cannot fall, so it keeps the refusals that the ledger withdrew when their traces were stored after all.
+        let shown = metrics.map(|metrics| {
+            let count = |name| metrics.sum(&[name, row.class.name()]) as u64;
+            Shown {
+                for_reason: metrics.sum(&["triggers_refused_total", row.class.name(), &row.reason]) as u64,
+                outcomes: [
+                    "triggers_stored_total",
+                    "triggers_merged_total",
+                    "triggers_refused_total",
+                    "triggers_pending",
+                ]
+                .map(count)
+                .iter()
+                .sum(),
+                fired: count("triggers_fired_total"),
+            }
+        });
         let book = &audit.watched.book;
         let own = book.triggers().filter(|trigger| trigger.host == host && trigger.class == row.class).count() as u64;
         let own = own + book.totals.untracked_triggers[row.class as usize];
-        let most = own.min(row.count + ledger[&row.class].merged + ledger[&row.class].stored);
-        if !shown.as_ref().is_ok_and(|&shown| (row.count..=most).contains(&(shown as u64))) {
+        if !shown.as_ref().is_ok_and(|shown| shown.agrees(row.count, own)) {
             findings.add(Promise::Counted, "refusals not in the metrics", format!("{shown:?} against {row:?}"));
         }
     }
 }
 
-fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Audited, findings: &mut Findings) {
+fn compare(
+    ledger: &Ledger,
+    fired: [(u64, u64); 3],
+    audit: &Audit,
+    (audited, stored_since): (&Audited, &[Key]),
+    findings: &mut Findings,
+) {
+    let is_stored = |outcome: &&Outcome| {
+        matches!(outcome.fate, Fate::Stored | Fate::Expired) || stored_since.binary_search(&outcome.key).is_ok()
+    };
     let mut require = |holds: bool, kind, expected: String| {
         if !holds {
             findings.add(Promise::Counted, kind, format!("{expected}, but the ledger has {ledger:?}"));
@@ -130,14 +194,14 @@ fn compare(ledger: &Ledger, fired: [(u64, u64); 3], audit: &Audit, audited: &Aud
         // A host that is gone for good leaves its last report standing until it expires.
         let may_pend = if harms().any(|harm| harm.is_gone()) { doubtful } else { 0 };
         require(counts.pending <= may_pend, "triggers still pending", format!("at most {may_pend} {class:?} may pend"));
-        let is_refused = |o: &&Outcome| o.fate == Fate::Refused && o.class == class && o.has_live_trigger();
+        let is_refused =
+            |o: &&Outcome| o.fate == Fate::Refused && o.class == class && o.has_live_trigger() && !is_stored(o);
         let refused = audited.outcomes.iter().filter(is_refused).count() as u64;
         require(counts.refused >= refused, "refusals not counted", format!("{refused} {class:?} traces were refused"));
         let may_refuse = audit.circumstances.refuses || harms().any(|harm| harm.loses_data());
         require(may_refuse || counts.refused == 0, "refusals without cause", format!("no {class:?} may be refused"));
     }
     if audited.is_whole {
-        let is_stored = |outcome: &&Outcome| matches!(outcome.fate, Fate::Stored | Fate::Expired);
         let (stored, others): (Vec<&Outcome>, Vec<_>) = audited.outcomes.iter().partition(is_stored);
         let store = Holdings {
             traces: stored.len() as u64 + audited.unflagged_stored,
@@ -184,6 +248,13 @@ mod tests {
         let counts = Counts { fired: 12, merged: 12 - stored - refused, stored, refused, pending: 0 };
         let store = Holdings { traces: 8, triggers: 12, triggers_of_others: 2, may_have_more: false };
         store.disagreements(&[(Class::Error, counts)].into()).map(|(kind, _)| kind).collect()
+    }
+
+    #[test]
+    fn an_agent_may_count_a_withdrawn_refusal_but_no_trigger_twice() {
+        let agrees = |for_reason, outcomes, fired| Shown { for_reason, outcomes, fired }.agrees(5, 20);
+        assert!(agrees(5, 20, 20) && agrees(6, 20, 20));
+        assert!(!agrees(4, 20, 20) && !agrees(6, 21, 20) && !agrees(6, 21, 21) && !agrees(5, 19, 20));
     }
 
     #[test]
