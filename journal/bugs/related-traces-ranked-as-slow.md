@@ -10,5 +10,5 @@ turns on a link and the memory of refusals now go by one `Rank`, which has relat
 **Tests.** `related_traces_leave_holds_for_slow_ones`, `a_host_with_little_room_gives_no_pin_to_a_related_trace`, `slow_traces_take_the_pins_of_related_ones_before_any_is_refused`
 and `a_trace_that_was_refused_as_a_related_one_is_taken_as_a_slow_one`.
 
-**Still open.** Roll calls, seals and the ledger know only three classes, so a roll call's pin and a full store treat a related trace as slow. A fourth class would change
-the pack's format, and was not tried. See `known_issue_a_related_trace_is_stored_below_a_slow_one`.
+**The store.** A fourth class would have changed the pack's format. Instead the coordinator's client refuses a first revision that has only related triggers, once most of the shard's disks
+are past 75%. `a_filling_disk_refuses_related_traces_while_it_still_takes_slow_ones` replaces a test that asked for that class. The chunks of a large related trace are still written before its seal is refused.

@@ -38,6 +38,12 @@ impl Write {
         }
     }
 
+    /// Whether it is the first revision of a trace that has no trigger of its own.
+    pub fn is_only_related(&self) -> bool {
+        let Self::Seal(seal) = self else { return false };
+        seal.base == 0 && !seal.triggers.is_empty() && seal.triggers.iter().all(|note| note.cause.related_to.is_some())
+    }
+
     /// Its attempt, and its index if it is a chunk.
     pub fn receipt(&self) -> (Attempt, Option<u32>) {
         match self {

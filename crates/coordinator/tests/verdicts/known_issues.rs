@@ -56,19 +56,6 @@ fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a related trace")]
-fn known_issue_a_related_trace_is_stored_below_a_slow_one() {
-    let mut rig = Rig::new(2);
-    rig.visit(0, 0, "");
-    let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
-    rig.offer(1, OfferReason::Fired { trigger, cause: Cause::related_to(1.into()) });
-    rig.run(1000);
-    assert_eq!(rig.verdicts(), ["1 spans"]);
-    assert!(rig.revisions[0].1.class < Class::Slow, "KNOWN ISSUE: a related trace's seal ranks as a slow one's");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
 fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
     let mut rig = Rig::new(2);

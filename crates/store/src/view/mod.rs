@@ -212,6 +212,14 @@ impl View {
         self.leader(group)?.fresh()?.replica(group)?.lead.clone()
     }
 
+    /// Whether the shard takes related traces, which stop before slow ones do. A silent node counts as having room.
+    pub fn has_room_to_spare(&self, shard: Group) -> bool {
+        let Some(layout) = self.layout() else { return true };
+        let places = &layout.places[shard as usize];
+        let is_roomy = |address: &&String| self.peer(address).fresh().is_none_or(|status| status.disk.is_roomy());
+        2 * places.iter().filter(is_roomy).count() > places.len()
+    }
+
     fn find_leaders(&self) {
         let live = self.live();
         let leaders = (0..self.layout().map_or(0, |layout| layout.places.len() as Group)).map(|group| {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_model::{
-    Attempt, Chunk, Class, Epoch, HostId, HostInfo, OpenTriggers, RefusalReason, Seal, StoredBy, Ticket, TriggerId,
+    Attempt, Cause, Chunk, Class, Epoch, HostId, HostInfo, OpenTriggers, RefusalReason, Seal, StoredBy, Ticket,
+    TriggerId, TriggerNote,
 };
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
@@ -223,6 +224,26 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
     cluster.crash(1).await;
     cluster.crash(2).await;
     cluster.check_at_once(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_filling_disk_refuses_related_traces_while_it_still_takes_slow_ones() {
+    let cluster = Cluster::start(1, |config| config.max_disk = Some(16 << 20)).await;
+    let mut writer = cluster.writer();
+    let cause = Cause::related_to(1.into());
+    let triggers = vec![TriggerNote { host: "host".into(), class: Class::Slow, unix_us: 1, cause }];
+    let mut stored = 0;
+    loop {
+        let (triggers, spans) = (triggers.clone(), spans("related", 50_000));
+        let seal = Seal { class: Class::Slow, triggers, spans, ..writer.seal() };
+        match writer.commit(seal).await {
+            SealResult::Committed => stored += 1,
+            result => break assert_eq!(result, SealResult::Refused(RefusalReason::StoreFull)),
+        }
+    }
+    assert!(stored >= 3, "{stored} related traces had room");
+    let slow = Seal { class: Class::Slow, spans: spans("slow", 50_000), ..writer.seal() };
+    assert_eq!(writer.commit(slow).await, SealResult::Committed);
 }
 
 #[tokio::test]
