@@ -1,7 +1,7 @@
 """A history, arranged for judging."""
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -113,12 +113,17 @@ class Case:
         return Finding(kind, self.request.trace, detail, min(self.fired, end), end, late)
 
 
-def _begin(visit: events.Visit) -> float:
-    return visit.begin
+class Recorded:
+    """The planned bytes of one host's visits, by a moment of each."""
 
+    def __init__(self, visits: Iterable[tuple[float, events.Visit]]) -> None:
+        ordered = sorted(visits)
+        self._times = [time for time, _ in ordered]
+        sizes = (visit.spans * (visit.span_bytes + SPAN_OVERHEAD_BYTES) for _, visit in ordered)
+        self._totals = list(accumulate(sizes, initial=0))
 
-def _bytes(visit: events.Visit) -> int:
-    return visit.spans * (visit.span_bytes + SPAN_OVERHEAD_BYTES)
+    def before(self, time: float) -> int:
+        return self._totals[bisect_left(self._times, time)]
 
 
 class Facts:
@@ -136,6 +141,7 @@ class Facts:
         self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
         # For each host with a stock SDK, when its agent first answered it.
         self.first_exports: dict[str, float] = {}
+        self._recorded: dict[str, tuple[Recorded, Recorded]] = {}
         for trigger in of[Trigger]:
             self.cases[trigger.trace].triggers.append(trigger)
         for export in sorted(of[Export], key=lambda export: (export.status != 200, export.received)):
@@ -149,22 +155,15 @@ class Facts:
             if read.status == 200:
                 self.cases[read.trace].bodies[read.key] = bodies[read.key]
 
-    @cached_property
-    def _planned(self) -> dict[str, tuple[list[float], list[int]]]:
-        """For each host, the planned beginnings of its visits, and the bytes of those that come before each."""
-        visits = defaultdict(list)
-        for visit in sorted((visit for case in self.cases.values() for visit in case.request.visits), key=_begin):
-            visits[visit.host].append(visit)
-        return {
-            host: ([self.start + visit.begin for visit in own], list(accumulate(map(_bytes, own), initial=0)))
-            for host, own in visits.items()
-        }
-
     def may_have_evicted(self, host: str, since: float, until: float) -> bool:
-        """The host has a small pool, and was to record half as many bytes in a period."""
-        begins, before = self._planned.get(host, ([], [0]))
-        recorded = before[bisect_right(begins, until)] - before[bisect_left(begins, since)]
-        return self.setup.evicts and 2 * recorded >= self.setup.pool_bytes
+        """The host has a small pool, and visits of half as many bytes were to run on it during a period."""
+        if not self.setup.evicts:
+            return False
+        if host not in self._recorded:
+            own = [visit for case in self.cases.values() for visit in case.request.visits if visit.host == host]
+            self._recorded[host] = (Recorded((it.begin, it) for it in own), Recorded((it.end, it) for it in own))
+        begun, ended = self._recorded[host]
+        return 2 * (begun.before(until - self.start) - ended.before(since - self.start)) >= self.setup.pool_bytes
 
     def is_harmed(self, case: Case, until: float) -> bool:
         """A fault struck one of the request's own hosts."""

@@ -257,7 +257,7 @@ class Doctored(unittest.TestCase):
     def test_a_small_pool_evicts_nothing_until_its_host_has_recorded_much_more(self) -> None:
         def evicted(host: str, begin: float) -> Sample:
             sample = Sample().change(Setup, evicts=True, pool_bytes=1 << 20).holding(SPANS, ("host-2", "evicted"))
-            heavy = Visit(-1, host, "svc/0", 500, True, True, begin, 9, 900)
+            heavy = Visit(-1, host, "svc/0", 500, True, True, begin, begin, 900)
             return sample.change(Request, lambda request: request.trace == UNFLAGGED, visits=[heavy])
 
         self.shows(evicted("host-2", 0.7))

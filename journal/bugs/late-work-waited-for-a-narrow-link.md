@@ -12,4 +12,6 @@ and while the coordinator is itself congested.
 
 **Test.** `late_work_is_stored_in_time_beside_a_host_whose_answers_are_far_behind`.
 
+The same run now has no late visit. One trace is still late: it ran only on the narrow host, so until that answers there is nothing to store.
+
 **What failed.** Treating it just as a first revision cut off a host that had answered the last roll call with a hit, and called its finished visit `running`.
