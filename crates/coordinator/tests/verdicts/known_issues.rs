@@ -1,8 +1,6 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
 use backtrail_model::tier::{Identity, Tier};
-use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
-use backtrail_wire::link::OfferReason;
 use backtrail_wire::store::Succession;
 
 use crate::rig::{Rig, Via};
