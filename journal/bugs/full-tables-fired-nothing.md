@@ -6,11 +6,13 @@
 
 **Cause.** Both tables left the entry out without a word.
 
-**Fix, in part.** `untracked_visits_total` and `unjudged_requests_total` count them. Test: `visits_and_operations_that_find_their_table_full_are_counted`.
+**Fix.** `untracked_visits_total` and `unjudged_requests_total` count them. Test: `visits_and_operations_that_find_their_table_full_are_counted`.
 
 The table also notes when each process first had a visit turned away. If that process dies, the agent reads the blocks since then, and each Begin with no End fires `crash` and gets its mark.
 Test: `a_death_fires_for_every_open_visit`.
 
 **Cost.** Such a death reads up to the whole pool on the agent's one thread. No other death reads more than before.
 
-**Still open.** A visit past the table that hangs fires nothing: `known_issue_every_request_that_hangs_fires`. It would take a reading of the pool at every sweep, on a host that is already overloaded.
+**Hangs.** The table also notes when visits were turned away. Half a horizon later the agent reads the blocks since then, and each request with no End fires `still_open`, unless its trace is flagged already.
+Reading at every sweep was too dear, so it reads at most four times in half a horizon, and only after the table was full. Such a hang fires up to a quarter later than another. The reading was not timed.
+Test: `every_request_that_hangs_fires`.

@@ -10,3 +10,7 @@ fired `crash` at an orderly exit.
 **Fix.** Python notes Tornado's `flush`, aiohttp's `prepare` and ASGI's `websocket.accept`. Node ends the span with the code `CANCELLED` when the call closes, and fires `cancelled` if no message had been sent.
 
 **Tests.** `test_a_stream_of_tornado_or_aiohttp_is_marked_once_it_has_begun`, `test_an_asgi_websocket_is_marked_once_it_is_accepted`, and `a gRPC stream that its client leaves ends as …`.
+
+**Rust.** The same tester found that a download fired `still_open` if its body never had to wait, since only a wait announced a response. A part that is sent a second after the first now does too.
+A body that ended before its `Content-Length` fired nothing, and now fails its request. That costs a reading of the clock for each part but the last, until the response is announced.
+Tests: `a_download_that_its_client_reads_slowly_shows_that_it_has_begun`, `a_body_that_ends_before_its_length_fails_its_request`.

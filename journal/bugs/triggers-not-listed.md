@@ -16,7 +16,7 @@ read of the store and a small seal for each late trigger. The tests are the two 
 | what is left out | test |
 | --- | --- |
 | Triggers past a revision's 32nd. | `known_issue_a_revision_lists_all_of_forty_triggers` |
-| Triggers past the eighth that is pending on one host. | `known_issue_every_trigger_of_a_trace_is_offered_to_be_listed` |
+| Triggers past the eighth that is pending on a host whose room for pins is half taken. Each costs the room of a pin, which another trace needs more. With room, a host offers 32: `every_trigger_of_a_trace_is_offered_to_be_listed`. | `known_issue_a_host_that_is_short_of_pins_offers_every_trigger_of_a_trace` |
 
 Higher limits would only move these. They need a count that agents send and that a seal stores, which changes the pack's format, and was not tried.
 

@@ -399,3 +399,33 @@ fn an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_kept() {
     let events: usize = host.spans().iter().map(|span| span.events.len()).sum();
     assert_eq!(events, 1);
 }
+
+/// A body of so many bytes, one at a time, none of which has to wait.
+fn ready_bytes(count: usize) -> Body {
+    Body::from_stream(stream::iter((0..count).map(|_| Ok::<_, std::io::Error>("x"))))
+}
+
+#[tokio::test]
+async fn a_body_that_ends_before_its_length_fails_its_request() {
+    for (method, bytes, failures) in [("GET", 2, 1), ("GET", 3, 0), ("HEAD", 0, 0)] {
+        let mut host = Host::new("host-0");
+        let answer =
+            move |_| std::future::ready(Response::builder().header("content-length", 3).body(ready_bytes(bytes)));
+        let server = ServerLayer::new(host.recorder.clone()).layer(tower::service_fn(answer));
+        let request = Request::builder().method(method).body(Body::empty()).unwrap();
+        server.oneshot(request).await.unwrap().into_body().collect().await.unwrap();
+        assert_eq!(host.drain().triggers.len(), failures, "{method} {bytes}");
+    }
+}
+
+#[tokio::test]
+async fn a_download_that_its_client_reads_slowly_shows_that_it_has_begun() {
+    let mut host = Host::new("host-0");
+    let answer = async |_| Response::builder().body(ready_bytes(3));
+    let server = ServerLayer::new(host.recorder.clone()).layer(tower::service_fn(answer));
+    let mut body = server.oneshot(Request::new(Body::empty())).await.unwrap().into_body();
+    body.frame().await.unwrap().unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    body.collect().await.unwrap();
+    assert_eq!(tree_of(&mut host, 1).await.matches("http send").count(), 1);
+}

@@ -143,8 +143,8 @@ pub enum OfferReason {
     Fired { trigger: Trigger, cause: Cause },
     /// Every subscriber vanished two seconds ago without a release. `trigger` is from the last `Ask`.
     Orphaned { trigger: Trigger },
-    /// Records that no acknowledged revision has, of a trace that was stored or is watched. While a visit is
-    /// running they are offered every quarter of the horizon (15 s at most), and otherwise at once. The
+    /// Records that no acknowledged revision has, of a trace that was stored or is watched. They are offered at once,
+    /// and then every quarter of the horizon (15 s at most) while a visit is running. The
     /// coordinator collects only if it finds that the trace really was flagged.
     Late,
     /// As [`Self::Late`], and some of those records were evicted while the host had no room to pin them.
@@ -178,6 +178,8 @@ pub struct Piece {
     pub newest_at_ms: Option<u64>,
     /// The host has evicted records of this trace that it does not know to be stored, or has left some out.
     pub evicted: bool,
+    /// It has evicted records that it was told are stored. They are lost unless the store's revision has this host.
+    pub evicted_as_stored: bool,
     /// The host knows that the store has a revision of the trace.
     pub is_stored: bool,
     /// All its records were in an earlier stream of the same pin, and an [`Outcome::Stored`] took them.
@@ -230,7 +232,7 @@ pub struct RollAnswer {
     pub hits: Vec<u32>,
     /// Those of the hits that the host cannot offer by itself, since it remembers only their hash.
     pub evicted: Vec<u32>,
-    /// The places of the traces that it holds, and was told are wholly in a stored revision. The store may have lost that.
+    /// The places of the traces that it holds or has evicted, and was told are wholly in a stored revision. The store may have lost that.
     pub stored: Vec<u32>,
     pub losses: Losses,
     /// How long the host will watch these traces: its horizon, or zero if its table of watches has no room for them. The

@@ -141,6 +141,8 @@ pub struct Agent {
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
+    /// The pool has been searched for hangs among the untracked visits that began before then.
+    examined_ms: u64,
 }
 
 impl Agent {
@@ -182,6 +184,7 @@ impl Agent {
             unpinned: new_map(key),
             cursors: Vec::new(),
             sweep_ms: now.ms,
+            examined_ms: 0,
             pool,
             settings,
         }

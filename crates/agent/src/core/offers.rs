@@ -65,7 +65,7 @@ impl Agent {
         } else {
             match (pin.ending, pin.unstored, self.visits.is_running(pin.trace)) {
                 // Retries of a trace that no coordinator knows end after half a minute, running or not.
-                (false, true, true) if pin.denials == 0 => pin.hold_ms.max(pin.quiet_ms + late_ms),
+                (false, true, true) if pin.has_outcome && pin.denials == 0 => pin.hold_ms.max(pin.quiet_ms + late_ms),
                 (false, true, _) => pin.hold_ms,
                 (false, false, running) if running || !pin.subscriptions.is_empty() => return None,
                 _ => {

@@ -9,7 +9,9 @@ use backtrail_model::{Cause, Class, Text, TraceId};
 use super::Agent;
 use super::templates::{FeedTemplates, span_of};
 use super::visits::{State, Visit};
+use crate::pool::log::LONGEST_OPEN_MS;
 
+const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
 /// An exporter's visit is given up after this many horizons, since its process may have died unseen.
 const EXPORTED_HORIZONS: u64 = 5;
 /// And any visit after this many, in case its ring was removed.
@@ -34,7 +36,7 @@ struct Survey {
 }
 
 impl Agent {
-    /// The visits for whose hang nothing could fire, because the table was full when they began.
+    /// The visits that found the table full when they began.
     pub fn untracked_visits(&self) -> u64 {
         self.visits.untracked
     }
@@ -42,7 +44,7 @@ impl Agent {
     /// Ends the visits that a dead process left open.
     pub(super) fn close_visits(&mut self, process: u64) {
         let tracked = self.visits.of_process(process);
-        let mut open = self.untracked_of(process, &tracked);
+        let mut open = self.untracked_of(process);
         open.extend(self.survey(&tracked));
         // A visit that is in both is taken as the pool shows it.
         let mut seen = BTreeSet::new();
@@ -58,7 +60,8 @@ impl Agent {
                 self.fire_for_visit(trace, Class::Error, (rule, error), survey);
             }
             let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
-            if is_doubted {
+            // An End that an older copy lacks was lost with its pool, which is a crash too.
+            if is_doubted && !visit.is_rewound {
                 if self.visits.end(&header, self.now.ms) {
                     self.put_off(trace, None);
                 }
@@ -72,23 +75,44 @@ impl Agent {
     }
 
     /// Finds in the pool the open visits of a process that began while the table was full.
-    fn untracked_of(&mut self, process: u64, tracked: &[(TraceId, Visit)]) -> Vec<(TraceId, Visit, Survey)> {
+    fn untracked_of(&mut self, process: u64) -> Vec<(TraceId, Visit, Survey)> {
         let Some(since_ms) = self.visits.untracked_since_ms.remove(&process) else { return Vec::new() };
+        self.find_untracked(since_ms, |visit| visit.process == Some(process))
+    }
+
+    /// Finds in the pool the requests that began while the table was full, and are still open after `half_ms`. That reads
+    /// half the history, so it is done at most four times in `half_ms`.
+    fn untracked_hangs(&mut self, half_ms: u64) -> Vec<(TraceId, Visit, Survey)> {
+        // The pool dates a record by its block, which may be earlier.
+        let until_ms = self.now.ms.saturating_sub(half_ms + LONGEST_OPEN_MS);
+        let is_due = |&(first_ms, _): &(u64, u64)| first_ms < until_ms && self.examined_ms + half_ms / 4 <= until_ms;
+        let Some((first_ms, last_ms)) = self.visits.unexamined_ms.filter(is_due) else { return Vec::new() };
+        let began_ms = first_ms.saturating_sub(LONGEST_OPEN_MS).max(self.examined_ms)..until_ms;
+        (self.examined_ms, self.visits.unexamined_ms) =
+            (until_ms, (last_ms >= until_ms).then_some((until_ms, last_ms)));
+        let is_chosen =
+            |visit: &Visit| visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && began_ms.contains(&visit.since_ms);
+        let mut hung = self.find_untracked(began_ms.start, is_chosen);
+        // An agent that ran before this one may have fired for it.
+        hung.retain(|&(trace, ..)| !self.is_pinned(trace) && self.ending(self.settings.key.hash(trace)).is_none());
+        hung
+    }
+
+    /// The chosen visits that have been open since `since_ms` or later, and for which the table does not fire.
+    fn find_untracked(&mut self, since_ms: u64, is_chosen: impl Fn(&Visit) -> bool) -> Vec<(TraceId, Visit, Survey)> {
         let (pool, mut open) = (&mut self.pool, BTreeMap::new());
         pool.log.scan(&pool.memory, since_ms, |Record { header, body }, came_ms| match body {
-            Body::Begin { .. }
-                if self.sources.named(header.source, came_ms).is_some_and(|it| it.process == Some(process)) =>
-            {
+            Body::Begin { .. } => {
+                let process = self.sources.named(header.source, came_ms).and_then(|held| held.process);
                 let doubted_ms = self.totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
-                let visit = Visit { doubted_ms, ..Visit::running(&header, Some(process), came_ms) };
-                open.insert((header.trace, header.visit), visit);
+                let visit = Visit { doubted_ms, ..Visit::running(&header, process, came_ms) };
+                if is_chosen(&visit) && !self.visits.is_armed(header.trace, header.visit) {
+                    open.insert((header.trace, header.visit), visit);
+                }
             }
             Body::End { .. } => drop(open.remove(&(header.trace, header.visit))),
             _ => {}
         });
-        for (trace, visit) in tracked.iter().filter(|(_, visit)| visit.flags & flag::AUTOMATIC != 0) {
-            open.remove(&(*trace, visit.id));
-        }
         // A Begin that was carried round the log can outlive its End.
         open.retain(|&(trace, _), _| !pool.evicted.contains(&pool.memory, self.settings.key.hash(trace)));
         open.retain(|_, visit| visit.since_ms >= self.totals.rewound_ms);
@@ -99,7 +123,6 @@ impl Agent {
 
     /// Fires for requests that are still open at half the horizon, and gives up visits whose other half is lost.
     pub(super) fn sweep_visits(&mut self) {
-        const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
         let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
         let (mut due, mut ended, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
         let (key, pins) = (self.settings.key, &self.pins);
@@ -128,7 +151,7 @@ impl Agent {
             visit.state = State::GivenUp;
             pins.get(key.hash(trace)).is_some()
         });
-        for (trace, visit, survey) in self.survey(&due) {
+        for (trace, visit, survey) in self.survey(&due).into_iter().chain(self.untracked_hangs(half_ms)) {
             let is_exported = visit.process.is_none();
             // An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
             let predates_pool = is_exported && survey.age_ms > Some(now_ms.saturating_sub(self.pool.created_ms));

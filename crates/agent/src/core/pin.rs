@@ -127,6 +127,8 @@ pub struct Pin {
     /// The sum of its parts' weights.
     pub carried: usize,
     pub evicted: bool,
+    /// Records were evicted before it was made, and the host was told that a revision has them.
+    pub evicted_as_stored: bool,
     /// Records may have been evicted before it was made, stored or not. So a Begin that it holds may have lost its End.
     pub may_lack_ends: bool,
     pub crumbs: Vec<Crumb>,
@@ -160,6 +162,8 @@ pub struct Pin {
     pub stored: (u32, Place),
     /// When it was made, or last released.
     pub quiet_ms: u64,
+    /// A coordinator has stored or refused it. Until then nobody may know of a running visit, so its offer does not wait.
+    pub has_outcome: bool,
     /// No `Late` offer is made before this time.
     pub hold_ms: u64,
     /// How many late offers in a row were answered `Unflagged`.
@@ -188,6 +192,7 @@ impl Pin {
             bytes: 0,
             carried: 0,
             evicted: false,
+            evicted_as_stored: false,
             may_lack_ends: false,
             crumbs: Vec::new(),
             later_crumbs: BTreeSet::new(),
@@ -208,6 +213,7 @@ impl Pin {
             late_loss: LateLoss::None,
             stored: (0, (0, 0)),
             quiet_ms: now_ms,
+            has_outcome: false,
             hold_ms: 0,
             denials: 0,
             ending: false,

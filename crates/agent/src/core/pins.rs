@@ -283,6 +283,7 @@ impl Agent {
         let mut times = pin.parts.iter().filter_map(|part| Some(pool.log.extent_ms(part.extent?)));
         pin.may_lack_ends =
             evicted_ms.is_some() || forgotten_ms.is_some_and(|forgotten_ms| times.any(|ms| ms <= forgotten_ms));
+        pin.evicted_as_stored = is_stored && evicted_ms.is_some();
         if let Some(earliest_ms) = evicted_ms.filter(|_| !is_stored) {
             pin.evicted = true;
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);

@@ -86,7 +86,9 @@ impl Agent {
 
     /// Whether the host's "no" rests on a revision that it was told of.
     fn holds_as_stored(&self, called: Fingerprint) -> bool {
-        self.pool.log.matches(called).any(|(_, extent)| self.pins.get(extent.hash).is_none())
+        let held = self.pool.log.matches(called).map(|(_, extent)| extent.hash);
+        let evicted = self.pool.evicted.matches(&self.pool.memory, called);
+        held.chain(evicted).any(|hash| self.pins.get(hash).is_none())
     }
 
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.

@@ -197,11 +197,10 @@ impl Agent {
         }
         // A Begin that was carried round the log can outlive its End, unless its own trace is pinned.
         let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
+        self.visits.mark_rewound(self.totals.rewound_ms);
         self.visits.disarm(now.ms, |trace, visit| {
             let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
-            may_lack_end
-                || pool.evicted.contains(&pool.memory, key.hash(trace))
-                || visit.since_ms < self.totals.rewound_ms
+            may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace)) || visit.is_rewound
         });
         for (hash, (trace, asked, pending, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);

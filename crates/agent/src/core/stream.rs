@@ -196,6 +196,7 @@ impl Agent {
             began_at_ms,
             newest_at_ms,
             evicted: pin.evicted,
+            evicted_as_stored: pin.evicted_as_stored,
             is_stored,
             is_repeat: is_repeat && size > 0,
             ..piece

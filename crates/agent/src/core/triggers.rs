@@ -8,7 +8,10 @@ use super::pin::{Offered, Pending, Pin, Subscription};
 use super::watch::{Ending, LateLoss};
 
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its class.
-const MOST_PENDING: usize = 8;
+/// It is as many as a revision lists.
+const MOST_PENDING: usize = 32;
+/// The same for a related trigger, and while the host is short of room for pins.
+const MOST_PENDING_CROWDED: usize = 8;
 /// Another coordinator may be about to seal a trace that its owner calls unflagged, or be waiting for the store. So
 /// the offer is repeated this many times, after a wait that doubles.
 pub(super) const UNFLAGGED_RETRIES: u8 = 5;
@@ -30,7 +33,9 @@ impl Agent {
             self.totals.ledger[class as usize].merged += 1;
             return;
         }
-        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= MOST_PENDING)
+        let is_roomy = cause.related_to.is_none() && self.pins.has_spare_room();
+        let most = if is_roomy { MOST_PENDING } else { MOST_PENDING_CROWDED };
+        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= most)
             && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.class == class)
         {
             earlier.repeats += 1;
@@ -102,6 +107,7 @@ impl Agent {
         let waits_for = other.map(|link| Offered { link, at_ms: now_ms, repeats: 0, answered: true });
         let was_late = pin.pending.is_empty() && pin.asked.is_none();
         pin.quiet_ms = now_ms;
+        pin.has_outcome |= matches!(outcome, Outcome::Stored { .. } | Outcome::Refused { .. });
         match outcome {
             Outcome::Stored { class, by, taken } => {
                 let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;

@@ -34,12 +34,23 @@ pub struct Visit {
     pub state: State,
     /// The pool has been searched for its End.
     pub checked: bool,
+    /// It began before the pool was found to be an older copy.
+    pub is_rewound: bool,
 }
 
 impl Visit {
     pub fn running(header: &Header, process: Option<u64>, since_ms: u64) -> Self {
         let (id, flags) = (header.visit, header.flags);
-        Self { id, process, since_ms, doubted_ms: None, flags, state: State::Running, checked: false }
+        Self {
+            id,
+            process,
+            since_ms,
+            doubted_ms: None,
+            flags,
+            state: State::Running,
+            checked: false,
+            is_rewound: false,
+        }
     }
 }
 
@@ -52,9 +63,9 @@ struct OfTrace {
 }
 
 impl OfTrace {
-    fn state_of(&self, id: u64) -> Option<State> {
+    fn get(&self, id: u64) -> Option<&Visit> {
         step(&id);
-        self.first.as_ref().filter(|visit| visit.id == id).or_else(|| self.others.get(&id)).map(|visit| visit.state)
+        self.first.as_ref().filter(|visit| visit.id == id).or_else(|| self.others.get(&id))
     }
 
     fn insert(&mut self, visit: Visit) {
@@ -85,12 +96,14 @@ impl OfTrace {
 pub struct Visits {
     by_trace: Map<TraceId, OfTrace>,
     len: usize,
-    /// Further visits are recorded as usual, but no hang fires for them and they do not count as running.
+    /// Further visits are recorded as usual, but do not count as running. Their hangs and deaths are found in the pool.
     limit: usize,
     /// How many visits have begun past the limit.
     pub untracked: u64,
     /// For each live process that has had such a visit, when its first began.
     pub untracked_since_ms: Map<u64, u64>,
+    /// When the first and the last such visit began, of those that have not been looked at for a hang.
+    pub unexamined_ms: Option<(u64, u64)>,
     /// When an End last found no room. Its Begin may be still to come.
     end_dropped_ms: Option<u64>,
 }
@@ -103,6 +116,7 @@ impl Visits {
             limit,
             untracked: 0,
             untracked_since_ms: new_map(key),
+            unexamined_ms: None,
             end_dropped_ms: None,
         }
     }
@@ -116,8 +130,7 @@ impl Visits {
 
     /// Returns whether the visit had been given up.
     pub fn end(&mut self, header: &Header, now_ms: u64) -> bool {
-        let (id, state) = (header.visit, State::Ended);
-        let visit = Visit { id, process: None, since_ms: now_ms, doubted_ms: None, flags: 0, state, checked: false };
+        let visit = Visit { flags: 0, state: State::Ended, ..Visit::running(header, None, now_ms) };
         self.pair(header.trace, visit) == Some(State::GivenUp)
     }
 
@@ -126,7 +139,7 @@ impl Visits {
     fn pair(&mut self, trace: TraceId, half: Visit) -> Option<State> {
         let (is_end, entry) = (half.state == State::Ended, self.by_trace.entry(trace));
         if let Entry::Occupied(visits) = &entry
-            && let Some(known) = visits.get().state_of(half.id)
+            && let Some(&Visit { state: known, .. }) = visits.get().get(half.id)
         {
             if (known == State::Ended) == is_end {
                 return None;
@@ -151,6 +164,8 @@ impl Visits {
     #[cold]
     fn note_untracked(&mut self, visit: Visit) {
         self.untracked += 1;
+        let (first_ms, last_ms) = self.unexamined_ms.unwrap_or((visit.since_ms, visit.since_ms));
+        self.unexamined_ms = Some((first_ms.min(visit.since_ms), last_ms.max(visit.since_ms)));
         if let Some(process) = visit.process {
             let since_ms = self.untracked_since_ms.entry(process).or_insert(visit.since_ms);
             *since_ms = visit.since_ms.min(*since_ms);
@@ -168,6 +183,16 @@ impl Visits {
 
     pub fn forget(&mut self, trace: TraceId, id: u64) {
         Self::remove(self.by_trace.entry(trace), id, &mut self.len);
+    }
+
+    /// Whether the table has the visit, and fires for it.
+    pub fn is_armed(&self, trace: TraceId, id: u64) -> bool {
+        let visit = self.by_trace.get(&trace).and_then(|visits| visits.get(id));
+        visit.is_some_and(|visit| visit.flags & flag::AUTOMATIC != 0)
+    }
+
+    pub fn mark_rewound(&mut self, rewound_ms: u64) {
+        self.iter_mut().for_each(|(_, visit)| visit.is_rewound = visit.since_ms < rewound_ms);
     }
 
     pub fn is_running(&self, trace: TraceId) -> bool {

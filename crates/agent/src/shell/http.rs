@@ -61,7 +61,10 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
     let counters = [
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
-        ("untracked_visits_total", "Visits that found the table full, so that their hang could fire nothing."),
+        (
+            "untracked_visits_total",
+            "Visits that found the table full, so that their hangs must be looked for in the pool.",
+        ),
         (
             "unjudged_requests_total",
             "Requests whose operation found the table full, so that they could not fire as slow.",

@@ -86,6 +86,17 @@ impl Collection {
         self.hold_at
     }
 
+    /// What a host has evicted as stored is lost if the store has lost that revision. Call it once the store has been read.
+    fn check_stored_evictions(&mut self) {
+        let knows_stored_hosts = self.base.as_ref().is_none_or(|base| !base.lacks_facts);
+        for stream in self.walk.iter_mut() {
+            if std::mem::take(&mut stream.has_evicted_as_stored) && !stream.is_stored && knows_stored_hosts {
+                stream.lead.evict();
+                self.is_recheck = true;
+            }
+        }
+    }
+
     fn collect(&mut self, shared: &mut Shared) -> Next {
         let (common, now) = (shared.common(), shared.now);
         // A trace that was delayed or taken over still gets the time for its walk, and so does one that turns up late.
@@ -117,6 +128,7 @@ impl Collection {
         if let Err(until) = self.pace.take(self.facts.len(), now, next_step) {
             return Next::Wait(self.pin_in_time(shared).min(until));
         }
+        self.check_stored_evictions();
         self.weigh();
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
             return self.seal(None, shared);

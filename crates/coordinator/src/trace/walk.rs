@@ -38,6 +38,8 @@ pub(crate) struct Stream {
     /// Its last records were stored ones.
     pub is_repeating: bool,
     pub has_evicted: bool,
+    /// The host has evicted records that it was told are stored, and the store has yet to bear that out.
+    pub has_evicted_as_stored: bool,
     pub has_lost_pin: bool,
 }
 
@@ -70,6 +72,7 @@ impl Stream {
             is_stored: false,
             is_repeating: false,
             has_evicted: false,
+            has_evicted_as_stored: false,
             has_lost_pin: false,
         }
     }
@@ -145,6 +148,7 @@ impl Stream {
             0 => self.lead.read(epoch_tag),
             _ => self.lead.claim(epoch_tag),
         }
+        self.has_evicted_as_stored |= piece.evicted_as_stored;
         if piece.evicted {
             self.has_evicted = true;
             if self.is_stored { self.lead.evict_after_storing() } else { self.lead.evict() }

@@ -398,7 +398,9 @@ impl Rig {
             left: host.left.max((host.has_more || is_repeat).into()),
             began_at_ms: host.oldest_ms,
             newest_at_ms: host.newest_ms,
-            evicted: host.has_evicted,
+            evicted: host.has_evicted && !host.believes_stored,
+            evicted_as_stored: host.has_evicted && host.believes_stored,
+            is_stored: host.has_evicted && host.believes_stored,
             ..Piece::default()
         };
         self.send(index, ToCoordinator::Piece(piece));

@@ -231,3 +231,21 @@ fn a_trace_that_waits_for_a_new_stock_sdk_gets_no_gap_for_a_short_stall() {
         assert_eq!(rig.verdicts(), ["1 spans"], "at {stalls_at_ms} ms");
     }
 }
+
+#[test]
+fn what_a_host_has_evicted_as_stored_is_a_gap_only_if_the_store_lacks_it() {
+    for (is_lost, expected) in [(true, "1 spans, host-0 evicted"), (false, "3 spans")] {
+        let mut rig = Rig::new(4);
+        if is_lost {
+            _ = rig.visit(0, 0, "")
+        } else {
+            _ = rig.pair(Via::Direct)
+        }
+        rig.collect(0, 200);
+        rig.hosts[0].believes_stored = true;
+        rig.evict(0);
+        rig.revisions.retain(|_| !is_lost);
+        rig.visit(3, 0, "");
+        assert_eq!(rig.collect(3, 8000).last().unwrap(), expected);
+    }
+}

@@ -4,10 +4,13 @@
 use std::fmt::{Display, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use arrayvec::ArrayString;
 use backtrail_model::grpc;
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use bytes::Buf;
+use http::header::CONTENT_LENGTH;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
 
@@ -18,6 +21,8 @@ static GRPC_STATUS: HeaderName = HeaderName::from_static("grpc-status");
 /// The conventions' value for a method or an error type that is not known.
 pub const OTHER: &str = "_OTHER";
 const GRPC_UNKNOWN: u16 = 2;
+/// A response that is still being sent this long after its first part is a download.
+const DOWNLOAD_AGE: Duration = Duration::from_secs(1);
 
 /// Text on the stack, which takes as much as fits.
 #[derive(Default)]
@@ -63,6 +68,7 @@ pub struct Exchange {
     pub span: Span,
     side: Side,
     pub grpc: bool,
+    is_head: bool,
 }
 
 impl Exchange {
@@ -101,7 +107,7 @@ impl Exchange {
                 span.attribute("http.route", route);
             }
         }
-        Self { span, side, grpc }
+        Self { span, side, grpc, is_head: request.method() == Method::HEAD }
     }
 
     /// Ends the span with an error in place of a response.
@@ -127,7 +133,11 @@ impl Exchange {
             span = Span::default();
         }
         let unannounced = (self.side == Side::Server).then_some(status);
-        response.map(|body| TracedBody { body, span, side: self.side, unannounced })
+        // A body that knows its own length keeps to it, and a client's transport reports a short one by itself.
+        let may_fall_short =
+            self.side == Side::Server && !self.is_head && response.body().size_hint().exact().is_none();
+        let owed_bytes = if may_fall_short { promised_bytes(&response).unwrap_or(0) } else { 0 };
+        response.map(|body| TracedBody { body, span, side: self.side, unannounced, first_sent: None, owed_bytes })
     }
 }
 
@@ -150,6 +160,17 @@ impl Exchange {
             self.span.attribute("backtrail.cancelled", true).fire_at_entry(Class::Slow, "cancelled");
         }
     }
+}
+
+fn promised_bytes<B>(response: &Response<B>) -> Option<u64> {
+    let has_body = !response.status().is_informational()
+        && ![StatusCode::NO_CONTENT, StatusCode::NOT_MODIFIED].contains(&response.status());
+    response.headers().get(CONTENT_LENGTH).filter(|_| has_body)?.to_str().ok()?.parse().ok()
+}
+
+/// This span tells the agent that the request has not hung.
+fn announce(span: &Span, status: StatusCode) {
+    span.span("http send").attribute("http.response.status_code", status.as_u16());
 }
 
 /// Ends the span with an error.
@@ -184,14 +205,24 @@ pin_project! {
         body: B,
         span: Span,
         side: Side,
-        // A server's status, until the body first has to wait.
+        // A server's status, until the body shows itself to be a stream or a download.
         unannounced: Option<StatusCode>,
+        first_sent: Option<Instant>,
+        // What a server's `Content-Length` promises beyond the parts so far.
+        owed_bytes: u64,
     }
 }
 
 impl<B: Default> Default for TracedBody<B> {
     fn default() -> Self {
-        Self { body: B::default(), span: Span::default(), side: Side::Server, unannounced: None }
+        Self {
+            body: B::default(),
+            span: Span::default(),
+            side: Side::Server,
+            unannounced: None,
+            first_sent: None,
+            owed_bytes: 0,
+        }
     }
 }
 
@@ -202,14 +233,15 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
         let Poll::Ready(frame) = this.span.in_scope(|| this.body.as_mut().poll_frame(task)) else {
-            // A body of no fixed length that waits is a stream. This span tells the agent that the request has not hung.
-            if let Some(status) = this.unannounced.take().filter(|_| this.body.size_hint().exact().is_none()) {
-                this.span.span("http send").attribute("http.response.status_code", status.as_u16());
+            // A body of no fixed length that waits is a stream.
+            if let Some(status) = this.unannounced.take_if(|_| this.body.size_hint().exact().is_none()) {
+                announce(this.span, status);
             }
             return Poll::Pending;
         };
         let ended = match &frame {
             Some(Ok(frame)) => {
+                *this.owed_bytes = this.owed_bytes.saturating_sub(frame.data_ref().map_or(0, Buf::remaining) as u64);
                 let trailers =
                     frame.trailers_ref().inspect(|trailers| note_grpc_status(this.span, *this.side, trailers));
                 trailers.is_some() || this.body.is_end_stream()
@@ -221,7 +253,14 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
             None => true,
         };
         if ended {
+            if std::mem::take(this.owed_bytes) > 0 {
+                fail(this.span, OTHER, &"the body is shorter than its Content-Length");
+            }
             *this.span = Span::default();
+        } else if let Some(status) =
+            this.unannounced.take_if(|_| this.first_sent.get_or_insert_with(Instant::now).elapsed() >= DOWNLOAD_AGE)
+        {
+            announce(this.span, status);
         }
         Poll::Ready(frame)
     }

@@ -22,13 +22,14 @@ pub const MOST_TEMPLATE_BYTES: usize = 1 << 20;
 /// All of a [`Parcel`] that has a fixed size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    /// These eight are as in its [`crate::link::Piece`].
+    /// These nine are as in its [`crate::link::Piece`].
     pub ticket: Ticket,
     pub asks: u32,
     pub left: u64,
     pub began_at_ms: Option<u64>,
     pub newest_at_ms: Option<u64>,
     pub evicted: bool,
+    pub evicted_as_stored: bool,
     pub is_stored: bool,
     pub is_repeat: bool,
     /// Its [size](crate::link::Piece::size).

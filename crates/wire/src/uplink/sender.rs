@@ -224,6 +224,7 @@ impl Sender {
             began_at_ms,
             newest_at_ms,
             evicted,
+            evicted_as_stored: piece.evicted_as_stored,
             is_stored,
             is_repeat,
             record_bytes,

@@ -227,7 +227,7 @@ fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..5_000).for_each(|_| rig.fire(1, Class::Error));
     let offers = rig.offers();
-    assert_eq!(offers.len(), 8);
+    assert_eq!(offers.len(), 32);
     rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id));
     assert_eq!(rig.counts(Class::Error), Counts { fired: 5_000, stored: 1, merged: 4_999, ..Counts::default() });
 }
@@ -327,17 +327,28 @@ fn late_work_stays_pinned_when_a_waiting_collection_is_refused_after_another_has
     assert_eq!(rig.offers().last().unwrap().1.reason, OfferReason::Late);
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a host offers only 8 triggers")]
-fn known_issue_every_trigger_of_a_trace_is_offered_to_be_listed() {
-    let mut rig = flagged(1, Class::Error);
-    (1..12).for_each(|_| rig.fire(1, Class::Error));
-    assert_eq!(rig.counts(Class::Error).fired, 12);
+/// How many of a trace's 32 triggers are offered, by a host that has so many other pins.
+fn triggers_offered_beside(other_pins: u64) -> usize {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    (2..2 + other_pins).for_each(|trace| rig.ask(0, trace, Class::Error));
+    (0..32).for_each(|_| rig.fire(1, Class::Error));
+    assert_eq!(rig.counts(Class::Error).fired, 32);
     let mut offered: Vec<_> = rig.offers().iter().map(|(_, offer)| trigger_of(offer).id.sequence).collect();
     offered.sort_unstable();
     offered.dedup();
     assert!(offered.len() >= 8);
-    assert_eq!(offered.len(), 12, "KNOWN ISSUE: a host offers only 8 triggers");
+    offered.len()
+}
+
+#[test]
+fn every_trigger_of_a_trace_is_offered_to_be_listed() {
+    assert_eq!(triggers_offered_beside(0), 32);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a crowded host offers only 8 triggers")]
+fn known_issue_a_host_that_is_short_of_pins_offers_every_trigger_of_a_trace() {
+    assert_eq!(triggers_offered_beside(50), 32, "KNOWN ISSUE: a crowded host offers only 8 triggers");
 }
 
 #[test]

@@ -278,11 +278,31 @@ fn a_death_fires_for_every_open_visit() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a hang past the table of visits fires nothing")]
-fn known_issue_every_request_that_hangs_fires() {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
+fn every_request_that_hangs_fires() {
+    let mut rig = Rig::new(8 * MIN_POOL_BYTES);
     rig.record(&(1..=1_030).map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)).collect::<Vec<_>>());
+    for trace in (2_000..2_040).step_by(4) {
+        rig.wait(3_000);
+        let begun = [(0, AUTOMATIC_ENTRY), (1, AUTOMATIC_ENTRY), (2, flag::AUTOMATIC), (3, flag::ENTRY)];
+        rig.record(&begun.map(|(place, flags)| begin(trace + place, 1, flags)));
+        rig.wait(1_000);
+        rig.record(&[end(trace, 1)]);
+    }
+    assert_eq!(rig.agent.untracked_visits(), 46);
+    assert!(!rig.is_pinned(2_013), "it began 28 s ago");
     rig.wait(HORIZON_MS);
-    assert!(rig.counts(Class::Slow).fired >= 1_024);
-    assert_eq!(rig.counts(Class::Slow).fired, 1_030, "KNOWN ISSUE: a hang past the table of visits fires nothing");
+    assert_eq!(rig.counts(Class::Slow).fired, 1_040);
+}
+
+#[test]
+fn a_visit_that_is_open_in_an_older_copy_ends_with_its_process_and_fires_nothing() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+    rig.wait(1);
+    rig.agent.renew_copy(Epoch(5), rig.now);
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    let (stream, _) = rig.pull(0, 1);
+    assert!(records(&stream).flatten().any(|(record, _)| record.header.flags & flag::CRASHED != 0));
+    assert_eq!(rig.counts(Class::Error).fired, 0);
 }

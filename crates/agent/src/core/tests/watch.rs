@@ -84,3 +84,26 @@ fn a_trigger_whose_revision_was_put_off_is_offered_again_after_a_wait() {
     rig.wait(200);
     assert_eq!(rig.offers().len(), 1);
 }
+
+#[test]
+fn a_late_visit_that_is_running_is_offered_before_the_host_vouches_for_its_watch() {
+    let mut rig = Rig::new(1 << 20);
+    rig.call_roll(0, &[1]);
+    rig.wait(HORIZON_MS - 100);
+    rig.record(&[begin(1, 1, 0)]);
+    assert!(matches!(rig.offers()[..], [(0, Offer { reason: OfferReason::Late, .. })]));
+}
+
+#[test]
+fn a_host_says_that_it_has_evicted_what_it_was_told_is_stored() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(1, 0, 50)]);
+    rig.store(1, Class::Error, None);
+    rig.fill(200 << 10);
+    let answer = rig.call_roll(0, &[2, 1]);
+    assert_eq!((answer.hits, answer.stored), (vec![], vec![1]));
+    rig.ask(0, 1, Class::Error);
+    assert!(
+        matches!(&rig.pieces()[..], [Piece { evicted: false, evicted_as_stored: true, records, .. }] if records.is_empty())
+    );
+}
