@@ -46,6 +46,8 @@ pub struct RosterEntry {
     pub departed_ms_ago: u64,
     /// It has departed only by its silence, so its applications may still be serving requests.
     pub may_be_serving: bool,
+    /// It left in order, and told a coordinator what it held.
+    pub has_said_goodbye: bool,
 }
 
 impl RosterEntry {

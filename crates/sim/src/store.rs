@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, TraceId};
 use backtrail_pack::{Entry, Part};
-use backtrail_store::fleet::{Dispatcher, EXPIRE_MS, Fleet, MemoryShard};
+use backtrail_store::fleet::{Dispatcher, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
 use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Watched};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -114,8 +114,7 @@ impl Store {
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
             StoreRequest::Watched { live, during_unix_us } => {
-                let during = during_unix_us.clone().unwrap_or(crate::UNIX_US + now - EXPIRE_MS * MS..u64::MAX);
-                let recent = self.watched.iter().filter(|(at, _)| during.contains(&(crate::UNIX_US + at)));
+                let recent = self.watched.iter().filter(|(at, _)| during_unix_us.contains(&(crate::UNIX_US + at)));
                 StoreReply::Watched(recent.map(|&(_, seal)| seal).filter(|seal| !live.contains(&seal.sealer)).collect())
             }
             StoreRequest::Pending { .. } => return (None, None),

@@ -308,7 +308,7 @@ impl Shared {
     }
 
     /// Reads one page at a time, since a coordinator's death is when the store is busiest.
-    async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>, during_unix_us: Option<std::ops::Range<u64>>) {
+    async fn read_watched(self: Arc<Self>, shards: u32, live: Vec<u64>, during_unix_us: std::ops::Range<u64>) {
         let mut watched = Vec::new();
         for shard in 0..shards {
             let mut from = None;

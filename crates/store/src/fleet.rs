@@ -3,6 +3,7 @@
 //! [`Fleet`] is replicated, and changes only by [`Fleet::sync`], [`Fleet::trigger`] and [`Fleet::tally`].
 //! [`Dispatcher`] lives on the leader alone, and may be lost at any time.
 
+mod absences;
 mod account;
 mod balancer;
 mod books;
@@ -25,6 +26,7 @@ use backtrail_model::{
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
+use self::absences::Absences;
 use self::books::{API, Books};
 pub use self::books::{Answer, Claims, MemoryShard, Question, Questions, Tally};
 pub use self::dispatcher::Dispatcher;
@@ -66,6 +68,8 @@ pub struct Fleet {
     /// A snapshot holds them after the rest.
     #[serde(skip)]
     pub(crate) books: Books,
+    #[serde(skip)]
+    absences: Absences,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,11 +92,15 @@ impl Host {
     fn entry(&self) -> RosterEntry {
         let lost_epochs = self.lost.iter().map(|(epoch, _)| *epoch).collect();
         let (departed, may_be_serving) = (self.has_departed(), self.may_be_serving());
-        RosterEntry { info: self.info.clone(), lost_epochs, departed, departed_ms_ago: 0, may_be_serving }
+        RosterEntry { info: self.info.clone(), lost_epochs, departed, may_be_serving, ..RosterEntry::default() }
     }
 
     fn may_be_serving(&self) -> bool {
         self.expired && !self.deregistered
+    }
+
+    fn has_said_goodbye(&self, books: &Books) -> bool {
+        self.deregistered && books.unknown((HostId::of(&self.info.name), self.info.epoch)).is_none()
     }
 
     fn has_departed(&self) -> bool {
@@ -113,7 +121,9 @@ impl Fleet {
 
     fn apply(&mut self, sync: &Sync, unix_ms: u64) {
         let second = self.clock_ms / 1000;
-        self.clock_ms += unix_ms.saturating_sub(self.synced_unix_ms).min(LONGEST_STEP_MS);
+        let step_ms = unix_ms.saturating_sub(self.synced_unix_ms);
+        self.absences.note_outage(self.clock_ms, step_ms.saturating_sub(LONGEST_STEP_MS));
+        self.clock_ms += step_ms.min(LONGEST_STEP_MS);
         self.synced_unix_ms = unix_ms;
         self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
@@ -128,6 +138,7 @@ impl Fleet {
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
         if self.clock_ms / 1000 != second {
             self.expire();
+            self.absences.forget_old(self.clock_ms);
         }
     }
 
@@ -160,7 +171,11 @@ impl Fleet {
     fn roster(&self) -> Vec<RosterEntry> {
         // A host is heard as it leaves.
         let heard_ms_ago = |host: &Host| self.clock_ms.saturating_sub(host.heard_clock_ms + LONGEST_STEP_MS);
-        let dated = |host: &Host| RosterEntry { departed_ms_ago: heard_ms_ago(host), ..host.entry() };
+        let dated = |host: &Host| RosterEntry {
+            departed_ms_ago: heard_ms_ago(host),
+            has_said_goodbye: host.has_said_goodbye(&self.books),
+            ..host.entry()
+        };
         let stand_in = |name: &str| RosterEntry {
             info: HostInfo { name: name.into(), ..HostInfo::default() },
             departed: true,
@@ -188,14 +203,16 @@ impl Fleet {
             return;
         }
         let before = self.hosts.get(&id).map(Host::entry);
-        let host = self.hosts.entry(id).or_insert_with(|| Host { info: info.clone(), ..Host::default() });
+        let new = || Host { info: info.clone(), heard_clock_ms: self.clock_ms, ..Host::default() };
+        let host = self.hosts.entry(id).or_insert_with(new);
         if host.lost.iter().any(|(epoch, _)| *epoch == info.epoch) {
             return;
         }
+        self.absences.hear(id, host, host.info.epoch != info.epoch, (self.clock_ms, self.synced_unix_ms));
         if host.info.epoch != info.epoch {
             host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
             host.reported_unix_ms = None;
-            let has_said_goodbye = host.deregistered && self.books.unknown((id, host.info.epoch)).is_none();
+            let has_said_goodbye = host.has_said_goodbye(&self.books);
             host.abrupt_losses += u32::from(!has_said_goodbye);
             self.books.end((id, host.info.epoch), self.synced_unix_ms, has_said_goodbye);
         }
@@ -225,6 +242,7 @@ impl Fleet {
         } else if host.info.epoch == epoch
             && (status.sequence > host.status.sequence || host.reported_unix_ms.is_none())
         {
+            self.absences.hear(id, host, false, (self.clock_ms, self.synced_unix_ms));
             host.status = status.clone();
             (host.heard_clock_ms, host.reported_unix_ms) = (self.clock_ms, Some(self.synced_unix_ms));
             self.roster_changes += u64::from(std::mem::take(&mut host.expired));

@@ -52,7 +52,7 @@ pub enum Request {
     /// Only a store node's certificate may ask these.
     Inner(Inner),
     /// A page of `Watched` seals, and the position of the next if there is one.
-    Watched { shard: Group, live: Vec<u64>, during_unix_us: Option<std::ops::Range<u64>>, from: Option<u64> },
+    Watched { shard: Group, live: Vec<u64>, during_unix_us: std::ops::Range<u64>, from: Option<u64> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

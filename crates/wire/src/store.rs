@@ -24,11 +24,10 @@ pub enum StoreRequest {
     },
     /// Sent every 250 ms or so, one at a time.
     Sync(Box<Sync>),
-    /// Reads the watched seals of all other processes than these, as far back as a host in the roster can have been silent.
+    /// Reads the watched seals that all other processes than these committed in this time.
     Watched {
         live: Vec<u64>,
-        /// Reads those that were committed in this time instead.
-        during_unix_us: Option<std::ops::Range<u64>>,
+        during_unix_us: std::ops::Range<u64>,
     },
     /// Answers [`StoreReply::IsPending`]. It has no reply.
     Pending {
@@ -174,11 +173,15 @@ pub struct Synced {
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Succession {
     /// Differs from the last one's.
     pub id: u64,
     pub live: Vec<u64>,
+    /// Earlier seals need no heir.
+    pub since_unix_ms: u64,
+    /// The hosts that are away or lately were, each with the time since when.
+    pub away_since_unix_ms: Vec<(HostId, u64)>,
 }
 
 /// A seal whose trace the fleet was told to watch.

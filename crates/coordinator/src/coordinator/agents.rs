@@ -107,7 +107,7 @@ impl Coordinator {
                 fleet[host].progress = Some((fleet[host].info.epoch, transaction))
             }
             ToCoordinator::Goodbye { fingerprints, losses } => {
-                fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)) });
+                fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)), is_orderly: true });
                 rounds.catch_up(fleet, host, *now);
                 self.report.departed.push(fleet[host].id);
             }

@@ -73,6 +73,8 @@ pub(crate) struct Departure {
     pub at: Time,
     /// From its goodbye, if this coordinator had one.
     pub farewell: Option<(Bytes, Losses)>,
+    /// It said goodbye, though perhaps to another coordinator.
+    pub is_orderly: bool,
 }
 
 #[derive(Debug, Default)]
@@ -93,8 +95,6 @@ pub(crate) struct Host {
     pub departure: Option<Departure>,
     /// When it was last heard before it expired, until the traces of that time have been read back.
     pub(super) silent_since: Option<Time>,
-    /// When it had last reported, where the roster listed it before it first dialled this coordinator.
-    pub(super) heard_by_store_at: Option<Time>,
     /// The store's roster has `info`.
     pub(super) is_registered: bool,
     /// Neither the roster nor a link has it, so its place is free once no trace refers to it.
@@ -208,7 +208,7 @@ impl Host {
 
     /// When it left the roster, if it did so without a goodbye.
     pub(crate) fn vanished_at(&self) -> Option<Time> {
-        self.departure.as_ref().filter(|departure| departure.farewell.is_none()).map(|departure| departure.at)
+        self.departure.as_ref().filter(|departure| !departure.is_orderly).map(|departure| departure.at)
     }
 
     /// The witness that its answer to a roll call gives.

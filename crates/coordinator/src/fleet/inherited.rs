@@ -15,7 +15,7 @@
 //! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
 //! may have overflowed. If a host has lost records or its pool by then, the watch's traces are judged again.
 //!
-//! A succession reads only the last five minutes. When a host returns after longer, the heir also reads the dead ones'
+//! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
 //! seals from the first hour of its silence, for those that wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +38,8 @@ const CALL_BYTES: usize = 512 << 10;
 /// Older seals are read this much time at once, so that hosts which return together share the reading.
 const SLOT: Time = millis(600_000);
 const SILENCE_READ: Time = 6 * SLOT;
+/// A sealer needs this long after a watch to deal with a host's losses, if the store does not count that host as away.
+const OUTLIVED_BY: Time = 2 * DELIVERY;
 
 /// A call's fingerprints, by class.
 type Asked = [Bytes; Class::ALL.len()];
@@ -51,7 +53,7 @@ struct Batch {
     fingerprints: [Vec<u8>; Class::ALL.len()],
     /// Empty once they are in doubt.
     traces: Vec<TraceId>,
-    /// The sealer outlived the watch, so it has dealt with the losses of every host that was there.
+    /// The sealer outlived the watch, so it has dealt with every host that was there and lost nothing by then.
     is_outlived: bool,
 }
 
@@ -94,6 +96,8 @@ pub(crate) struct Inherited {
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
     looks: HashMap<HostId, Looks>,
+    /// The hosts that the dead may not have heard from since then.
+    away_since: HashMap<HostId, Time>,
     read_at: Time,
     calls: u64,
     /// The traces whose late work a host may have lost, for the caller to take.
@@ -104,13 +108,10 @@ impl Inherited {
     /// Takes what a sync's answer says. One reading is in flight at a time, and the next sync starts the next.
     pub(crate) fn succeed(&mut self, succession: Option<Succession>) -> Option<StoreRequest> {
         let last = self.succession.as_ref().map(|last| last.id);
-        let live = self
-            .succession
-            .insert(succession.filter(|new| self.reading.is_none() && Some(new.id) != last)?)
-            .live
-            .clone();
+        let succession = succession.filter(|new| self.reading.is_none() && Some(new.id) != last)?;
+        let Succession { live, since_unix_ms, .. } = self.succession.insert(succession);
         self.reading = Some(Reading::Succession);
-        Some(StoreRequest::Watched { live, during_unix_us: None })
+        Some(StoreRequest::Watched { live: live.clone(), during_unix_us: *since_unix_ms * 1000..u64::MAX })
     }
 
     /// Reads the next slot in which a host that has returned was silent.
@@ -124,7 +125,7 @@ impl Inherited {
         }
         let start = self.slots_unread.pop_first()?;
         self.reading = Some(Reading::Slot);
-        let during_unix_us = Some(clock.remote_us(start, now)..clock.remote_us(start + SLOT + DELIVERY, now));
+        let during_unix_us = clock.remote_us(start, now)..clock.remote_us(start + SLOT + DELIVERY, now);
         Some(StoreRequest::Watched { live, during_unix_us })
     }
 
@@ -152,19 +153,27 @@ impl Inherited {
             // The store's clock gives no upper bound on a time to come, so this dates its start.
             let watched_until =
                 clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
-            let is_outlived = millis(last_watches[&sealer].saturating_sub(until_unix_s) * 1000) >= HORIZON + DELIVERY;
+            let is_outlived =
+                millis(last_watches[&sealer].saturating_sub(until_unix_s) * 1000) >= HORIZON + OUTLIVED_BY;
             Batch { sealer, round, watched_until, fingerprints, traces, is_outlived }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
         self.looks.clear();
         fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
+        self.note_absences(clock, fleet, now);
+    }
+
+    fn note_absences(&mut self, clock: RemoteClock, fleet: &mut Fleet, now: Time) {
+        let away = self.succession.iter().flat_map(|succession| &succession.away_since_unix_ms);
+        self.away_since = away.map(|&(id, unix_ms)| (id, clock.earliest(unix_ms, now))).collect();
+        // A host that expired and is back is in the roster like any other.
+        for (&id, &since) in self.away_since.iter().filter(|(_, since)| now - **since >= millis(EXPIRE_MS)) {
+            fleet.find(id).into_iter().for_each(|index| _ = fleet[index].silent_since.get_or_insert(since));
+        }
     }
 
     /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
-        if now - self.read_at > millis(EXPIRE_MS) {
-            (self.batches, self.looks) = Default::default();
-        }
         if self.batches.is_empty() {
             return;
         }
@@ -180,6 +189,14 @@ impl Inherited {
             if is_due && host.link.is_some() {
                 self.replay(fleet, index, Default::default(), 0);
             }
+        }
+        // A silent host is owed its last look until it is back, or has expired and has had its gap.
+        let is_done = |host: &Host| {
+            let has_looked = self.looks.get(&host.id).is_some_and(|looks| looks.next == self.batches.len());
+            has_looked || host.departure.is_some()
+        };
+        if now - self.read_at > millis(EXPIRE_MS) && fleet.iter().all(|(_, host)| is_done(host)) {
+            (self.batches, self.looks, self.away_since) = Default::default();
         }
     }
 
@@ -215,9 +232,8 @@ impl Inherited {
         let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.pool_lost_at(now))) else { return };
         // A batch's time is rounded up to a second.
         let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
-        let is_owed = |batch: &&mut Batch| {
-            !batch.is_outlived || host.heard_by_store_at.is_some_and(|at| at <= batch.watched_until + DELIVERY)
-        };
+        let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
+        let is_owed = |batch: &&mut Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
         let owed = self.batches[batches].iter_mut().take_while(is_watched).filter(is_owed);
         owed.for_each(|batch| self.doubted.append(&mut batch.traces));
     }

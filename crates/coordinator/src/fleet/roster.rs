@@ -88,7 +88,7 @@ impl Fleet {
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
             let was_listed = std::mem::take(&mut host.is_registered);
             if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
-                let departure = host.departure.get_or_insert(Departure { at: now, farewell: None });
+                let departure = host.departure.get_or_insert(Departure { at: now, farewell: None, is_orderly: false });
                 departure.at = departure.at.min(now);
                 host.is_forgotten = true;
             }
@@ -119,9 +119,6 @@ impl Fleet {
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
-        if host.generation == 0 {
-            host.heard_by_store_at = Some(now - millis(entry.departed_ms_ago));
-        }
         if entry.may_be_serving && host.link.is_none() {
             host.silent_since = Some(now - millis(entry.departed_ms_ago));
         }
@@ -145,7 +142,8 @@ impl Fleet {
             let known = host.departure.take().filter(|known| !is_ours_lost && known.at != NEVER);
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
             let known = known.filter(|_| entry.info.name != RosterEntry::LEFT);
-            host.departure = stays.then(|| known.unwrap_or(Departure { at, farewell: None }));
+            host.departure =
+                stays.then(|| known.unwrap_or(Departure { at, farewell: None, is_orderly: entry.has_said_goodbye }));
             // It is sent no rounds from now on, so its next link must get all that are still watched.
             host.linked_epoch.take_if(|_| stays);
             host.is_registered = true;

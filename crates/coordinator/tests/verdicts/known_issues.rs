@@ -1,7 +1,6 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
 use backtrail_model::tier::{Identity, Tier};
-use backtrail_wire::store::Succession;
 
 use crate::rig::{Rig, Via};
 
@@ -78,7 +77,7 @@ fn known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_w
     (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, rig.now_ms - silent_since_ms);
     rig.roster_version += 1;
     rig.replace_coordinator();
-    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.inherit(&[]);
     rig.run(5000);
     rig.start(2);
     rig.run(5000);

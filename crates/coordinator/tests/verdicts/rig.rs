@@ -207,6 +207,13 @@ impl Rig {
         self.replace_coordinator_with(Settings::default());
     }
 
+    /// Makes the coordinator the heir of the last five minutes. `away` has hosts, each with the time since when.
+    pub fn inherit(&mut self, away: &[(usize, u64)]) {
+        let away_since_unix_ms = away.iter().map(|&(host, ms)| (HostId::of(&self.hosts[host].info.name), ms)).collect();
+        let since_unix_ms = self.now_ms.saturating_sub(300_000);
+        self.succession = Some(Succession { id: self.now_ms, live: Vec::new(), since_unix_ms, away_since_unix_ms });
+    }
+
     pub fn replace_coordinator_with(&mut self, settings: Settings) {
         self.core = Coordinator::new(Settings { sealer: self.now_ms, ..settings });
         for host in 0..self.hosts.len() {
@@ -529,7 +536,6 @@ impl Rig {
                 }))
             }
             StoreRequest::Watched { during_unix_us, .. } => {
-                let during = during_unix_us.unwrap_or(self.now_ms.saturating_sub(300_000) * 1000..u64::MAX);
                 let watched = |(_, seal): &(u64, Seal)| {
                     Some(Watched {
                         trace: seal.trace,
@@ -542,7 +548,7 @@ impl Rig {
                     .revisions
                     .iter()
                     .chain(&self.other_seals)
-                    .filter(|(at_ms, _)| during.contains(&(at_ms * 1000)));
+                    .filter(|(at_ms, _)| during_unix_us.contains(&(at_ms * 1000)));
                 StoreReply::Watched(seals.filter_map(watched).collect())
             }
             StoreRequest::Pending { pending, .. } => return self.pending = pending,

@@ -1,7 +1,5 @@
 //! Who gets the traces that a dead coordinator told the fleet to watch.
 
-use backtrail_wire::store::Succession;
-
 use crate::rig::{Rig, Via};
 
 /// Host 2 is silent while a trace with an open edge is sealed, and then the coordinator is replaced.
@@ -11,7 +9,7 @@ fn orphaned() -> Rig {
     rig.kill(2);
     assert_eq!(rig.collect(0, 2500), ["2 spans, host-2 unverified"]);
     rig.replace_coordinator();
-    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.inherit(&[]);
     rig
 }
 
@@ -99,7 +97,7 @@ fn the_heir_does_not_ask_about_a_trace_whose_doubt_the_dead_had_cleared() {
     rig.run(3000);
     assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified", "2 spans"]);
     rig.replace_coordinator();
-    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.inherit(&[]);
     let reads = rig.prior_reads;
     rig.run(3000);
     assert_eq!(rig.prior_reads, reads);
@@ -115,9 +113,76 @@ fn a_host_that_returns_after_it_has_expired_is_collected_though_the_coordinator_
     (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, 400_000);
     rig.roster_version += 1;
     rig.replace_coordinator();
-    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.inherit(&[]);
     rig.run(5000);
     rig.start(1);
+    rig.run(5000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}
+
+/// A trace that is `complete`, and another seal of its coordinator so much later.
+fn outlived(by_ms: u64, meanwhile: impl FnOnce(&mut Rig)) -> Rig {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 10_000), ["2 spans"]);
+    meanwhile(&mut rig);
+    rig.run(by_ms);
+    let mut other = rig.revisions[0].clone();
+    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
+    rig.other_seals.push(other);
+    rig
+}
+
+#[test]
+fn an_heir_that_the_host_has_dialled_notices_a_pool_that_was_lost_in_the_watch_and_no_later_one() {
+    for (away_ms, later) in [(11_000, &["2 spans, host-3 unverified"][..]), (85_000, &[])] {
+        let mut rig = outlived(75_000, |rig| rig.kill(3));
+        (rig.hosts[3].info.epoch.0, rig.hosts[3].pool_born_ms) = (2, rig.now_ms);
+        rig.start(3);
+        rig.replace_coordinator();
+        rig.inherit(&[(3, away_ms)]);
+        rig.run(10_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
+fn an_heir_waits_until_a_host_that_died_late_in_the_watch_has_expired() {
+    let mut rig = outlived(0, |_| {});
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(40_000);
+    rig.kill(3);
+    rig.run(300_000);
+    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-3").unwrap();
+    (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, 300_000);
+    rig.roster_version += 1;
+    rig.run(10_000);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+}
+
+#[test]
+fn an_heir_doubts_a_host_that_was_removed_but_not_one_that_said_goodbye_to_the_dead() {
+    for (has_said_goodbye, revisions) in [(false, 2), (true, 1)] {
+        let mut rig = outlived(0, |rig| rig.kill(3));
+        let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-3").unwrap();
+        (entry.departed, entry.has_said_goodbye) = (true, has_said_goodbye);
+        rig.replace_coordinator();
+        rig.inherit(&[]);
+        rig.run(70_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
+    }
+}
+
+#[test]
+fn a_host_that_expired_and_is_back_before_the_heir_has_a_roster_is_collected() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.kill(1);
+    assert_eq!(rig.collect(0, 400_000), ["1 spans, host-1 unreachable"]);
+    rig.start(1);
+    rig.replace_coordinator();
+    rig.inherit(&[(1, 1000)]);
     rig.run(5000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }

@@ -1,7 +1,5 @@
 //! Work that comes during a revision's watch is in a later revision, or that revision says that it may be lost.
 
-use backtrail_wire::store::Succession;
-
 use crate::rig::{Rig, Via};
 
 /// A complete trace whose message can be delivered again.
@@ -122,7 +120,7 @@ fn a_loss_during_the_watch_is_noticed_though_its_coordinator_has_died() {
         let mut rig = Rig::new(4);
         watched(&mut rig);
         rig.replace_coordinator();
-        rig.succession = Some(Succession { id: 1, live: Vec::new() });
+        rig.inherit(&[]);
         rig.run(10_000);
         lose(&mut rig);
         rig.run(100_000);
@@ -141,9 +139,9 @@ fn a_pool_lost_during_the_watch_is_noticed_though_its_host_outstays_both_the_wat
     let mut other = rig.revisions[0].clone();
     (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
     rig.other_seals.push(other);
-    rig.roster.iter_mut().find(|entry| entry.info.name == "host-3").unwrap().departed_ms_ago = 75_000;
+    let killed_ms = rig.now_ms - 75_000;
     rig.replace_coordinator();
-    rig.succession = Some(Succession { id: 1, live: Vec::new() });
+    rig.inherit(&[(3, killed_ms)]);
     rig.run(10_000);
     (rig.hosts[3].info.epoch.0, rig.hosts[3].pool_born_ms) = (2, rig.now_ms);
     rig.start(3);

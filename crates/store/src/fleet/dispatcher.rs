@@ -71,7 +71,7 @@ impl Dispatcher {
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),
             tier,
-            succession: self.sealers.hear(sync.vitals.sealer, now_ms),
+            succession: self.sealers.hear(sync.vitals.sealer, fleet, now_ms),
         }
     }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use backtrail_wire::store::Succession;
 
+use super::Fleet;
+
 /// A process that has not synced for this long is taken for dead. A mistake costs one reading of the store.
 const DEAD_AFTER_MS: u64 = 2_000;
 /// With no sync at all for this long, this node may not have been the leader, and any process may have died unseen.
@@ -21,7 +23,7 @@ pub(super) struct Sealers {
 
 impl Sealers {
     /// Takes a process's sync, and returns its succession if it is the heir.
-    pub(super) fn hear(&mut self, sealer: u64, now_ms: u64) -> Option<Succession> {
+    pub(super) fn hear(&mut self, sealer: u64, fleet: &Fleet, now_ms: u64) -> Option<Succession> {
         if self.synced_ms.values().all(|&synced_ms| now_ms.saturating_sub(synced_ms) >= BLIND_AFTER_MS) {
             self.synced_ms.clear();
             self.census_ms = Some(now_ms + DEAD_AFTER_MS);
@@ -30,7 +32,13 @@ impl Sealers {
         let before = self.synced_ms.len();
         self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < DEAD_AFTER_MS);
         if self.census_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() || self.synced_ms.len() < before {
-            self.heir = Some((sealer, Succession { id: now_ms, live: self.synced_ms.keys().copied().collect() }));
+            let succession = Succession {
+                id: now_ms,
+                live: self.synced_ms.keys().copied().collect(),
+                since_unix_ms: fleet.inherited_since_unix_ms(),
+                away_since_unix_ms: fleet.away_since_unix_ms(),
+            };
+            self.heir = Some((sealer, succession));
         }
         self.heir.as_ref().filter(|(heir, _)| *heir == sealer).map(|(_, succession)| succession.clone())
     }
@@ -43,8 +51,9 @@ mod tests {
     /// The successions that are given out while these processes sync, each with its heir.
     fn run(sealers: &mut Sealers, live: &[u64], ms: std::ops::Range<u64>) -> Vec<(u64, Vec<u64>)> {
         let syncs = ms.step_by(200).flat_map(|now_ms| live.iter().map(move |&sealer| (sealer, now_ms)));
-        let mut given: Vec<_> =
-            syncs.filter_map(|(sealer, now_ms)| Some((sealer, sealers.hear(sealer, now_ms)?))).collect();
+        let mut given: Vec<_> = syncs
+            .filter_map(|(sealer, now_ms)| Some((sealer, sealers.hear(sealer, &Fleet::default(), now_ms)?)))
+            .collect();
         given.dedup();
         given.into_iter().map(|(heir, succession)| (heir, succession.live)).collect()
     }

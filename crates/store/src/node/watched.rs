@@ -8,7 +8,6 @@ use backtrail_wire::store::Watched;
 use openraft::LogIdOptionExt;
 
 use super::Context;
-use crate::fleet::EXPIRE_MS;
 use crate::raft::Group;
 use crate::{blocking, unavailable};
 
@@ -16,13 +15,13 @@ use crate::{blocking, unavailable};
 const MOST_ENTRIES: u64 = 512;
 
 impl Context {
-    /// The watched traces that other processes than the `live` ones sealed, in the given time or else since
-    /// [`EXPIRE_MS`] ago. It begins at a position in the log if it is given one, and gives the position to go on from, unless that was all.
+    /// The watched traces that other processes than the `live` ones sealed in the given time. It begins at a position in the
+    /// log if it is given one, and gives the position to go on from, unless that was all.
     pub(super) async fn watched(
         &self,
         shard: Group,
         live: Vec<u64>,
-        during_unix_us: Option<Range<u64>>,
+        during_unix_us: Range<u64>,
         from: Option<u64>,
     ) -> Result<(Vec<Watched>, Option<u64>), Unavailable> {
         let replica = self.replica(shard)?;
@@ -32,9 +31,8 @@ impl Context {
             let log = &reader.log;
             let purged = log.purged().index().unwrap_or(0);
             let first_at = |unix_us: u64| log.last_older(purged, unix_us.min(now_us), now_us).unwrap_or(purged) + 1;
-            let oldest_us = during_unix_us.as_ref().map_or(now_us.saturating_sub(EXPIRE_MS * 1000), |time| time.start);
-            let first = from.unwrap_or_else(|| first_at(oldest_us));
-            let end = during_unix_us.map_or(end, |time| end.min(first_at(time.end)));
+            let first = from.unwrap_or_else(|| first_at(during_unix_us.start));
+            let end = if during_unix_us.end < now_us { end.min(first_at(during_unix_us.end)) } else { end };
             let positions = first..end.min(first + MOST_ENTRIES);
             let next = (positions.end < end).then_some(positions.end);
             (positions.map(|position| (position, reader.directory(position))).collect(), next)

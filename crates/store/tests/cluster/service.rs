@@ -97,7 +97,7 @@ async fn the_watched_seals_of_dead_processes_are_read_back_after_every_node_has_
         cluster.crash(node).await;
     }
     (0..3).for_each(|node| cluster.run(node));
-    for (during_unix_us, is_found) in [(None, true), (Some(1..u64::MAX), true), (Some(1..2), false)] {
+    for (during_unix_us, is_found) in [(1..u64::MAX, true), (1..2, false)] {
         let request = StoreRequest::Watched { live: vec![2], during_unix_us };
         let StoreReply::Watched(watched) = writer.ask(request).await else { panic!() };
         let found = watched.iter().map(|seal| (seal.trace, seal.watch.round, seal.watch.until_unix_s));

@@ -1,0 +1,114 @@
+//! The recent times in which a host, or every coordinator, was away. An heir needs them, and cannot have seen them all.
+//!
+//! They are in no snapshot. What a restart loses of them is only the hosts that came back with the same pool, and the outages.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use backtrail_model::HostId;
+
+use super::{EXPIRE_MS, Fleet, Host};
+
+/// A seal can need an heir for its minute's watch, for the silence of a host that stops as that ends, and a little more.
+const INHERITED_MS: u64 = 60_000 + EXPIRE_MS + 30_000;
+/// A host that is unheard for less than this was not away. An idle one reports every 10 s.
+const AWAY_MS: u64 = 15_000;
+
+/// Times are on the fleet's clock, unless they say otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Absences {
+    /// When the fleet's clock stood still, and for how long.
+    outages: VecDeque<(u64, u64)>,
+    /// By host and when it came back, the time of day of its last report before that.
+    returns: BTreeMap<(HostId, u64), u64>,
+}
+
+impl Absences {
+    pub fn note_outage(&mut self, clock_ms: u64, length_ms: u64) {
+        self.outages.extend((length_ms > 0 && clock_ms > 0).then_some((clock_ms, length_ms)));
+    }
+
+    /// Call it before the host counts as heard.
+    pub fn hear(&mut self, id: HostId, host: &Host, is_new_pool: bool, (clock_ms, unix_ms): (u64, u64)) {
+        if is_new_pool || host.is_away(clock_ms) {
+            self.returns.entry((id, clock_ms)).or_insert(host.heard_unix_ms(clock_ms, unix_ms));
+        }
+    }
+
+    pub fn forget_old(&mut self, clock_ms: u64) {
+        self.outages.retain(|(at_ms, _)| clock_ms - at_ms <= INHERITED_MS);
+        self.returns.retain(|(_, at_ms), _| clock_ms - at_ms <= INHERITED_MS);
+    }
+}
+
+impl Host {
+    fn is_away(&self, clock_ms: u64) -> bool {
+        !self.deregistered && clock_ms - self.heard_clock_ms >= AWAY_MS
+    }
+
+    fn heard_unix_ms(&self, clock_ms: u64, unix_ms: u64) -> u64 {
+        self.reported_unix_ms.unwrap_or(unix_ms.saturating_sub(clock_ms - self.heard_clock_ms))
+    }
+}
+
+impl Fleet {
+    /// The time of day from which seals can still need an heir. Time in which no coordinator ran does not count.
+    pub(super) fn inherited_since_unix_ms(&self) -> u64 {
+        let stood_still_ms: u64 = self.absences.outages.iter().map(|(_, length_ms)| length_ms).sum();
+        self.synced_unix_ms.saturating_sub(INHERITED_MS + stood_still_ms)
+    }
+
+    /// The hosts that are away or lately were, each with the time of day since when.
+    pub(super) fn away_since_unix_ms(&self) -> Vec<(HostId, u64)> {
+        let oldest_ms = self.inherited_since_unix_ms();
+        let since = |(&id, host): (&HostId, &Host)| {
+            let returned = self.absences.returns.range((id, 0)..=(id, u64::MAX)).map(|(_, &since_ms)| since_ms);
+            let away = host.is_away(self.clock_ms).then(|| host.heard_unix_ms(self.clock_ms, self.synced_unix_ms));
+            let lost = host.lost.iter().filter_map(|(epoch, _)| self.books.unknown((id, *epoch)));
+            let lost =
+                lost.filter(|stretch| stretch.to_unix_ms >= oldest_ms).filter_map(|stretch| stretch.from_unix_ms);
+            Some((id, lost.chain(returned).chain(away).min()?))
+        };
+        self.hosts.iter().filter_map(since).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use backtrail_model::{Epoch, HostInfo};
+    use backtrail_wire::store::Sync;
+
+    use super::*;
+
+    const START_MS: u64 = 1_000_000_000;
+
+    /// Syncs each second, and registers these pools each time.
+    fn run(fleet: &mut Fleet, seconds: std::ops::Range<u64>, pools: &[(&str, u64)]) {
+        let info = |&(name, epoch): &(&str, u64)| HostInfo { name: name.into(), epoch: Epoch(epoch), ..<_>::default() };
+        let sync = Sync { registered: pools.iter().map(info).collect(), ..Sync::default() };
+        seconds.for_each(|second| fleet.sync(&sync, START_MS + second * 1000));
+    }
+
+    #[test]
+    fn an_heir_reads_back_past_an_outage_of_every_coordinator() {
+        let fleet = &mut Fleet::default();
+        run(fleet, 0..1000, &[]);
+        run(fleet, 5000..5010, &[]);
+        assert_eq!(fleet.inherited_since_unix_ms(), START_MS + 1_010_000 - INHERITED_MS);
+        run(fleet, 5010..6001, &[]);
+        assert_eq!(fleet.inherited_since_unix_ms(), START_MS + 6_000_000 - INHERITED_MS);
+    }
+
+    #[test]
+    fn an_heir_is_told_since_when_hosts_were_away_though_they_are_back() {
+        let fleet = &mut Fleet::default();
+        let all = [("steady", 1), ("back", 1), ("rebooted", 2)];
+        run(fleet, 0..101, &[("steady", 1), ("back", 1), ("rebooted", 1), ("away", 1)]);
+        run(fleet, 101..500, &[("steady", 1), ("rebooted", 2)]);
+        run(fleet, 500..510, &all);
+        let since =
+            |names: &[&str]| BTreeMap::from_iter(names.iter().map(|name| (HostId::of(name), START_MS + 100_000)));
+        assert_eq!(BTreeMap::from_iter(fleet.away_since_unix_ms()), since(&["back", "away"]));
+        run(fleet, 510..1000, &all);
+        assert_eq!(BTreeMap::from_iter(fleet.away_since_unix_ms()), since(&["away"]));
+    }
+}
