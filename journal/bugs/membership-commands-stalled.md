@@ -24,4 +24,10 @@ At first an abandon reached the disk only through the layout. A test that restar
 **Open.** A node that is *killed* and restarts beside a silent voter still waits for it. It cannot show that its disk is current, and the
 silent node may hold the only other copy of what it acknowledged. The test is `known_issue_a_node_that_is_killed_beside_a_silent_one_stalls_writes`.
 
+Three ways out were weighed. Each would trade the stall for a possible loss or a wider stall, so none was built.
+
+- Trust a disk whose files have the same inodes in the same boot. A volume that is rolled back to a snapshot has both.
+- Keep the last acknowledged position in shared memory, and trust a disk that reaches it. That helps only where no machine or container was restarted, and a mark that one container left behind would vouch for an old copy.
+- Take a silent node's vote sooner than after 30 s. A node without its vote cannot help form a quorum when it is back, so every short pause followed by a crash would stall instead.
+
 **Cost.** SIGTERM beside a silent node takes up to 4 s longer, and that node cannot help form a quorum until the stopped one is back.

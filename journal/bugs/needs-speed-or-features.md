@@ -5,7 +5,6 @@ expected to fail, and its name begins with `known_issue_`.
 
 | Bug | Cause | The test's name goes on |
 | --- | --- | --- |
-| Lost replicas are not rebuilt where a disk would pass 75%. Of four nodes at 58%, three shards in twelve stay on two replicas. | The layout keeps room for writes first. | `every_lost_replica_is_rebuilt_if_the_other_disks_can_hold_it` |
 | One long pin keeps an agent's new kinds of span from getting templates. | Retirement goes by the pool's oldest record. | `a_long_pin_does_not_keep_new_kinds_of_span_from_getting_templates` |
 | The Rust SDK retires no template. | No request thread can be waited for. | `a_template_that_is_no_longer_used_makes_room_for_a_new_one` |
 | Certificates do not expire, and cannot be revoked. | Nothing renews them, and there is no list. | `a_certificate_expires_within_a_century`, `a_hosts_certificate_is_refused_once_it_has_been_replaced` |
@@ -13,7 +12,6 @@ expected to fail, and its name begins with `known_issue_`.
 | Stored traces are not encrypted. | Not built. | `a_stored_span_cannot_be_read_from_the_disk` |
 | Python and Node add far more than 3% to a quick handler. | Most of it is the stock SDK's cost of a span. | `tracing_adds_at_most_three_percent_to_a_handler_of_600_microseconds`, in each plug-in |
 | A long overload lowers the rate that is stored. | [Waiting traces cost CPU too](../delay-before-refusing.md#sustained-overload-on-one-core). | `a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate` |
-| A path that is slow only from a coordinator to a store node holds up that node's shards. | Coordinators publish no delays. | `a_trace_is_stored_in_time_when_only_the_coordinators_path_to_its_leader_is_slow` |
 | A hot host keeps far less than a minute: 6.8 s at ten times the usual traffic, in 0.3.0. | The pool has a fixed size. | `a_host_with_ten_times_the_usual_traffic_keeps_a_minute_of_history` |
 
 The tests of the pool and of overload run on a simulated clock, and first show that the same case passes without its cause. The one of overload charges

@@ -8,7 +8,7 @@
 //! heartbeats. Only a few calls are therefore on their way to one node at a time. One that has arrived, as its answer
 //! or its probe's shows, no longer counts, so a slow disk does not limit the calls that share its syncs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::pending;
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
@@ -58,6 +58,9 @@ struct State {
     /// The last one used goes first, since it has the widest window.
     idle: Vec<Link>,
     deliveries: VecDeque<Journey>,
+    /// When each call began that has not arrived yet, by its number.
+    in_transit: BTreeMap<u64, Instant>,
+    calls: u64,
     resent: u64,
     /// Each copy adds `CALLS_A_COPY`, and each call takes one off.
     debt: u32,
@@ -74,6 +77,15 @@ impl State {
 
     fn count_copy(&mut self) {
         (self.resent, self.debt) = (self.resent + 1, self.debt + CALLS_A_COPY);
+    }
+}
+
+/// Counts a call as in transit until it is dropped.
+struct Transit<'a>(&'a Bulk, u64);
+
+impl Drop for Transit<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().in_transit.remove(&self.1);
     }
 }
 
@@ -122,6 +134,24 @@ impl Bulk {
         self.state.lock().resent
     }
 
+    /// For how long the oldest call that has not arrived has been on its way, or waiting for its turn.
+    pub fn backlog(&self) -> Duration {
+        self.state.lock().in_transit.values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// How long the last call took to arrive, if that was within `window`.
+    pub fn last_transit(&self, window: Duration) -> Duration {
+        let last = self.state.lock().deliveries.front().copied();
+        last.filter(|last| last.began.elapsed() < last.took + window).map_or(Duration::ZERO, |last| last.took)
+    }
+
+    fn begin_transit(&self) -> Transit<'_> {
+        let state = &mut *self.state.lock();
+        state.calls += 1;
+        state.in_transit.insert(state.calls, Instant::now());
+        Transit(self, state.calls)
+    }
+
     /// Fails the calls under way and closes every connection, unless a call has got through since then.
     pub fn reset_if_silent(&self, since: Instant) {
         let state = &mut *self.state.lock();
@@ -142,7 +172,9 @@ impl Bulk {
         let report_stuck = || may_resend().then(|| is_stuck.notify_one()).is_some();
         self.state.lock().repay();
         let racing = async {
-            let turn = Mutex::new(if request.bytes() > SMALL_BYTES { self.turns.acquire().await.ok() } else { None });
+            let transit = self.begin_transit();
+            let turn = if request.bytes() > SMALL_BYTES { self.turns.acquire().await.ok() } else { None };
+            let turn = Mutex::new(Some((turn, transit)));
             let send = |copy: u32| self.send(&request, copy, patience, &report_stuck, || drop(turn.lock().take()));
             let mut copies = FuturesUnordered::from_iter([send(1)]);
             loop {

@@ -190,9 +190,8 @@ impl Layout {
         let active: Vec<&String> = self.active().collect();
         let mut places = self.places.clone();
         places.iter_mut().for_each(|nodes| nodes.retain(|node| active.contains(&node)));
-        let idlest_with_room = |places: &[Vec<String>], group: usize| {
-            let able =
-                active.iter().filter(|node| !places[group].contains(node) && space.has_room(places, node, group));
+        let idlest = |places: &[Vec<String>], group: usize, fits: Fits| {
+            let able = active.iter().filter(|node| !places[group].contains(node) && fits(space, places, node, group));
             able.min_by_key(|node| {
                 (
                     load(places, node) / SHARD_WEIGHT,
@@ -203,19 +202,25 @@ impl Layout {
             })
             .map(|node| String::clone(node))
         };
+        // A node that is being removed still has its replica, so no disk need give up its room to grow for that.
+        let is_leaving = |group: usize| self.having(Standing::Leaving).any(|node| self.places[group].contains(node));
+        let for_lacking = |places: &[Vec<String>], group: usize| {
+            let tight = || idlest(places, group, Space::can_rebuild).filter(|_| !is_leaving(group));
+            idlest(places, group, Space::has_room).or_else(tight)
+        };
         // Every group gets a second replica before any gets a third. The fleet's is small, and every shard depends on it.
         let fleet_first = [places.len() - 1].into_iter().chain(0..places.len() - 1);
         let every_group = |replicas| fleet_first.clone().map(move |group| (group, replicas));
         let has_sole_replica = places.iter().any(|nodes| nodes.len() == 1);
         for (group, replicas) in every_group(2).filter(|_| has_sole_replica).chain(every_group(REPLICAS)) {
-            while let Some(node) = idlest_with_room(&places, group).filter(|_| places[group].len() < replicas) {
+            while let Some(node) = for_lacking(&places, group).filter(|_| places[group].len() < replicas) {
                 places[group].push(node);
             }
         }
         for group in 0..places.len() {
             for seat in 0..places[group].len() {
                 if space.needs_relief(&places, &places[group][seat])
-                    && let Some(node) = idlest_with_room(&places, group)
+                    && let Some(node) = idlest(&places, group, Space::has_room)
                 {
                     places[group][seat] = node;
                 }
@@ -239,6 +244,9 @@ impl Layout {
         self.members.retain(|node, _| !forgotten.contains(node));
     }
 }
+
+/// Whether, with these places, the node at an address can take a group.
+type Fits = fn(&Space, &[Vec<String>], &String, usize) -> bool;
 
 fn weight(places: &[Vec<String>], group: usize) -> usize {
     if group + 1 == places.len() { 1 } else { SHARD_WEIGHT }
@@ -375,12 +383,12 @@ mod tests {
         }
     }
 
-    /// With all twelve shards each disk would be 77% full, where nothing is refused yet.
+    /// With all twelve shards each disk would be 77% full, where slow traces still have room.
     #[test]
-    #[should_panic(expected = "KNOWN ISSUE: shards stay on two replicas")]
-    fn known_issue_every_lost_replica_is_rebuilt_if_the_other_disks_can_hold_it() {
-        let shards = Disks::filled_to(58).settle(Some(3));
-        assert!(shards == [12, 12, 12, 0], "KNOWN ISSUE: shards stay on two replicas: {shards:?}");
+    fn every_lost_replica_is_rebuilt_if_the_other_disks_can_hold_it() {
+        let mut disks = Disks::filled_to(58);
+        assert_eq!(disks.settle(Some(3)), [12, 12, 12, 0]);
+        assert_eq!((disks.settle(None), disks.copied_shards), (vec![9; 4], 9));
     }
 
     #[test]

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 const REFUSING: [f64; 3] = [0.80, 0.95, 0.98];
 /// Records of refusals stop at this share, which leaves errors their room however many slow traces are refused.
 const RECORDING: f64 = 0.81;
-/// A node is given replicas up to this share of its capacity. The gap to the first refusal is room to grow, and keeps a
+/// A replica that its group lacks is rebuilt up to this share, just short of refusing slow traces.
+const REBUILDING: f64 = 0.79;
+/// A node is given other replicas up to this share of its capacity. The gap to the first refusal is room to grow, and keeps a
 /// replica that left a crowded node from moving back.
 const ROOMY: f64 = 0.75;
 
@@ -121,6 +123,11 @@ impl Space {
 
     pub fn has_room(&self, places: &[Vec<String>], address: &String, group: usize) -> bool {
         self.peak_fill(places, address, group) <= ROOMY
+    }
+
+    /// Whether the node can take a replica that its group lacks, and still have room for slow traces.
+    pub fn can_rebuild(&self, places: &[Vec<String>], address: &String, group: usize) -> bool {
+        self.peak_fill(places, address, group) <= REBUILDING
     }
 
     /// Whether a replica may move for the sake of an even layout. Where most disks are past [`ROOMY`] already, it may

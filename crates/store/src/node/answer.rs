@@ -78,6 +78,7 @@ impl Context {
                     || matches!(
                         request,
                         Request::Write(_)
+                            | Request::WriteBody(_)
                             | Request::WriteHead(..)
                             | Request::Priors(..)
                             | Request::Sync(..)

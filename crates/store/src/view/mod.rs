@@ -2,6 +2,7 @@
 //! the layout, the leaders and who is alive.
 
 mod adoption;
+mod detour;
 mod peer;
 mod restore;
 
@@ -260,13 +261,20 @@ impl View {
         patience: Duration,
     ) -> Result<T, Unavailable> {
         let is_question = matches!(request, Request::Inner(_));
+        // A pack that fails on a detour stays on the direct path, so that neither keeps cutting the other short.
+        let mut may_detour = pack.as_ref().is_some_and(|pack| pack.len() <= detour::MOST_BYTES);
         let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));
         let (mut problem, mut pause) = (None, HURRIED_POLL);
         let calling = async {
             loop {
                 let relayed = || Message::new(&Request::Relay(group), request.clone().into_parts());
-                let direct = self.leader(group).map(|peer| (peer, request.clone()));
-                if let Some((peer, request)) = direct.or_else(|| Some((self.relay(group)?, relayed()))) {
+                let leader = self.leader(group);
+                let detour = leader.as_ref().filter(|_| may_detour).and_then(|leader| self.detour(group, leader));
+                may_detour &= detour.is_none();
+                let direct = || leader.clone().map(|peer| (peer, request.clone()));
+                let route = detour.map(|peer| (peer, relayed())).or_else(direct);
+                if let Some((peer, request)) = route.or_else(|| Some((self.relay(group)?, relayed()))) {
+                    let called = &leader.as_ref().unwrap_or(&peer).address;
                     let small = if is_question { &peer.questions } else { &peer.control };
                     let call = async {
                         if is_bulk {
@@ -277,10 +285,7 @@ impl View {
                     };
                     let mut leaders = self.leaders.subscribe();
                     let is_replaced = |leaders: &Vec<Option<String>>| {
-                        leaders
-                            .get(group as usize)
-                            .and_then(Option::as_ref)
-                            .is_some_and(|leader| *leader != peer.address)
+                        leaders.get(group as usize).and_then(Option::as_ref).is_some_and(|leader| leader != called)
                     };
                     tokio::select! {
                         result = call => match result {
@@ -288,6 +293,7 @@ impl View {
                             Err(error) => problem = Some(error),
                         },
                         _ = leaders.wait_for(is_replaced) => continue,
+                        () = self.until_detour(group, &peer), if may_detour && leader.is_some() => continue,
                     }
                     // Packs that came straight back would keep a struggling leader from hearing its followers.
                     if is_bulk {

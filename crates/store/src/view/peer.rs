@@ -39,6 +39,8 @@ pub struct Peer {
     pub(super) slowness: Mutex<Trouble>,
     /// It is slow, and falls behind on writes.
     pub(super) lagging: Mutex<Trouble>,
+    /// When this process last found its own packs to the node to be slow.
+    pub(super) slow_path_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone)]
@@ -82,8 +84,21 @@ impl Peer {
         .into();
         let [questions, extents] = [(); _].map(|()| Link::new(address, readers_dialer));
         let (control, bulk) = (Link::new(address, dialer), Bulk::new(address, dialer));
-        let (address, (catch_up, round_trips, slowness, lagging)) = (address.to_string(), <_>::default());
-        Self { address, control, bulk, questions, extents, catch_up, seen, round_trips, slowness, lagging }
+        let (address, (catch_up, round_trips, slowness, lagging, slow_path_since)) =
+            (address.to_string(), <_>::default());
+        Self {
+            address,
+            control,
+            bulk,
+            questions,
+            extents,
+            catch_up,
+            seen,
+            round_trips,
+            slowness,
+            lagging,
+            slow_path_since,
+        }
     }
 
     /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.

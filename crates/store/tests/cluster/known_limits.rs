@@ -1,36 +1,11 @@
 //! Open bugs that need a new feature. Each test must fail at its last assertion, and README.md lists it.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
-
 use backtrail_wire::store::SealResult;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::timeout;
 
 use crate::harness::Cluster;
 use crate::writer::field;
-
-/// A shard's leader gets packs only from coordinators, so holding them slows no path between store nodes.
-#[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a slow path")]
-async fn known_issue_a_trace_is_stored_in_time_when_only_the_coordinators_path_to_its_leader_is_slow() {
-    let mut cluster = Cluster::plan(3, |_| {});
-    cluster.found(1).await;
-    let mut writer = cluster.writer();
-    // An election, as a busy machine may cause, lets one seal past the slow path.
-    for _ in 0..20 {
-        writer.store(1).await;
-        let (path, seal) = (&cluster.stores[cluster.leader().await].faults, writer.seal());
-        path.holds_packs.store(true, Relaxed);
-        let mut commit = std::pin::pin!(writer.commit(seal));
-        let in_time = timeout(Duration::from_secs(10), &mut commit).await;
-        path.holds_packs.store(false, Relaxed);
-        let is_late = in_time.is_err();
-        assert_eq!(if let Ok(result) = in_time { result } else { commit.await }, SealResult::Committed);
-        assert!(!is_late, "KNOWN ISSUE: a slow path from a coordinator holds up the shard, though two nodes are quick");
-    }
-}
 
 #[tokio::test]
 #[should_panic(expected = "KNOWN ISSUE: a span is in the clear")]

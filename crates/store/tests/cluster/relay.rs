@@ -1,8 +1,8 @@
 //! The way to a store node, which a test can cut, lengthen or make stick.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -22,6 +22,10 @@ pub struct Faults {
     pub far_bytes: AtomicUsize,
     /// Packs wait until this is cleared, so the node lags by more than any load could explain.
     pub holds_packs: AtomicBool,
+    /// A connection that brings a pack passes nothing more, unless one of these other nodes has had a pack.
+    pub takes_packs_only_from: Mutex<Vec<Arc<Faults>>>,
+    /// How many pieces with a pack have come.
+    pub packs: AtomicUsize,
     /// Reads by ID that a slow node passes on wait until this is cleared.
     pub holds_reads: AtomicBool,
     /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
@@ -70,6 +74,13 @@ async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults:
         if faults.is_far.load(Relaxed) {
             faults.far_bytes.fetch_add(bytes.len(), Relaxed);
             sleep(DETOUR).await;
+        }
+        if has_pack(&bytes) {
+            faults.packs.fetch_add(1, Relaxed);
+            let relays = faults.takes_packs_only_from.lock().unwrap().clone();
+            if !relays.is_empty() && relays.iter().all(|relay| relay.packs.load(Relaxed) == 0) {
+                std::future::pending::<()>().await;
+            }
         }
         let has_read = || bytes.windows(8).any(|path| path == b"/traces/");
         while faults.holds_packs.load(Relaxed) && has_pack(&bytes) || faults.holds_reads.load(Relaxed) && has_read() {

@@ -196,3 +196,26 @@ async fn packs_that_were_placed_apart_expire_and_free_their_disk() {
     let is_left = |file: PathBuf| std::fs::read(file).is_ok_and(|bytes| has_pack(&bytes));
     until("no pack is left", async || !(0..4).flat_map(|shard| cluster.logs(1, shard)).any(is_left)).await;
 }
+
+/// Followers get packs only from their leader, so one that has a pack first has it from the coordinator.
+#[tokio::test]
+async fn packs_go_round_a_path_that_is_slow_only_from_the_coordinator_to_their_leader() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    cluster.found(1).await;
+    // An election, as a busy machine may cause, would let a seal past without a detour.
+    let mut writer = cluster.writer();
+    for _ in 0..2 {
+        writer = writer.restarted(&cluster);
+        writer.store(1).await;
+        cluster.settle().await;
+        let leader = cluster.leader().await;
+        let others: Vec<_> =
+            (0..3).filter(|&node| node != leader).map(|node| cluster.stores[node].faults.clone()).collect();
+        others.iter().for_each(|other| other.packs.store(0, Relaxed));
+        let set_relays = |relays| *cluster.stores[leader].faults.takes_packs_only_from.lock().unwrap() = relays;
+        set_relays(others);
+        let seal = writer.seal();
+        assert_eq!(writer.commit(seal).await, backtrail_wire::store::SealResult::Committed);
+        set_relays(Vec::new());
+    }
+}
