@@ -13,3 +13,6 @@ The same tester found it in FastAPI behind `@app.middleware("http")`, which send
 **Tests.** `test_an_aiohttp_body_that_raises_fails_its_request_unless_its_client_has_left`, `test_a_body_that_raises_fails_its_request` and `test_an_asgi_application_that_raises_after_its_last_message_has_failed`.
 
 **Cost.** A Starlette background task that raises looks the same, so it fails its request too.
+
+**Files.** Another tester of the clients found that a download from an object with `read`, such as an object store's answer, still broke off unseen. Every file had been left alone, to keep `sendfile`.
+Now only one on disk is. Tests: the two `read_file` cases of `test_a_body_that_raises_fails_its_request`, and `test_a_file_on_disk_is_left_to_the_server`.

@@ -7,7 +7,7 @@
 **Cause.** gRPC encodes a response after the stock instrumentation has ended the span, and answers the failure by itself.
 
 **Fix.** Python watches the call's serializer, and fails the request by one more span. A handler that has set a code, such as `NOT_FOUND`, need not return anything, and does not fail.
-Node passes a unary answer on before the span ends, and watches the call's status for `INTERNAL`.
+Node ends a unary span only after its answer is passed on, and watches the call's status for `INTERNAL`.
 
 **Tests.** `test_a_grpc_response_that_cannot_be_encoded_fails_its_request`, `test_a_grpc_handler_that_returns_nothing_has_failed_unless_it_has_set_a_code`, and Node's two cases of `what cannot be encoded`.
 

@@ -2,12 +2,13 @@
 // What the stock instrumentation of gRPC servers misses: a handler that throws, the start of a stream, a client that
 // leaves one, and a response that cannot be encoded.
 
-const { SpanStatusCode } = require("@opentelemetry/api");
+const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const { onLoad } = require("./modules.js");
 
 /** @typedef {import("@opentelemetry/api").Span} Span */
 
-const HANDLERS_FILE = /\/instrumentation-grpc\/.*\/serverUtils\.c?js$/;
+// The instrumentation may be an ES module, which cannot be changed. So these hooks lie between it and the handler.
+const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
 const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of streams whose client left before their first message. */
@@ -46,25 +47,31 @@ function watchEncoding(span, call) {
 }
 
 /**
- * The stock instrumentation ends a span before it passes on the answer, which may yet fail. This passes it on first.
+ * The stock instrumentation ends a span before it passes on the answer, which may yet fail. This ends it afterwards.
  * @param {Span} span
- * @param {(call: Call, answer: Answer) => unknown} handler
- * @param {Answer} answer
- * @returns {[unknown, Answer]} The handler and the answer for the instrumentation.
+ * @param {Answer} stockAnswer
+ * @returns {Answer}
  */
-function answeringFirst(span, handler, answer) {
-  let isSent = false;
-  /** @type {(call: Call, stockAnswer: Answer) => unknown} */
-  const watched = (call, stockAnswer) =>
-    handler.call({}, call, (error, value) => {
-      isSent = !error;
-      try {
-        if (isSent) answer(error, value);
-      } finally {
-        if (!isSent || span.isRecording()) stockAnswer(error, value);
-      }
-    });
-  return [watched, (...answered) => (isSent ? undefined : answer(...answered))];
+function endingLast(span, stockAnswer) {
+  return (error, ...rest) => {
+    if (error) return stockAnswer(error, ...rest);
+    const stockEnd = span.end;
+    span.end = () => {};
+    try {
+      return stockAnswer(error, ...rest);
+    } finally {
+      span.end = stockEnd;
+      if (span.isRecording()) span.end();
+    }
+  };
+}
+
+/**
+ * @param {Partial<import("@opentelemetry/sdk-trace-base").ReadableSpan>} span
+ * @returns {boolean}
+ */
+function isStockServerSpan({ kind, instrumentationScope: scope }) {
+  return kind === SpanKind.SERVER && scope?.name === "@opentelemetry/instrumentation-grpc";
 }
 
 /**
@@ -85,10 +92,11 @@ function responseOf(call) {
 
 /** @param {(span: Span, respond: () => import("./streams.js").Response) => void} onStream */
 function watchGrpcHandlers(onStream) {
-  onLoad(HANDLERS_FILE, (stock) => {
-    const stockHandle = stock.handleServerFunction;
-    /** @type {(span: Span, type: string, handler: (call: Call, answer: Answer) => unknown, call: Call, answer?: Answer) => unknown} */
-    const handle = (span, type, handler, call, answer) => {
+  /** @type {(handler: Answer) => (this: unknown, call: Call, answer?: Answer) => unknown} */
+  const watched = (handler) =>
+    function (call, answer) {
+      const span = trace.getActiveSpan();
+      if (!(span?.isRecording() && isStockServerSpan(/** @type {object} */ (span)))) return Reflect.apply(handler, this, arguments);
       /** @type {import("./streams.js").Response | undefined} */
       let response;
       if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
@@ -99,17 +107,22 @@ function watchGrpcHandlers(onStream) {
         if (!response?.headersSent) leftUnanswered.add(span);
         endWith(span, CANCELLED);
       });
-      const [watched, watchedAnswer] = answer ? answeringFirst(span, handler, answer) : [handler];
       try {
-        return stockHandle(span, type, watched, call, watchedAnswer);
+        return answer ? handler.call(this, call, endingLast(span, answer)) : handler.call(this, call);
       } catch (error) {
         // The server answers UNKNOWN, and nothing else would end the span.
         endWith(span, UNKNOWN, error instanceof Error ? error.name : "Error");
         throw error;
       }
     };
-    if (stockHandle) Reflect.set(stock, "handleServerFunction", handle);
+  onLoad(SERVER_FILE, ({ Server }) => {
+    const stockRegister = Server?.prototype.register;
+    /** @type {(this: unknown, name: string, handler: Answer, ...rest: unknown[]) => boolean} */
+    const register = function (name, handler, ...rest) {
+      return stockRegister.call(this, name, watched(handler), ...rest);
+    };
+    if (stockRegister) Server.prototype.register = register;
   });
 }
 
-module.exports = { leftUnanswered, watchGrpcHandlers };
+module.exports = { isStockServerSpan, leftUnanswered, watchGrpcHandlers };

@@ -58,6 +58,12 @@ function watchReplies(onReply, countLoss) {
     const proxied = trail.PROXY_HEADERS.some((name) => name in response.headers);
     onReply(String(request.getHeader("tracestate")), takeTrail(response), proxied);
   });
+  subscribe("http.client.request.start", (message) => {
+    const { request } = /** @type {{request: import("node:http").ClientRequest & {res?: IncomingMessage & {upgrade?: boolean}}}} */ (message);
+    // No channel tells of an upgrade, and a listener for one would keep its connection open.
+    const noteUpgrade = () => void (request.res?.upgrade && onReply(String(request.getHeader("tracestate")), "", false));
+    request.prependOnceListener("close", guarded(noteUpgrade, countLoss));
+  });
   subscribe("undici:request:headers", (message) => {
     // Names and values in turn, as strings or buffers.
     const { request, response } = /** @type {Record<string, {headers: unknown[]}>} */ (message);

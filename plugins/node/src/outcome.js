@@ -1,8 +1,8 @@
 "use strict";
 // How a request or a call ended, where its span's status does not say.
 
-const { SpanKind, SpanStatusCode } = require("@opentelemetry/api");
-const { leftUnanswered } = require("./grpc.js");
+const { SpanStatusCode } = require("@opentelemetry/api");
+const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
 const { endedHere } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
@@ -62,9 +62,8 @@ function interruption({ socket, response }) {
  */
 function grpcFailure(span) {
   if (leftUnanswered.has(span)) return { isCancelled: true };
-  const { kind, instrumentationScope: scope, attributes } = span;
-  const isStock = kind === SpanKind.SERVER && scope.name === "@opentelemetry/instrumentation-grpc";
-  if (!isStock || GRPC_STATUS_KEYS.some((key) => key in attributes)) return {};
+  const { attributes } = span;
+  if (!isStockServerSpan(span) || GRPC_STATUS_KEYS.some((key) => key in attributes)) return {};
   return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
 

@@ -2,12 +2,12 @@
 // Patches the W3C propagator's class, because applications also use instances of their own.
 
 const { createContextKey, diag, trace } = require("@opentelemetry/api");
+const { API_GLOBALS } = require("./globals.js");
 const { onLoad } = require("./modules.js");
 
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 /** @typedef {import("@opentelemetry/api").Context} Context */
 
-const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
 // The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
 const W3C_PARENT = createContextKey("backtrail-w3c-parent");
 const CLASS_FILE = /\/W3CTraceContextPropagator\.c?js$/;
@@ -95,4 +95,4 @@ function withoutBrokenState(context) {
   return own?.traceState && !own.traceState.serialize ? trace.setSpanContext(context, { ...own, traceState: undefined }) : context;
 }
 
-module.exports = { API_GLOBALS, Propagators, W3C_PARENT };
+module.exports = { Propagators, W3C_PARENT };

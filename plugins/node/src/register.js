@@ -1,15 +1,16 @@
 "use strict";
 // Loaded before the SDK, this sets its defaults and joins the tracer provider when that is registered.
 
-const { SamplingDecision, diag, propagation, trace } = require("@opentelemetry/api");
+const { SamplingDecision, diag } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
+const { API_GLOBALS, watchGlobals } = require("./globals.js");
 const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
 const otlp = require("./otlp.js");
 const { Processor } = require("./processor.js");
-const { API_GLOBALS, Propagators } = require("./propagators.js");
+const { Propagators } = require("./propagators.js");
 const { Streams } = require("./streams.js");
 const { SPAN_ID_MARK } = require("./trail.js");
 
@@ -86,7 +87,7 @@ function skipCopies(exporting, address, isDelivered) {
 /**
  * @param {Provider} provider
  * @param {() => boolean} seesCalls
- * @returns {{processor: Processor, link: Link} | undefined}
+ * @returns {{processor: Processor, link: Link, streams: Streams} | undefined}
  */
 function install(provider, seesCalls) {
   const { _activeSpanProcessor: active, _resource: resource } = provider;
@@ -115,7 +116,6 @@ function install(provider, seesCalls) {
     },
   });
   const countLoss = () => link.countLoss();
-  watchGrpcHandlers(guarded((span, respond) => void (processor.isEntry(span) && streams.watch(span, respond())), countLoss));
   const [onStart, stamp, onEnd] = [processor.onStart.bind(processor), processor.stamp.bind(processor), processor.onEnd.bind(processor)];
   // The stamp comes before every exporter, and the record after whatever the application's processors change.
   active._spanProcessors.unshift({ onStart() {}, onEnd: guarded(stamp, countLoss), async forceFlush() {}, async shutdown() {} });
@@ -130,13 +130,7 @@ function install(provider, seesCalls) {
 
   // The propagator must be patched before it extracts the first request, whether it is set before or after this.
   seesCalls();
-  const stockSet = propagation.setGlobalPropagator.bind(propagation);
-  propagation.setGlobalPropagator = (propagator) => {
-    const isSet = stockSet(propagator);
-    seesCalls();
-    return isSet;
-  };
-  return { processor, link };
+  return { processor, link, streams };
 }
 
 if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
@@ -149,11 +143,11 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
   watchReplies((...reply) => installed?.processor.reply(...reply), countLoss);
-  const stockRegister = trace.setGlobalTracerProvider.bind(trace);
-  trace.setGlobalTracerProvider = (provider) => {
-    const registered = stockRegister(provider);
-    const sdk = /** @type {Provider} */ (/** @type {unknown} */ (provider));
-    if (registered) installed = install(sdk, () => propagators.seesCalls());
-    return registered;
-  };
+  watchGrpcHandlers(
+    guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
+  );
+  watchGlobals(
+    (provider) => (installed = install(/** @type {Provider} */ (provider), () => propagators.seesCalls())),
+    () => installed && propagators.seesCalls(),
+  );
 }

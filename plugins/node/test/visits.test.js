@@ -329,6 +329,34 @@ test("a cached reply's trail is not this call's", async () => {
   assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
 });
 
+test("a call that is answered by an upgrade has its reply", async () => {
+  const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
+  const other = require("node:net").createServer((socket) => socket.resume().end(head)).listen(0, "127.0.0.1");
+  await once(other, "listening");
+  const request = require("node:http").get(`http://127.0.0.1:${other.address().port}/`, { headers: { connection: "upgrade", upgrade: "websocket" } });
+  (await once(request, "upgrade"))[1].destroy();
+  other.close();
+  while (!stamps().at(-1).includes("\nend ")) await new Promise(setImmediate);
+  assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
+});
+
+test("an SDK that has a copy of the API to itself, as an ES module does, is joined all the same", async () => {
+  const program = `
+    require("../src/register.js");
+    for (const path of Object.keys(require.cache)) if (path.includes("@opentelemetry")) delete require.cache[path];
+    const { propagation, trace, ROOT_CONTEXT } = require("@opentelemetry/api");
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false }).start();
+    const headers = {};
+    propagation.inject(trace.setSpan(ROOT_CONTEXT, trace.getTracer("").startSpan("quote")), headers);
+    require("node:fs").writeSync(1, String(headers.tracestate));
+    process.exit();`;
+  const own = await startAgent();
+  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces` };
+  const run = require("node:util").promisify(require("node:child_process").execFile);
+  const { stdout } = await run(process.execPath, ["-e", program], { cwd: __dirname, env }).finally(() => own.stop());
+  assert.match(stdout, /^bt=/);
+});
+
 test("a call from a server's or consumer's span does not name that span's own address", () => {
   for (const kind of [SpanKind.SERVER, SpanKind.CONSUMER]) {
     const span = tracer.startSpan("GET", { kind, attributes: { "server.address": "rates", "server.port": 80 } });

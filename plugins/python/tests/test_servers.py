@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import wsgiref.util
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
@@ -15,7 +16,7 @@ import pytest
 import tornado.web
 from aiohttp.test_utils import make_mocked_request
 from conftest import INBOUND, outlines
-from django.http import StreamingHttpResponse
+from django.http import FileResponse, StreamingHttpResponse
 from django.test import RequestFactory
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
@@ -155,7 +156,33 @@ def read_from_async_django(sdk):
     asyncio.run(read())
 
 
-@pytest.mark.parametrize("read", [read_from_flask, read_from_falcon, read_from_django, read_from_async_django])
+def remote_file():
+    return Mock(spec=["read", "close"], read=Mock(side_effect=[b"row", KeyError]))
+
+
+def read_file_from_flask(sdk):
+    client = flask_client(sdk, lambda: flask.send_file(remote_file(), "text/csv"))
+    client.get("/", environ_base={"wsgi.file_wrapper": wsgiref.util.FileWrapper}).get_data()
+
+
+def read_file_from_django(sdk):
+    start_django(sdk)
+    response = _DjangoMiddleware(lambda _: FileResponse(remote_file()))(RequestFactory().get("/"))
+    # As Django's WSGI handler does.
+    list(wsgiref.util.FileWrapper(response.file_to_stream) if response.file_to_stream else response)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        read_from_flask,
+        read_from_falcon,
+        read_from_django,
+        read_from_async_django,
+        read_file_from_flask,
+        read_file_from_django,
+    ],
+)
 def test_a_body_that_raises_fails_its_request(sdk, read):
     with pytest.raises(KeyError):
         read(sdk)
@@ -378,3 +405,25 @@ def test_an_aiohttp_body_that_raises_fails_its_request_unless_its_client_has_lef
     with pytest.raises(KeyError):
         asyncio.run(answer())
     assert sdk.spooled()[-1]["status"]["code"] == status
+
+
+def test_a_file_on_disk_is_left_to_the_server(sdk):
+    start_django(sdk)
+    with open(__file__, "rb") as file:
+        assert _DjangoMiddleware(lambda _: FileResponse(file))(RequestFactory().get("/")).file_to_stream is file
+
+
+@pytest.mark.parametrize("begins_inside", [True, False])
+def test_an_exception_that_is_handled_around_the_event_loop_fails_no_request(sdk, begins_inside):
+    def begin():
+        return sdk.tracer.start_span("a.B/C", kind=trace.SpanKind.SERVER, attributes={"rpc.grpc.status_code": 0})
+
+    async def end(span):
+        span.end()
+
+    span = None if begins_inside else begin()
+    try:
+        raise ImportError
+    except ImportError:
+        asyncio.run(end(span)) if span else begin().end()
+    assert sdk.spooled()[-1]["status"]["code"] == 0

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import functools
+import os
+import stat
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Sized
 from contextvars import ContextVar
 from types import ModuleType
@@ -24,6 +26,14 @@ def install(processor: Processor) -> None:
     on_import("aiohttp.web_response", watcher.patch_aiohttp)
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
     on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
+
+
+def _is_on_disk(source: Any) -> bool:
+    """Anything else that has `read`, such as an object store's answer, is sent in parts, and may break off."""
+    try:
+        return stat.S_ISREG(os.fstat(source.fileno()).st_mode)
+    except Exception:
+        return False
 
 
 class _Body:
@@ -68,7 +78,8 @@ class _Watcher:
     def _watch_wsgi(self, body: Any, environ: dict[str, Any], span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
         span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
-        is_file = hasattr(body, "read") or (isinstance(file_wrapper, type) and isinstance(body, file_wrapper))
+        is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
+        is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
         if span is None or is_file or isinstance(body, Sized):
             return body
         return _Body(self._watch(body, span), getattr(body, "close", lambda: None))
@@ -140,7 +151,11 @@ class _Watcher:
 
         def process_response(middleware: object, request: Any, response: Any) -> Any:
             span = request.META.get(span_key)
-            if span and getattr(response, "streaming", False) and getattr(response, "file_to_stream", None) is None:
+            if (
+                span
+                and getattr(response, "streaming", False)
+                and not _is_on_disk(getattr(response, "file_to_stream", None))
+            ):
                 watch = self._watch_async if getattr(response, "is_async", False) else self._watch
                 response.streaming_content = watch(response.streaming_content, span)
             return stock_process(middleware, request, response)

@@ -1,6 +1,7 @@
 """How a request or a call ended, where its span's status does not say."""
 
 import asyncio
+import contextlib
 import errno
 import socket
 import sys
@@ -38,9 +39,26 @@ def has_grpc_code_ok(span: ReadableSpan) -> bool:
     return any(otlp.attributes_of(span).get(key) in _GRPC_OK for key in _GRPC_STATUS_KEYS)
 
 
-def interruption(span: ReadableSpan) -> BaseException | None:
+def ending_error(older: BaseException | None) -> BaseException | None:
+    """The exception that is ending a span. `older` was being handled when the span began.
+
+    `sys.exc_info` also gives one that is handled far below, as by an `except` block that runs the event loop.
+    """
+    _, error, traceback = sys.exc_info()
+    if error is None or error is older:
+        return None
+    with contextlib.suppress(RuntimeError):
+        task = asyncio.current_task()
+        frame = getattr(task and task.get_coro(), "cr_frame", None)
+        while frame and (frame := frame.f_back):
+            if traceback and frame is traceback.tb_frame:
+                return None
+    return error
+
+
+def interruption(span: ReadableSpan, error: BaseException | None) -> BaseException | None:
     """The error that is ending a request's span, where the stock instrumentation sets no status for it."""
-    error, attributes = sys.exc_info()[1], otlp.attributes_of(span)
+    attributes = otlp.attributes_of(span)
     # A server closes a response's generator when its client has left.
     if error is None or isinstance(error, GeneratorExit) or span.status.status_code is not StatusCode.UNSET:
         return None
@@ -55,7 +73,7 @@ def interruption(span: ReadableSpan) -> BaseException | None:
     return error if code in _GRPC_OK and not has_client_left else None
 
 
-def is_answered(span: ReadableSpan) -> bool:
+def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
     """Whether a client span's call can have no receiver that is still running."""
     attributes = otlp.attributes_of(span)
     codes = [attributes[key] for key in _GRPC_STATUS_KEYS if key in attributes]
@@ -65,14 +83,13 @@ def is_answered(span: ReadableSpan) -> bool:
     if not attributes.keys().isdisjoint(HTTP_STATUS_KEYS):
         return True
     if span.status.status_code is StatusCode.ERROR:
-        return _failed_to_connect()
+        return _failed_to_connect(error)
     # An SQL commenter makes a query a call.
     return not attributes.keys().isdisjoint(_DATABASE_KEYS)
 
 
-def _failed_to_connect() -> bool:
+def _failed_to_connect(error: BaseException | None) -> bool:
     """Whether the exception that is ending a span was raised before any of its request was sent."""
-    error = sys.exc_info()[1]
     # Libraries wrap the system's error in their own. What lies beneath the system's belongs to some earlier failure.
     for _ in range(_MAX_WRAPPERS):
         if error is None or isinstance(error, TimeoutError):

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import re
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -62,6 +63,8 @@ class Place:
     role: str
     #: The request that the span or its nearest such ancestor takes.
     request: _Request | None
+    #: The exception that was being handled when the span began, until its end.
+    older_error: BaseException | None
     #: The number and address of its last call, which is the one that a response answers.
     call: tuple[int, str] | None = None
     #: What ended a request whose span has no status.
@@ -141,7 +144,7 @@ class Processor(SpanProcessor):
         else:
             visit = above.visit and self._enter(above.visit, span, span.start_time)
             role = "entry" if consumes else "span" if visit is above.visit else "top"
-        vars(own)[_PLACE] = Place(visit, role, request)
+        vars(own)[_PLACE] = Place(visit, role, request, sys.exc_info()[1])
 
     @guarded
     def _on_ending(self, span: Span) -> None:
@@ -156,6 +159,7 @@ class Processor(SpanProcessor):
         own = span.get_span_context()
         if (place := place_of(own)) is None:
             return
+        error, place.older_error = outcome.ending_error(place.older_error), None
         is_request = place.request is not None and place.request.span_id == own.span_id
         if place.request and is_request:
             place.request.is_open = False
@@ -166,8 +170,8 @@ class Processor(SpanProcessor):
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
         if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled":
-            place.interruption = outcome.interruption(span)
-        if place.call and outcome.is_answered(span):
+            place.interruption = outcome.interruption(span, error)
+        if place.call and outcome.is_answered(span, error):
             number, dialled = place.call
             text = str(header[0]) if isinstance(header, tuple) and header else ""
             place.visit.reply(own.span_id, number, text, "" if proxied else dialled)
