@@ -22,4 +22,9 @@ A host that was only dialled was also called `crashed` for joining late, though 
 
 **Later.** If the entry itself was in that pool and left no crumb, nothing dated the request, and the host was in no gap: 15 of 8,000 harsh seeds. Such a trace now
 doubts each first pool of the minute before its oldest record. The hosts that began the cluster together are left out, or every host would be listed in its first minute.
-The test is `a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing`. [What is still open](verdicts-still-open.md) has the rest.
+The test is `a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing`.
+
+That left a host which had joined earlier. Where a caller is missing and nothing names its host, one gap now names every host that is in no other doubt
+(`a_caller_that_nothing_names_may_have_been_lost_before_any_host_joined`, harsh seed 40004002). A gap for each was tried first, and hid the one host that was known to have lost something.
+Harsh seeds 40003246 and 40000636 showed two more ways to miss a newcomer: a later revision took the request to have begun as late as the first one's seal, and a trace with no record at all counted as dated.
+[What is still open](verdicts-still-open.md) has the rest.

@@ -19,7 +19,6 @@ which cannot wait out a stall, so the wait now ends 0.4 s before it.
 **Cost.** A trace with a call to an outside API, or one that failed to connect, is sealed after 5.4 s instead of about 0.3 s, with three roll calls
 instead of one. Its spans wait in the coordinator meanwhile. `--export-delay 0s` turns that off.
 
-**Still open.** A new stock SDK that is the request's entry looks like a caller outside the fleet, and one that exports later than that is missed too.
-See [what is still open](verdicts-still-open.md).
+[The same SDK as a caller](new-stock-sdk-as-a-caller.md) was fixed later.
 
 The simulator then showed such a call matched to a visit further down, since a stock SDK passes the trail on (seed 40001593). A trace with such a missing hop waits too.

@@ -18,5 +18,5 @@ The hosts of a waiting trace are now pinged, and only one that was heard in the 
 
 **Cost.** When a host hangs, the traces of the next second are stored up to 1 s later.
 
-**Still open.** A later revision waits only 1 s, as a tester of the core found. The next one clears the gap. Waiting there too was tried, and made a silent host cost
-one trace two waits. See `known_issue_a_later_revision_waits_out_a_stall_of_under_two_seconds`.
+**Later revisions** still gave up after 1 s, as a tester of the core showed. They now wait as the first does (`a_later_revision_waits_out_a_stall_of_under_two_seconds`), so late work can be 1 s later beside a host that has just hung.
+Two tests that expected the gap after 1 s now expect it after 2.

@@ -12,5 +12,4 @@ again those that wait for a host.
 
 **Not chosen.** Reading back that far at every succession would judge a week's traces again for each restart, while a dead host is listed.
 
-**Still open.** A dead coordinator's traces from later than that hour, and before its last five minutes, keep their gap. A manual trigger judges one again.
-See `known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced`.
+The limit of one hour [was lifted later](running-after-a-reboot.md).

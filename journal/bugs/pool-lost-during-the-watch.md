@@ -17,5 +17,9 @@ An heir does not know when a quiet coordinator died, so it may doubt a trace for
 **Wrong guess.** The heir first left out every watch that its sealer had outlived. A tester of these fixes kept a host away past both, and no one gave the doubt.
 The roster now tells the heir since when a host has been away.
 
-**Still open.** A revision that only adds a doubt states a new watch, in which a loss gives no further one. Otherwise a fleet with a reboot a minute would revise every trace for ever.
-See `known_issue_a_pool_lost_in_the_watch_of_a_revision_that_only_added_a_doubt_gets_a_gap`.
+**The second watch.** A tester of these fixes found that a revision which only added a doubt stated a new watch, in which a loss gave no gap. Keeping that watch would have a fleet with a reboot a minute
+revise every trace for ever. Such a revision now keeps its base's `as_of`, and so states the watch that is still kept. The test is `a_revision_that_only_adds_a_doubt_states_no_more_watch_than_is_kept`.
+
+**Closed traces.** The same tester saw by reading that a trace which `--all-calls-direct` spares the roll call was in no round, so no loss had it judged again. It is now in a round that does not ask about it.
+A loss on one of its own hosts then lifts the declaration for that trace, since the lost work may have called any host. Late work that such a host said it had evicted was ignored too.
+The tests begin `a_closed_trace_`. That costs each host an empty round a second, and a read of each watched trace after a reboot. The lab's and the simulator's checkers took such a gap for needless, and now allow it in a later revision.

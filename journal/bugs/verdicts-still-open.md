@@ -2,22 +2,28 @@
 
 Each has a test whose name begins with `known_issue_`, in `crates/coordinator/tests/verdicts/known_issues.rs` or `crates/sim/tests/seeds.rs`.
 
-**A request that enters at a new stock SDK is `complete` without it.** Found by reading, while fixing the same for a callee. Its span looks like a parent from outside. The same wait
-would cure it, but behind a load balancer that traces, every trace has such a parent and would take 5.8 s. That was not tried. The span comes in revision 2.
+**A new stock SDK that nothing points to is missing from a `complete` revision 1.** Found by a tester of the core, with a proxy's first try and a topic's second consumer. Until its first export no node knows of it, and the
+trace's records are exactly those of a request that never reached it. Only a wait can tell the two apart. Since any service may copy its headers to such an SDK, every trace would have to wait 5.4 s, and no trace of a storm
+could be `complete`. The span comes in revision 2.
 
-**An old caller behind a hop that replaces the parent ID is not missed.** Shown by a review, on processes. The caller's host lost its pool over 60 s before the callee began, or had forgotten the visit
-over 10 s before. The records are then exactly those of a request from outside, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent
-`complete` once any host has evicted anything.
+**An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark.** [The mark](old-caller-behind-a-foreign-hop.md) covers requests that began in the Rust SDK or a plug-in. For the others the records
+are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent `complete` once any host has evicted anything.
 
-**A pool that was lost before its host joined can leave that host unnamed.** Found by the simulator. The trace is partial, but nothing dates it, and the host joined with the
-cluster or over a minute before the oldest record. Nothing on such a host or off it knows of the earlier pool. Only listing every host would name it.
+**A pool that was lost before its host joined can leave that host unnamed, behind a second loss.** [Every host is named](first-pool-taken-on-trust.md) where a caller is missing that nothing names. Here the missing caller's host
+is known, and the caller's own caller is not even known to exist. Naming every host would add a gap to each trace whose entry's host has crashed.
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
 
-**A seal is late when three quarters of the hosts hang, and can wait for silent hosts for too long.** Found by the simulator. Silence on most links looks like a cut of the coordinator's own, which moves the
-deadline; and dead hosts lower its weight, which multiplies its patience. That patience is now left out of the last roll call's wait. A review tried removing it all, which cured the waits but took the seeds
-with an untrue `unreachable` from 9 to 36.
+**A seal can wait for silent hosts for too long.** Found by the simulator. Dead hosts lower a coordinator's weight, which multiplies its patience. That patience is left out of the last roll call's wait, so the seal is still in time.
+A review tried removing it all, which cured the waits but took the seeds with an untrue `unreachable` from 9 to 36.
+
+**A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. A read names the hosts.
+
+**Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. A stripped message beside a database call may belong to either, so the trace is `unverified`. Two bare links to one message
+pass for links to two. Doubting every such count would leave no batch `complete`, and the roll call still finds every visit that has begun.
+
+**An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
 
 **A finished visit can be `running` until the next revision.** Found by the simulator. A host that gives up its pin as a later revision is sealed, or whose piece misses the deadline, has a claim that is not yet read.
 The history check showed the same of a host that came back just then. That one is now `unreachable`.

@@ -18,7 +18,7 @@ pub struct Settings {
     pub memory: u64,
     /// Traces being collected or waiting their turn; about 3 kB each, apart from their spans.
     pub max_traces: usize,
-    /// How long to wait for a hop that a trail shows, or for the callee of a reply with no trail, in case a stock SDK that
+    /// How long to wait for a missing parent, or for the callee of a reply with no trail, in case a stock SDK that
     /// has never exported holds its span.
     pub export_delay: Duration,
     pub routes: Vec<Route>,

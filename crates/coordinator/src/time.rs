@@ -24,7 +24,7 @@ pub(crate) fn halved_to(longest: Time, least: Time) -> Time {
 /// A host that owes an answer for this long is silent. Agents rest up to 100 ms between turns, and TCP takes 200 to
 /// 600 ms to repair a loss. It grows when most hosts are slow, since the cause is then here: see `Fleet::patience`.
 pub(crate) const SILENCE: Time = millis(1000);
-/// A link that is open can stall for this long, so a first revision with time to spare lists no host for less.
+/// A link that is open can stall for this long, so a revision with time to spare lists no host for less.
 pub(crate) const STALL: Time = millis(2000);
 /// A trace that is not sealed this long after its trigger is put to every host, which pins it. With a round's interval
 /// (200 ms), a flush (100 ms) and an agent's rest (100 ms), that keeps promise 2 with 0.9 s to spare.

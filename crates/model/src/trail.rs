@@ -39,6 +39,20 @@ pub const fn is_marked(span_id: u64) -> bool {
     span_id >> 48 == SPAN_ID_MARK
 }
 
+/// Bytes 4 to 7 of every trace ID that the Rust SDK or a plug-in makes. A hop may replace the parent ID and drop the
+/// trail, and the trace ID still shows that the request began inside the fleet.
+const TRACE_ID_MARK: [u8; 4] = [0xb7, 0xac, 0xb7, 0xac];
+
+#[inline(always)]
+pub fn mark_trace_id(mut random: TraceId) -> TraceId {
+    random.0[4..8].copy_from_slice(&TRACE_ID_MARK);
+    random
+}
+
+pub fn began_inside(trace: TraceId) -> bool {
+    trace.0[4..8] == TRACE_ID_MARK
+}
+
 const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const NOT_A_DIGIT: u8 = 0x80;
 const DIGITS: [u8; 256] = {

@@ -4,7 +4,7 @@ use backtrail_model::trail::is_marked;
 use backtrail_model::{Crumb, Doubt, Epoch, HostId};
 
 use crate::Moment;
-use crate::facts::{FRESH, Facts, Sent};
+use crate::facts::{Facts, Sent};
 use crate::lead::Lead;
 use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
@@ -29,6 +29,8 @@ pub struct Case<'a> {
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
     pub before_birth: Since,
+    /// The trace's ID was made inside the fleet, so no parent is from outside.
+    pub began_inside: bool,
     /// The search of the revision that this one builds on.
     pub earlier: Option<&'a Search>,
     /// The latest roll call that had the trace in it.
@@ -47,9 +49,11 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
-    /// A call that no revision has yet got a reply with no trail, and has no receiver here. That may be an outside API, or
+    /// The highest layer of a call that got a reply with no trail, and has no receiver here. That may be an outside API, or
     /// a stock SDK that its host will not know of until its first export.
-    pub may_have_stock_callee: bool,
+    pub plain_reply_layer: Option<u32>,
+    /// The hosts of the visits whose missing parent has no mark, and so may likewise be from such an SDK.
+    pub called_by_strangers: Vec<HostId>,
 }
 
 impl Case<'_> {
@@ -79,6 +83,13 @@ impl Case<'_> {
         let absent = leads.clone().flat_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
         let callers = shape.orphans.iter().filter_map(|begin| begin.caller);
         open.extend(shape.unknown_callers().map(Obligation::UnknownCaller));
+        // Behind a hop that replaces the parent ID and drops the trail, only the trace's ID shows that a caller is missing.
+        if self.began_inside && !shape.has_root {
+            let bare = shape.orphans.iter().filter(|begin| begin.call.is_none()).map(|begin| begin.parent_span);
+            let parents = bare.chain(self.facts.loose().map(|mark| mark.parent_span));
+            let is_replaced = |span: &u64| !is_marked(*span) && shape.outside_parents.binary_search(span).is_ok();
+            open.extend(parents.filter(is_replaced).map(Obligation::UnknownCaller));
+        }
         let is_from_outside =
             !shape.outside_parents.is_empty() && callers.clone().chain(absent.clone()).next().is_none();
         let since = match (shape.has_root, is_from_outside && open.is_empty()) {
@@ -135,20 +146,34 @@ impl Case<'_> {
         let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
         open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
-        let began_by = if is_undated { self.began_by.min(self.newcomers_since) } else { self.began_by };
+        let is_stored_empty = self.earlier.is_some() && !self.facts.has_work();
+        let began_by =
+            if is_undated || is_stored_empty { self.began_by.min(self.newcomers_since) } else { self.began_by };
         new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));
         let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
+        // A caller that nothing names may have been in a pool that no coordinator knew, on any host and at any time.
+        if lists_all && !shape.has_root && open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_))) {
+            let is_unlisted = |host: &HostId| search.doubts.binary_search_by_key(host, |doubt| doubt.0).is_err();
+            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(Moment::MIN));
+            let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
+            open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
+        }
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
         let is_plain = |edge: &Edge<'_>| edge.call.reply.is_some_and(|reply| !reply.has_trail);
-        let may_have_stock_callee = shape.edges.iter().any(|edge| {
-            is_plain(edge) && (!edge.is_matched || !shape.missing_hops.is_empty()) && edge.call.layer == FRESH
-        });
-        Verdict { open, search: Some(search), since: Some(since), may_have_stock_callee }
+        let is_unreceived = |edge: &&Edge<'_>| is_plain(edge) && (!edge.is_matched || !shape.missing_hops.is_empty());
+        let plain_reply_layer = shape.edges.iter().filter(is_unreceived).map(|edge| edge.call.layer).max();
+        Verdict {
+            open,
+            search: Some(search),
+            since: Some(since),
+            plain_reply_layer,
+            called_by_strangers: shape.called_by_strangers(),
+        }
     }
 
     fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>, new_hosts: &[HostId]) -> Search {

@@ -10,7 +10,7 @@
 //! | a record of a visit | the visit's beginning, its end and as many records as the end counts | those records |
 //! | a call with no reply, or with a reply that has a trail | the receiver's visit | that visit, or for a message a receipt |
 //! | a visit whose trail names a call | that call | the call, or the named host's word that it never lost one |
-//! | a visit with a marked parent, or a trail without crumbs | the call, and "no more" over all time | the call |
+//! | a visit with a marked parent, a trail without crumbs, or any missing parent under a marked trace ID | the call, and "no more" over all time | the call |
 //! | a crumb | a visit on its host | the same |
 //! | a host's claim to hold records | those records | a piece that leaves nothing behind, from the same pool |
 //! | anything | "no more" from every host | an answer that vouches for the request's whole life, or closed edges where all calls are declared direct |

@@ -27,7 +27,7 @@ pub enum Obligation {
     Evicted(HostId),
     /// Show that this host's stock SDK sent all its spans. No witness can.
     Counts(HostId),
-    /// Wait until a stock SDK that took a call, and that its host does not know of, would have exported.
+    /// Wait until a stock SDK that took or made a call, and that its host does not know of, would have exported.
     FirstExport,
     /// Ask every host for more, now that the latest fact is known.
     RollCall,
@@ -37,6 +37,8 @@ pub enum Obligation {
     NoMoreFromStockSdks,
     /// Nothing dates the request, so hear the same from every host that has ever lost a record. They are too many to list.
     NoMoreFromThePast,
+    /// Show that these hosts, which are in no other doubt, had no pool before their first known one. No witness can.
+    NoEarlierPool(Vec<HostId>),
 }
 
 impl Obligation {
@@ -63,7 +65,8 @@ impl Obligation {
             | Self::RollCall
             | Self::NoMore(..)
             | Self::NoMoreFromStockSdks
-            | Self::NoMoreFromThePast => None,
+            | Self::NoMoreFromThePast
+            | Self::NoEarlierPool(_) => None,
         }
     }
 }

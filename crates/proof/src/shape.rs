@@ -78,6 +78,20 @@ impl<'a> Shape<'a> {
         })
     }
 
+    /// The hosts of the visits whose parent is missing, and may be a stock SDK's span.
+    pub(crate) fn called_by_strangers(&self) -> Vec<HostId> {
+        if self.outside_parents.is_empty() && self.missing_hops.is_empty() {
+            return Vec::new();
+        }
+        let missing: HashSet<u64> = self.outside_parents.iter().chain(&self.missing_hops).copied().collect();
+        let is_stranger = |span| !is_marked(span) && missing.contains(&span);
+        // A stock SDK passes a trail on unchanged, so it is never the span that a trail names.
+        let has_stranger = |Begin { parent_span, call, is_receipt, .. }| {
+            !is_receipt && is_stranger(parent_span) && call.is_none_or(|call| call.span != parent_span)
+        };
+        self.visits.iter().filter(|visit| visit.begin.is_some_and(has_stranger)).map(|visit| visit.id.host).collect()
+    }
+
     /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.
     /// A receipt never closes an edge, since a second consumer may have joined the trace.
     fn match_receipts(&mut self) {
@@ -248,6 +262,12 @@ mod tests {
         assert_eq!(matched(&[(7, None), (7, Some(1))]), [1, 2]);
         assert_eq!(matched(&[(7, None); 3]), [1, 2]);
         assert_eq!(matched(&[(7, Some(3)), (8, None)]), [0; 0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: two links")]
+    fn known_issue_two_links_to_one_message_do_not_answer_for_a_second() {
+        assert_eq!(matched(&[(7, None), (7, None)]), [1], "KNOWN ISSUE: two links with no trail are matched by count");
     }
 
     #[test]

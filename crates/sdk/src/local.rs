@@ -8,6 +8,7 @@ use std::mem::{self, ManuallyDrop};
 use std::sync::Mutex;
 
 use backtrail_model::TraceId;
+use backtrail_model::trail::mark_trace_id;
 use backtrail_ring::Lane;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -89,7 +90,7 @@ impl Local {
 
     #[inline(always)]
     pub fn random_trace(&self) -> TraceId {
-        (u128::from(self.random_id()) << 64 | u128::from(self.random_id())).into()
+        mark_trace_id((u128::from(self.random_id()) << 64 | u128::from(self.random_id())).into())
     }
 
     /// A forked child must not repeat its parent's numbers.

@@ -4,7 +4,7 @@ mod common;
 
 use backtrail_model::Epoch;
 use backtrail_model::record::{Body, flag};
-use backtrail_model::trail::{Crumbs, Trail};
+use backtrail_model::trail::{Crumbs, Trail, began_inside};
 use backtrail_sdk::{Inbound, Peer, Route};
 use common::Host;
 use rand::prelude::*;
@@ -191,4 +191,13 @@ fn mutated_headers_never_panic_and_never_make_a_bad_header() {
         host.forget();
     }
     assert!(reply_trails > 1_000, "{reply_trails}");
+}
+
+#[test]
+fn only_a_trace_that_begins_here_has_a_marked_id() {
+    let host = Host::new("host-0");
+    let id = |inbound| host.recorder.visit("op", inbound).trace_id();
+    let (first, second) = (id(Inbound::default()), id(Inbound::default()));
+    assert!(began_inside(first) && began_inside(second) && first != second);
+    assert!(!began_inside(id(with_trail())));
 }

@@ -12,7 +12,7 @@ const otlp = require("./otlp.js");
 const { Processor } = require("./processor.js");
 const { Propagators } = require("./propagators.js");
 const { Streams } = require("./streams.js");
-const { SPAN_ID_MARK } = require("./trail.js");
+const { SPAN_ID_MARK, TRACE_ID_MARK } = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/sdk-trace-base").Sampler} Sampler */
@@ -47,9 +47,16 @@ function recordAll(sampler) {
 }
 
 /** @param {IdGenerator} generator */
-function markSpanIds(generator) {
+function markIds(generator) {
   const stockGenerate = generator.generateSpanId.bind(generator);
   generator.generateSpanId = () => SPAN_ID_MARK + stockGenerate().slice(SPAN_ID_MARK.length);
+  // The trace IDs of an application's own generator may mean something.
+  if (generator.constructor.name !== "RandomIdGenerator") return;
+  const generateTraceId = generator.generateTraceId.bind(generator);
+  generator.generateTraceId = () => {
+    const random = generateTraceId();
+    return random.slice(0, 8) + TRACE_ID_MARK + random.slice(16);
+  };
 }
 
 /**
@@ -61,7 +68,7 @@ function patchTracers(provider) {
   /** @type {(tracer: Tracer) => Tracer} */
   const patch = (tracer) => {
     if (!patched.has(tracer._sampler)) recordAll(tracer._sampler);
-    if (!patched.has(tracer._idGenerator)) markSpanIds(tracer._idGenerator);
+    if (!patched.has(tracer._idGenerator)) markIds(tracer._idGenerator);
     patched.add(tracer._sampler).add(tracer._idGenerator);
     return tracer;
   };

@@ -11,6 +11,8 @@ const UNKNOWN_CRUMB = "A".repeat(12);
 
 // The start of every span ID, which shows a parent to be inside the fleet when its trail has been stripped.
 const SPAN_ID_MARK = "b7ac";
+// Digits 9 to 16 of a trace ID, which show that the request began inside the fleet when its parent ID has been replaced.
+const TRACE_ID_MARK = "b7acb7ac";
 
 const MAX_OTHER_CRUMBS = 7;
 // A call has one fewer than a reply, which leaves room for the signature.
@@ -147,6 +149,7 @@ module.exports = {
   TRACESTATE_KEY,
   UNKNOWN_CRUMB,
   SPAN_ID_MARK,
+  TRACE_ID_MARK,
   addServed,
   echo,
   isSigned,

@@ -255,6 +255,14 @@ test("span IDs are marked, and differ", () => {
   assert.notEqual(first, second);
 });
 
+test("trace IDs are marked, and differ", () => {
+  const spans = [tracer.startSpan("first"), tracer.startSpan("second")];
+  const [first, second] = spans.map((span) => span.spanContext().traceId);
+  for (const span of spans) span.end();
+  assert.match(first, /^[0-9a-f]{8}b7acb7ac[0-9a-f]{16}$/);
+  assert.notEqual(first, second);
+});
+
 const COOKIES = [["Set-Cookie", "a=1"], ["set-cookie", "b=2"]];
 for (const [form, headers] of Object.entries({ pairs: COOKIES, flat: COOKIES.flat(), object: Object.fromEntries(COOKIES) })) {
   test(`headers given to writeHead as ${form} gain only the trail`, async () => {

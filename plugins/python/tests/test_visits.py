@@ -28,6 +28,14 @@ def test_span_ids_are_marked_and_differ(sdk):
     assert first[:4] == second[:4] == "b7ac" and first != second
 
 
+def test_trace_ids_are_marked_and_differ(sdk):
+    spans = [sdk.tracer.start_span("work") for _ in range(2)]
+    first, second = (f"{span.get_span_context().trace_id:032x}" for span in spans)
+    for span in spans:
+        span.end()
+    assert first[8:16] == second[8:16] == "b7acb7ac" and first != second
+
+
 def visit_of(stamp):
     return stamp.split()[1]
 

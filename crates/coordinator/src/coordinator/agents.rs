@@ -78,10 +78,13 @@ impl Coordinator {
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
         let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
-            ToCoordinator::RollAnswer(answer) if answer.round >= RollCall::INHERITED => {
-                self.inherited.take_answer(fleet, host, &answer, *now);
+            ToCoordinator::RollAnswer(answer) => {
+                fleet[host].note_losses(answer.losses, *now);
+                match answer.round >= RollCall::INHERITED {
+                    true => self.inherited.take_answer(fleet, host, &answer, *now),
+                    false => rounds.take_answer(fleet, host, &answer, *now),
+                }
             }
-            ToCoordinator::RollAnswer(answer) => rounds.take_answer(fleet, host, &answer, *now),
             ToCoordinator::Status { status, open } => {
                 let (epoch, unix_ms) = (fleet[host].info.epoch, store_clock.remote_us(*now, *now) / 1000);
                 self.report.add_status(HostReport {

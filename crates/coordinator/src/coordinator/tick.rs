@@ -73,9 +73,10 @@ impl Coordinator {
         let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
-        let due = self.absences.take_due(fleet, *now, room);
-        let doubted = rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search));
-        for (trace, revisit) in due.into_iter().chain(doubted) {
+        let mut due = self.absences.take_due(fleet, *now, room);
+        due.extend(rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search)));
+        let exported = self.absences.take_exported(*now, room.saturating_sub(due.len()));
+        for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
             self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace, revisit));
         }
     }

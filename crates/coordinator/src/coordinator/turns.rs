@@ -57,7 +57,10 @@ impl Coordinator {
                 match effect {
                     Effect::Send(host, message) => fleet.send(host, message),
                     Effect::Roll(entrant) => rounds.enter(entrant),
+                    Effect::Watch(trace) => rounds.watch(trace, *now),
                     Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
+                    Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
+                    Effect::AwaitExport(trace) => self.absences.await_export(trace, *now),
                     Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                     Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),

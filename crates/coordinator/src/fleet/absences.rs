@@ -5,17 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backtrail_model::{HostId, TraceId};
+use backtrail_model::{Crumb, HostId, TraceId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::Watched;
 
 use super::{Fleet, Host};
-use crate::time::{DELIVERY, SILENCE, Time};
+use crate::time::{DEADLINE, DELIVERY, HORIZON, SILENCE, Time};
 
 /// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
-const MOST_TRACES: usize = 4_000_000;
+pub(super) const MOST_TRACES: usize = 4_000_000;
+/// The traces with a running visit that are remembered for one pool. Nothing says here when a visit has ended.
+const MOST_RUNNING: usize = 4096;
 /// A revisit that could not be made is tried again after this long.
 const RETRY: Time = 2 * SILENCE;
+/// After this, busy hosts are about to forget the time since the seal, and a roll call would only add doubts.
+const EXPORTS_AWAITED_FOR: Time = HORIZON * 3 / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Revisit {
@@ -41,6 +45,11 @@ pub(crate) struct Absences {
     /// With the time from which each may be made, in order.
     timed: VecDeque<(Time, TraceId, Revisit)>,
     len: usize,
+    /// The traces that were sealed before a first export was due, and when, in order. Their gap is true, so they come
+    /// last and are not counted in `len`.
+    unwaited: VecDeque<(Time, TraceId)>,
+    /// By host and epoch tag, the latest traces that were sealed with a visit running in that pool.
+    running: BTreeMap<(HostId, u32), VecDeque<TraceId>>,
 }
 
 impl Absences {
@@ -57,6 +66,35 @@ impl Absences {
             self.timed.push_back((now + RETRY, trace, revisit));
             self.len += 1;
         }
+    }
+
+    pub(crate) fn note_running(&mut self, pool: Crumb, trace: TraceId) {
+        let traces = self.running.entry((pool.host, pool.epoch_tag)).or_default();
+        if traces.len() == MOST_RUNNING {
+            traces.pop_front();
+        }
+        traces.push_back(trace);
+    }
+
+    /// Only its pool offers the end of a running visit, so once that is gone nothing else would change the gap.
+    fn note_lost_pools(&mut self, fleet: &Fleet) {
+        let is_gone = |&(id, epoch_tag): &(HostId, u32), _: &mut _| {
+            fleet.get(id).is_none_or(|host| host.has_lost(epoch_tag) || !host.may_return())
+        };
+        let traces: BTreeSet<TraceId> = self.running.extract_if(.., is_gone).flat_map(|(_, traces)| traces).collect();
+        self.len += traces.len();
+        self.due.extend(traces);
+    }
+
+    pub(crate) fn await_export(&mut self, trace: TraceId, now: Time) {
+        self.unwaited.push_back((now, trace));
+    }
+
+    /// Takes up to `most` traces whose first export is now past due.
+    pub(crate) fn take_exported(&mut self, now: Time, most: usize) -> impl Iterator<Item = TraceId> {
+        while self.unwaited.pop_front_if(|(at, _)| now - *at > EXPORTS_AWAITED_FOR).is_some() {}
+        let due = std::iter::from_fn(move || self.unwaited.pop_front_if(|(at, _)| now - *at >= DEADLINE));
+        due.take(most).map(|(_, trace)| trace)
     }
 
     /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
@@ -76,6 +114,7 @@ impl Absences {
     /// Takes up to `most` revisits whose time has come.
     pub(crate) fn take_due(&mut self, fleet: &mut Fleet, now: Time, most: usize) -> Vec<(TraceId, Revisit)> {
         self.note_returns(fleet, now);
+        self.note_lost_pools(fleet);
         self.ping_doubtful(fleet, now);
         self.make_room(fleet);
         let timed = std::iter::from_fn(|| self.timed.pop_front_if(|(at, ..)| *at <= now));

@@ -14,8 +14,8 @@ use crate::ids::LinkId;
 use crate::time::{DELIVERY, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
-/// A link's [`Link::traffic`] at about 250 traces a second. If those all waited 6 s, a few coordinators would fill a small pool's pins.
-const STORM_TRAFFIC: usize = 200;
+/// A link's [`Link::asks`] at about 250 traces a second. If those all waited 6 s, a few coordinators would fill a small pool's pins.
+const STORM_ASKS: usize = 100;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -31,6 +31,8 @@ pub(crate) struct Link {
     pub heard_at: Time,
     /// The messages that it has lately been sent, which is its share of this coordinator's work.
     pub traffic: usize,
+    /// The asks among them.
+    pub asks: usize,
     /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
     pub ponged_at: Time,
@@ -59,6 +61,7 @@ impl Link {
             opened_at: now,
             heard_at: now,
             traffic: 0,
+            asks: 0,
             round_trip: 0,
             ponged_at: now,
             rounds,
@@ -112,6 +115,8 @@ pub(crate) struct Host {
     pub(super) admitted_at: Time,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
+    /// No earlier than the last drop that any of its answers has told of.
+    pub(super) dropped_at: Option<Time>,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
     pub(super) watching: Watching,
@@ -143,7 +148,7 @@ impl Host {
     }
 
     pub(crate) fn is_in_storm(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.traffic > STORM_TRAFFIC)
+        self.link.as_ref().is_some_and(|link| link.asks > STORM_ASKS)
     }
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
@@ -199,6 +204,15 @@ impl Host {
     /// No earlier than it last lost a pool.
     pub(super) fn pool_lost_at(&self, now: Time) -> Option<Time> {
         (!self.lost_epochs.is_empty()).then(|| self.clock.latest(self.pool_made_at_ms, now))
+    }
+
+    pub(crate) fn note_losses(&mut self, losses: Losses, now: Time) {
+        self.dropped_at = losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
+    }
+
+    /// No earlier than it last lost records that name no trace: with its pool, by a drop, or by vanishing.
+    pub(crate) fn lost_at(&self, now: Time) -> Option<Time> {
+        self.pool_lost_at(now).max(self.dropped_at).max(self.vanished_at())
     }
 
     /// By when it is known to have had a pool.

@@ -16,7 +16,7 @@
 //! may have overflowed. If a host has lost records or its pool by then, the watch's traces are judged again.
 //!
 //! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
-//! seals from the first hour of its silence, for those that wait for it.
+//! seals from its silence, oldest first, for those that wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -28,6 +28,7 @@ use backtrail_wire::store::{StoreRequest, Succession, Watched};
 use bytes::Bytes;
 use foldhash::HashMap;
 
+use super::absences::MOST_TRACES;
 use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
@@ -37,7 +38,6 @@ use crate::time::{DELIVERY, HORIZON, Time, millis, next_beat};
 const CALL_BYTES: usize = 512 << 10;
 /// Older seals are read this much time at once, so that hosts which return together share the reading.
 const SLOT: Time = millis(600_000);
-const SILENCE_READ: Time = 6 * SLOT;
 /// A sealer needs this long after a watch to deal with a host's losses, if the store does not count that host as away.
 const OUTLIVED_BY: Time = 2 * DELIVERY;
 
@@ -93,6 +93,8 @@ pub(crate) struct Inherited {
     reading: Option<Reading>,
     /// By their start, the slots in which a host that has returned was silent.
     slots_unread: BTreeSet<Time>,
+    /// The seals that slots have given since the last such return.
+    seals_read: usize,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
     looks: HashMap<HostId, Looks>,
@@ -121,7 +123,8 @@ impl Inherited {
         for since in returned.filter_map(|host| host.silent_since.take()) {
             // The roster's clock stands still while no coordinator reports, so its date may be late.
             let first = next_beat(since - millis(EXPIRE_MS), SLOT) - SLOT;
-            self.slots_unread.extend((first..now.min(since + SILENCE_READ)).step_by(SLOT as usize));
+            self.seals_read = 0;
+            self.slots_unread.extend((first..now).step_by(SLOT as usize));
         }
         let start = self.slots_unread.pop_first()?;
         self.reading = Some(Reading::Slot);
@@ -139,12 +142,17 @@ impl Inherited {
         now: Time,
     ) {
         if self.reading.take() == Some(Reading::Slot) {
+            self.seals_read += watched.len();
+            if self.seals_read >= MOST_TRACES {
+                self.slots_unread.clear();
+            }
             return;
         }
         let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
-        let last_watches: HashMap<u64, u64> =
-            watched.iter().map(|seal| (seal.sealer, seal.watch.until_unix_s)).collect();
+        let mut last_watches = HashMap::<u64, u64>::default();
         for Watched { trace, class, sealer, watch } in watched {
+            let last = last_watches.entry(*sealer).or_default();
+            *last = watch.until_unix_s.max(*last);
             let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
             key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
             traces.push(*trace);

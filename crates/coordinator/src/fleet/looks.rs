@@ -134,23 +134,27 @@ impl Rounds {
             }
         }
         // A new pool is sent every round that the last one had not vouched for.
-        if sent.look_since.is_none() && self.get(sent.number).is_some_and(|round| pool_lost_at > Some(round.asked_at)) {
+        if sent.look_since.is_none()
+            && self.get(sent.number).is_some_and(|round| pool_lost_at > Some(round.watched_since))
+        {
             self.in_doubt.insert(sent.number);
         }
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
             let dropped_at = clock.latest(at_ms, now);
             let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
-            watching.doubted_until = self.first_asked_after(dropped_at).max(watching.doubted_until);
+            watching.doubted_until = self.first_watched_after(dropped_at).max(watching.doubted_until);
             self.in_doubt.extend(from..watching.doubted_until);
         }
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
     }
 
-    /// Ends the watch of a host that is out of the roster. Unless it said goodbye, late work may have gone with it.
+    /// Ends the watch of a host that is out of the roster. Unless its goodbye tells of no new drop, late work may have gone with it.
     pub(super) fn end_watch_of(&mut self, host: &mut Host) {
-        let Watching { looks_unsent, answered_at, .. } = std::mem::take(&mut host.watching);
-        if answered_at > LONG_AGO && host.vanished_at().is_some() {
+        let Watching { looks_unsent, answered_at, dropped_at_ms, .. } = std::mem::take(&mut host.watching);
+        let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
+        let has_dropped = farewell.is_some_and(|(_, losses)| losses.dropped_at_ms != dropped_at_ms);
+        if answered_at > LONG_AGO && (host.vanished_at().is_some() || has_dropped) {
             let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
             // The traces of a round that it never answered list it already.
             self.in_doubt.extend(unvouched.filter(|number| !host.rounds_unsent.contains(number)));

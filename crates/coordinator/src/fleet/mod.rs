@@ -19,6 +19,7 @@ use foldhash::{HashMap, HashSet};
 
 pub(crate) use self::absences::{Absences, Revisit};
 pub(crate) use self::clock::RemoteClock;
+use self::host::Link;
 pub(crate) use self::host::{Departure, Host};
 pub(crate) use self::inherited::Inherited;
 pub use self::links::LinkAction;
@@ -32,6 +33,8 @@ use crate::time::{SILENCE, Time};
 const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
 const OUTLIER: Time = 4;
+/// While some host answers promptly, one that sends nothing counts as no slower than this, which doubles the usual wait.
+const MOST_FOR_MUTE_HOSTS: Time = 2 * SILENCE / OUTLIER;
 /// A congested coordinator waits between so many times as long. The first keeps one wait for a dead host within the 2.5 s
 /// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
 /// last call.
@@ -222,15 +225,21 @@ impl Fleet {
     /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.
     pub(crate) fn measure(&mut self, now: Time) -> Option<Time> {
         let (mut all, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), false);
+        let is_prompt = |link: &Link| link.round_trip < SILENCE / OUTLIER && now - link.ponged_at <= SILENCE;
+        let is_cut_off = !self.hosts.iter().filter_map(|host| host.link.as_deref()).any(is_prompt);
         for (host, link) in self.hosts.iter().filter_map(|host| Some((host, host.link.as_deref()?))) {
             let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
             let round_trip = link.round_trip.max(owed.unwrap_or(0));
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
-            all.push(if is_idle { 0 } else { round_trip });
             // A link that has not been pinged lately has only an old round trip to show.
             let is_in_use = (now - link.ponged_at <= SILENCE || owed.is_some()) && !self.is_silent(host, now);
             // A host that has sent nothing since its ping may be dead, so it shows no more delay here than the others do.
             let is_mute = link.pings.front().is_some_and(|&sent| sent >= link.heard_at);
+            all.push(match (is_idle, is_mute && !is_cut_off) {
+                (true, _) => 0,
+                (false, true) => round_trip.min(link.round_trip.max(MOST_FOR_MUTE_HOSTS)),
+                (false, false) => round_trip,
+            });
             let most = if is_mute { link.round_trip.max(OUTLIER * self.quick_round_trip) } else { round_trip };
             in_use.extend(is_in_use.then_some((round_trip.min(most), link.traffic.max(1))));
             is_any_late |= owed > Some(SILENCE / OUTLIER);
@@ -249,7 +258,7 @@ impl Fleet {
         self.hosts
             .iter_mut()
             .filter_map(|host| host.link.as_mut())
-            .for_each(|link| link.traffic = link.traffic * 3 / 4);
+            .for_each(|link| (link.traffic, link.asks) = (link.traffic * 3 / 4, link.asks * 3 / 4));
         upper_quartile(&mut in_use)
     }
 }

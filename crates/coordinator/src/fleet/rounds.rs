@@ -18,6 +18,8 @@ use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, mi
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
 const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
+/// No seal waits for a round that asks about nothing. It only has each host tell of its losses.
+const EMPTY_ROUND_INTERVAL: Time = millis(1000);
 /// A host gets no further round while this much is unanswered, so that a replay leaves room for asks.
 const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
@@ -49,10 +51,12 @@ pub(crate) struct Hit {
 #[derive(Debug)]
 pub(crate) struct Round {
     pub asked_at: Time,
+    /// When the watch of its first trace began. That is earlier only if it has traces that it does not ask about.
+    pub(super) watched_since: Time,
     call: RollCall,
     /// Those of the traces asked about, in order, until no seal can be waiting for the round.
     tickets: Vec<Ticket>,
-    /// In the same order, for as long as the round is kept.
+    /// In the same order, and then those that are only watched, for as long as the round is kept.
     pub(super) traces: Vec<Option<TraceId>>,
     /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
@@ -89,6 +93,8 @@ pub(crate) struct Rounds {
     /// The rounds whose traces are to be judged again, since a host may have lost late work of theirs.
     pub(super) in_doubt: BTreeSet<u64>,
     filling: Vec<Entrant>,
+    /// The traces that the next round only watches, and when the first of them was sealed.
+    unasked: Option<(Time, Vec<TraceId>)>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,
@@ -109,6 +115,10 @@ impl Rounds {
         self.filling.push(entrant);
     }
 
+    pub(crate) fn watch(&mut self, trace: TraceId, now: Time) {
+        self.unasked.get_or_insert((now, Vec::new())).1.push(trace);
+    }
+
     /// `None` if it is still being filled, or has been forgotten.
     pub(crate) fn get(&self, number: u64) -> Option<&Round> {
         self.log.get(number.checked_sub(self.first)? as usize)
@@ -122,6 +132,10 @@ impl Rounds {
         self.first + self.log.partition_point(|round| round.asked_at <= time) as u64
     }
 
+    pub(super) fn first_watched_after(&self, time: Time) -> u64 {
+        self.first + self.log.partition_point(|round| round.watched_since <= time) as u64
+    }
+
     pub(crate) fn interval(fleet: &Fleet) -> Time {
         halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0))
     }
@@ -129,7 +143,8 @@ impl Rounds {
     /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
-        if is_due && !self.filling.is_empty() {
+        let has_waited = self.unasked.as_ref().is_some_and(|(since, _)| now - since >= EMPTY_ROUND_INTERVAL);
+        if is_due && (has_waited || !self.filling.is_empty()) {
             self.start(fleet, now);
         }
         self.settle(fleet, now, woken);
@@ -148,6 +163,8 @@ impl Rounds {
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
         }
+        let (watched_since, unasked) = self.unasked.take().unwrap_or((now, Vec::new()));
+        traces.extend(unasked.into_iter().map(Some));
         traces.shrink_to_fit();
         let has_tally = fleet.has_roster() && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
@@ -157,7 +174,8 @@ impl Rounds {
             held: held.map(Bytes::from),
             ..RollCall::default()
         };
-        let round = Round { asked_at: now, call, tickets, traces, tally, is_settled: false, watch: HORIZON };
+        let round =
+            Round { asked_at: now, watched_since, call, tickets, traces, tally, is_settled: false, watch: HORIZON };
         self.bytes += round.bytes();
         self.log.push_back(round);
         for index in fleet.indices() {

@@ -50,7 +50,7 @@ pub struct Config {
     /// Traces to collect or keep waiting at once, at about 3 kB each. Past this they are refused, slow ones first.
     #[arg(long, env = "BACKTRAIL_MAX_TRACES", default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
     pub max_traces: u32,
-    /// How long to wait for a hop that a trail shows, or for the callee of a reply with no trail, in case a stock
+    /// How long to wait for a missing parent, or for the callee of a reply with no trail, in case a stock
     /// OpenTelemetry SDK that has never exported holds its span.
     #[arg(long, env = "BACKTRAIL_EXPORT_DELAY", default_value = "6s", value_parser = parse::duration)]
     pub export_delay: Duration,

@@ -68,6 +68,8 @@ pub(crate) struct Collection {
     pub(super) has_uncounted_spans: bool,
     /// No earlier than the newest record was written, and its host.
     pub(super) last_records: Option<(Time, HostIndex)>,
+    /// Likewise for the newest reply with no trail.
+    pub(super) plain_reply_at: Option<Time>,
     pub(super) digest: Merger,
     pub spool: Spool,
     /// Its rank when it first gave the store a chunk or a seal.
@@ -99,6 +101,8 @@ pub(crate) struct Collection {
     /// The last round that the trace was asked about in, and an earlier one to use until that has settled.
     pub(super) round: Option<u64>,
     pub(super) round_before: Option<u64>,
+    /// A loss during the last round's watch has the trace judged again.
+    pub(super) is_round_watched: bool,
     /// When the last call was made.
     pub(super) closing: Option<Time>,
     /// A request may go on for ever, so only one roll call begins after the deadline.
@@ -141,6 +145,7 @@ impl Collection {
             changed_at: place.since,
             has_uncounted_spans: false,
             last_records: None,
+            plain_reply_at: None,
             digest: Merger::default(),
             spool: Spool::default(),
             written_as: None,
@@ -159,6 +164,7 @@ impl Collection {
             has_lost_pin: false,
             round: None,
             round_before: None,
+            is_round_watched: false,
             closing: None,
             has_called_past_deadline: false,
             awaited_hosts: Vec::new(),
@@ -417,7 +423,12 @@ impl Collection {
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         piece.evicted |= crumbs.is_err();
         stream.count_piece(&piece, epoch_tag);
+        let written_by = piece.newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
+        stream.newest_at = stream.newest_at.max((piece.record_bytes > 0).then_some(written_by));
         let is_stored = stream.is_stored;
+        if self.facts.calls[first_call..].iter().any(|call| call.reply.is_some_and(|reply| !reply.has_trail)) {
+            self.plain_reply_at = self.plain_reply_at.max(Some(written_by));
+        }
         self.asks_open = self.asks_open + stream.asks_open() - before;
         self.is_known_stored |= piece.is_stored;
         if let Some(began_at_ms) = piece.began_at_ms {
@@ -437,8 +448,7 @@ impl Collection {
             self.renew_last_call(shared.common());
             // Records from before a roll call need no other, since they tell of nothing that happened after it. A later
             // revision calls the roll all the same, unless its time is up, so that it is watched for a horizon of its own.
-            let newest_at_ms = piece.newest_at_ms.filter(|_| self.base.is_none() || self.closing.is_some());
-            let at = newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
+            let at = if self.base.is_none() || self.closing.is_some() { written_by } else { *now };
             self.last_records = self.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
         }
         let visits = &self.facts.visits[first_visit..];

@@ -9,6 +9,7 @@
 //!
 //! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
 
+use backtrail_model::trail::began_inside;
 use backtrail_model::{Doubt, Gap, GapReason, HostId, Rank, RefusalReason};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
 use backtrail_wire::link::ToAgent;
@@ -23,13 +24,11 @@ use crate::fleet::{Entrant, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
     DEADLINE, DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL, Time, WALK_LIMIT,
-    millis, next_beat,
+    next_beat,
 };
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
-/// The wait for a first export ends this long before the last call, so that its roll call can stand in for a stalled one.
-const EXPORT_WAIT_MARGIN: Time = millis(400);
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -135,7 +134,7 @@ impl Collection {
         }
         let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
-        let exported_at = self.first_export_by(&verdict, common).min(last_call - EXPORT_WAIT_MARGIN);
+        let exported_at = self.export_wait_ends(&verdict, last_call, common);
         if now < exported_at && self.walk.iter().any(|stream| common.fleet[stream.host].is_in_storm()) {
             self.skips_export_wait = true;
             return self.collect(shared);
@@ -213,12 +212,6 @@ impl Collection {
         self.base.is_none() || (self.spool.total > 0 && !common.fleet.is_congested())
     }
 
-    /// When a stock SDK that took one of the calls will have made itself known. Only a roll call after that can rule it out.
-    fn first_export_by(&self, verdict: &Verdict, common: &Common) -> Time {
-        let last_record_at = self.last_records.filter(|_| verdict.may_have_stock_callee);
-        last_record_at.map_or(LONG_AGO, |(at, _)| at + common.settings.export_delay.as_micros() as Time)
-    }
-
     /// The last roll call can tell a host that has just stalled from one that stopped long ago only if it was heard lately.
     fn ping_idle_hosts(&self, shared: &mut Shared) {
         let Common { fleet, now, .. } = shared.common();
@@ -227,11 +220,8 @@ impl Collection {
         }
     }
 
-    /// Until when a first revision that has time waits on for hosts that a round gave up on just as they fell silent.
+    /// Until when a revision that has time waits on for hosts that a round gave up on just as they fell silent.
     fn stall_ends(&self, tally: &RollCall, Common { fleet, now, .. }: &Common) -> Option<Time> {
-        if self.base.is_some() {
-            return None;
-        }
         let stalled_until = tally.awaited().filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
         Some(stalled_until.min(tally.asked_at() + STALL).min(self.fired_at + DEADLINE)).filter(|until| until > now)
     }
@@ -374,17 +364,16 @@ impl Collection {
             };
             !services.is_empty() && services.iter().all(is_avoided)
         };
-        // A revision keeps only the early bound of the request's start, which an export or an eviction puts far too early.
-        let has_evicted = |gap: &Gap| gap.reason == GapReason::Evicted || gap.cause == Some(Doubt::Evicted);
-        let is_born_at_close = self.facts.loose().next().is_none()
-            && !self.walk.iter().any(|stream| stream.has_evicted)
-            && !self.stored_gaps().iter().any(has_evicted);
+        // An export or an eviction puts the early bound of the request's start far too early, but a revision keeps no other.
+        let is_born_at_close =
+            self.facts.loose().next().is_none() && !self.walk.iter().any(|stream| stream.has_evicted);
         let as_of = |base: &Base| base.as_of.max(common.store_clock.latest(base.as_of_unix_us / 1000, common.now));
         let began_by = match &self.base {
-            None if self.began_by < NEVER || !is_born_at_close => self.began_by,
-            Some(base) if !is_born_at_close => self.began_by.min(as_of(base)),
+            None if self.began_by < NEVER || !is_born_at_close => {
+                self.began_by.min(self.fired_at.max(common.fleet.founded_by))
+            }
             // Each passage between clocks errs early, which must not put a request before the whole fleet.
-            Some(base) => self.born_at.max(common.fleet.founded_by.min(as_of(base))),
+            Some(base) => self.began_by.min(self.born_at.max(common.fleet.founded_by.min(as_of(base)))),
             None => self.born_at,
         };
         let case = Case {
@@ -396,17 +385,30 @@ impl Collection {
             // A hop outside the fleet may hide a caller inside it, so losses from a while before the request count too. A busy
             // host forgets all the time, so for that the margin is the least history in which a trace can be delivered.
             before_birth: Since { lost: self.born_at - HORIZON, forgot: self.born_at - DELIVERY },
+            began_inside: began_inside(self.trace),
             earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
             roll,
-            all_calls_direct: common.settings.all_calls_direct,
+            all_calls_direct: common.settings.all_calls_direct && !self.may_have_lost_late_work(common),
             is_off_route: &is_off_route,
         };
         let strays = self.base.iter().flat_map(|base| &base.stray_leads);
         let mut verdict = case.judge(self.walk.iter().map(|stream| &stream.lead).chain(strays));
-        if self.skips_export_wait && std::mem::take(&mut verdict.may_have_stock_callee) {
-            verdict.open.push(Obligation::FirstExport);
-        }
+        verdict.open.extend(self.first_export_owed(&verdict, common));
         verdict
+    }
+
+    /// Whether one of a stored trace's own hosts may have lost late work. Closed calls say nothing of that work, or of
+    /// the hosts that it called.
+    fn may_have_lost_late_work(&self, Common { fleet, now, .. }: &Common) -> bool {
+        let Some(base) = self.base.as_deref() else { return false };
+        let has_lost = |&id: &HostId| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(base.as_of));
+        let tells_of_loss = |gap: &Gap| {
+            (gap.reason == GapReason::Evicted || matches!(gap.cause, Some(Doubt::Crashed | Doubt::Evicted)))
+                && gap.host.as_deref().is_none_or(|name| base.has_host(HostId::of(name)))
+        };
+        !self.lost_late_work.is_empty()
+            || base.hosts.iter().any(has_lost)
+            || (base.revision > 1 && base.gaps.iter().any(tells_of_loss))
     }
 
     /// No live host is blamed without having been asked. Returns whether there is an answer to wait for.
@@ -435,6 +437,10 @@ impl Collection {
         self.call_roll(shared);
     }
 
+    pub(super) fn is_only_judged_again(&self) -> bool {
+        self.revisit.is_some() && self.base.as_ref().is_some_and(|base| self.weight <= base.weight)
+    }
+
     fn call_roll(&mut self, shared: &mut Shared) {
         let number = shared.rounds.next_number();
         if self.round != Some(number) {
@@ -446,9 +452,8 @@ impl Collection {
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.
             let rank = if self.base.is_some() { Rank::Slow } else { self.triggers.rank() };
-            let is_only_judged_again =
-                self.revisit.is_some() && self.base.as_ref().is_some_and(|base| self.weight <= base.weight);
-            let watched = (!is_only_judged_again).then_some(self.trace);
+            self.is_round_watched = !self.is_only_judged_again();
+            let watched = self.is_round_watched.then_some(self.trace);
             shared.defer(Effect::Roll(Entrant { fingerprint, rank, ticket, watched }));
             shared.stats.rolled += 1;
         }

@@ -3,6 +3,7 @@
 mod clocks;
 mod collection;
 mod decide;
+mod exports;
 mod few;
 mod grants;
 mod listing;

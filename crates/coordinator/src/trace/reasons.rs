@@ -17,12 +17,13 @@ use std::cell::OnceCell;
 
 use backtrail_model::work::step;
 use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
-use backtrail_proof::{Answer, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
+use backtrail_proof::{Answer, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 use foldhash::{HashMap, HashSet};
 
 use super::Common;
 use super::collection::Collection;
+use super::exports::FIRST_EXPORT;
 use crate::fleet::Host;
 use crate::time::{LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
@@ -104,7 +105,7 @@ impl<'a> Reasons<'a> {
         // These say only that something is missing. A finding that says what, or where, makes them needless.
         let is_vague = |obligation: &&Obligation| {
             use Obligation::*;
-            matches!(obligation, Entry | Span(_) | UnknownCaller(_) | RollCall)
+            matches!(obligation, Entry | Span(_) | UnknownCaller(_) | RollCall | FirstExport)
         };
         let open = &self.verdict.open;
         let mut findings: Vec<Finding> = open
@@ -116,7 +117,7 @@ impl<'a> Reasons<'a> {
         let is_partial = findings.iter().any(|found| found.gap.reason != GapReason::Unverified);
         let is_explained = !findings.is_empty() || open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
         let is_needed = |open: &&Obligation| match open {
-            Obligation::RollCall | Obligation::UnknownCaller(_) => !is_partial,
+            Obligation::RollCall | Obligation::UnknownCaller(_) | Obligation::FirstExport => !is_partial,
             _ => !is_explained,
         };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
@@ -204,14 +205,17 @@ impl<'a> Reasons<'a> {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
             }
-            Obligation::FirstExport => {
-                let detail =
-                    "a reply had no trail, and the load left no time to wait for a new stock SDK's first export";
-                doubt(None, Doubt::NoCounts, detail, LONG_AGO)
-            }
+            Obligation::FirstExport => doubt(None, Doubt::NoCounts, Text::const_new(FIRST_EXPORT), LONG_AGO),
             Obligation::NoMoreFromThePast => {
                 let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
+            }
+            Obligation::NoEarlierPool(ref hosts) => {
+                let mut names: Vec<&str> = hosts.iter().filter_map(|&id| Some(&*fleet.get(id)?.info.name)).collect();
+                names.sort_unstable();
+                let who = if names.len() > MOST_LISTED { "any other host".into() } else { names.join(", ") };
+                let detail = "the missing caller may have been lost with a pool from before its host joined";
+                doubt(None, Doubt::Crashed, format_compact!("{detail}: {who}"), LONG_AGO)
             }
             Obligation::UnknownCaller(_) => {
                 let detail = "a visit's caller is inside the fleet, and no host that answered has it";

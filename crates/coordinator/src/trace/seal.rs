@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Basis, Class, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
+use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
 use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
 use foldhash::HashSet;
 
 use super::collection::{Collection, Phase};
+use super::exports::awaits_export;
 use super::reasons::{Finding, Reasons};
 use super::skeleton::{Base, Head};
-use super::{Next, Shared};
-use crate::fleet::{Fleet, Host, Revisit};
+use super::{Common, Effect, Next, Shared};
+use crate::fleet::{Host, Revisit};
 use crate::time::{DEADLINE, HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
@@ -28,8 +29,11 @@ pub(crate) struct Sealed {
     pub at: Time,
     pub is_complete: bool,
     pub is_partial: bool,
+    pub awaits_export: bool,
     /// The trace is worth judging again when all the hosts of one of these lists are back.
     pub absent: Vec<Box<[HostId]>>,
+    /// And when one of these pools, which have a visit that is still running, is lost.
+    pub running: Vec<Crumb>,
 }
 
 /// Whether the gap can close with no new record.
@@ -53,20 +57,20 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
         || open(gaps) < open(stored)
         || gaps.iter().any(is_new_loss)
         || stored.iter().any(is_back)
+        || (stored.iter().any(awaits_export) && !gaps.iter().any(awaits_export))
 }
 
-/// Whether a host is in doubt for lost records, a lost pool or having vanished, and no stored gap says so.
-fn has_new_doubt(gaps: &[Gap], stored: &[Gap], fleet: &Fleet) -> bool {
+/// Whether a host is in doubt for lost records, a lost pool or its silence, and no stored gap says so. A silent host may
+/// be the one whose loss has had the trace judged again, and only a stored gap has it asked about that when it is back.
+fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
     let loss = |gap: &Gap| {
-        let host = gap.host.as_deref().map(HostId::of);
-        let has_vanished = || host.and_then(|id| fleet.get(id)?.vanished_at()).is_some();
         let cause = match gap.reason {
             GapReason::Evicted => Doubt::Evicted,
             GapReason::Crashed => Doubt::Crashed,
-            _ if gap.awaits_host() => has_vanished().then_some(Doubt::Unreachable)?,
+            GapReason::Unreachable => Doubt::Unreachable,
             _ => gap.cause.filter(|&cause| cause != Doubt::NoCounts)?,
         };
-        Some((host, cause))
+        Some((gap.host.as_deref().map(HostId::of), cause))
     };
     let known: HashSet<_> = stored.iter().filter_map(loss).collect();
     gaps.iter().filter_map(loss).any(|loss| !known.contains(&loss))
@@ -86,6 +90,14 @@ fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     let cut_short = findings.iter().filter(|found| found.is_cut_short).filter_map(|found| found.host);
     let lists = named.into_iter().chain(cut_short).map(|host| Box::from([host])).chain([unnamed.into_boxed_slice()]);
     lists.filter(|hosts| !hosts.is_empty()).collect()
+}
+
+fn running_pools(findings: &[Finding], common: &Common) -> Vec<Crumb> {
+    let running = findings.iter().filter(|found| found.gap.reason == GapReason::Running);
+    let hosts = running.filter_map(|found| common.fleet.get(found.running?.host));
+    let mut pools: Vec<Crumb> = hosts.map(|host| Crumb::new(host.id, host.info.epoch)).collect();
+    pools.dedup();
+    pools
 }
 
 impl Collection {
@@ -118,7 +130,7 @@ impl Collection {
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         let has_news = |base: &Base| {
             is_news(&gaps, &base.gaps)
-                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps, &common.fleet))
+                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
                 || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
         };
         let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));
@@ -130,9 +142,18 @@ impl Collection {
         for host in findings.iter().filter(is_unfinished).filter_map(|found| common.fleet.find(found.host?)) {
             self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
         }
+        self.sealed.running = running_pools(&findings, common);
+        self.sealed.awaits_export = is_judged && gaps.iter().any(awaits_export);
+        let is_watched = if verdict.search.is_some() { self.is_round_watched } else { !self.is_only_judged_again() };
         match same {
             Some(base) if self.triggers.class <= base.class && !self.triggers.has_unstored() => return Next::Unchanged,
             Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
+            // A revision states no watch but one that is kept, so it holds as of its base, whose watch goes on.
+            None if let Some(base) = self.base.as_ref().filter(|_| !is_watched) => as_of = base.as_of,
+            None if verdict.search.is_none() => {
+                self.round = Some(shared.rounds.next_number());
+                shared.defer(Effect::Watch(self.trace));
+            }
             None => {}
         }
         if same.is_some() && !gaps.iter().any(|gap| gap.detail == UNREAD_PROOF) {

@@ -1,6 +1,6 @@
 //! The state that all of a coordinator's collections share, and how a collection sees it during its part's turn.
 
-use backtrail_model::{HostId, Refusal, TraceId, TriggerId};
+use backtrail_model::{Crumb, HostId, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
@@ -25,8 +25,14 @@ pub(crate) struct Common {
 pub(crate) enum Effect {
     Send(HostIndex, ToAgent),
     Roll(Entrant),
+    /// The trace needs no roll call, but is to be judged again if a host loses work during its watch.
+    Watch(TraceId),
     /// The trace was sealed without these hosts, and is to be judged again when they are all back.
     Absent(Box<[HostId]>, TraceId),
+    /// The trace was sealed with a visit that was running in this pool, and is to be judged again if that is lost.
+    Running(Crumb, TraceId),
+    /// The trace was sealed before a first export was due, and is to be judged again after that.
+    AwaitExport(TraceId),
     /// The trace could not be judged again now.
     Revisit(TraceId, Revisit),
     Refusal(Refusal),

@@ -80,13 +80,15 @@ pub(crate) struct Base {
     pub(super) gaps: Vec<Gap>,
     pub(super) as_of: Time,
     pub(super) as_of_unix_us: u64,
+    /// No earlier than its newest record was written.
+    pub(super) changed_at: Time,
     pub(super) search: Option<Search>,
     /// Of hosts that the fleet has forgotten.
     pub(super) stray_leads: Vec<Lead>,
     /// Some of its facts could not be read, so no later revision can account for all its spans.
     pub(super) lacks_facts: bool,
     /// Sorted.
-    hosts: Vec<HostId>,
+    pub(super) hosts: Vec<HostId>,
     /// The spans that came through an exporter, by their visit, hash and identity.
     marks: HashSet<(VisitId, u64, Option<SpanIdentity>)>,
     /// For each unfinished visit and its pool, how many more of its spans are stored than have arrived again.
@@ -171,6 +173,7 @@ impl Collection {
             gaps: prior.gaps,
             as_of: shared.now - millis(prior.age_ms),
             as_of_unix_us: head.as_ref().map_or(0, |head| head.as_of_unix_us),
+            changed_at: shared.now - millis(prior.age_ms),
             search: None,
             stray_leads: Vec::new(),
             lacks_facts,
@@ -234,7 +237,7 @@ impl Collection {
         };
         let moved = |moment: Time| if moment <= LONG_AGO { moment } else { moment + (sealed_at - head.sealed_at) };
         (self.born_at, self.changed_at) = (self.born_at.min(moved(head.born_at)), moved(head.changed_at));
-        (base.bytes, base.as_of) = (head.bytes, moved(head.as_of));
+        (base.bytes, base.as_of, base.changed_at) = (head.bytes, moved(head.as_of), self.changed_at);
         base.search = head.search.map(|search| Search {
             since: Since { lost: moved(search.since.lost), forgot: moved(search.since.forgot) },
             until: moved(search.until),

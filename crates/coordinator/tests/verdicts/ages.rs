@@ -1,6 +1,6 @@
 //! A loss counts against a request that may be as old as it. Each test hides the request's age in another way.
 
-use backtrail_model::trail::mark_span_id;
+use backtrail_model::trail::{mark_span_id, mark_trace_id};
 
 use crate::rig::{Rig, Via};
 
@@ -16,7 +16,7 @@ fn after_a_loss(export_delay_ms: u32) -> Rig {
 #[test]
 fn a_parent_from_outside_may_be_a_horizon_old() {
     for (wait_ms, verdict) in [(0, "1 spans, host-2 unverified"), (58_000, "1 spans")] {
-        let mut rig = after_a_loss(0);
+        let mut rig = after_a_loss(0).with_no_export_delay();
         rig.run(wait_ms);
         rig.visit(0, 70, "");
         assert_eq!(rig.collect(0, 200), [verdict]);
@@ -27,16 +27,16 @@ fn a_parent_from_outside_may_be_a_horizon_old() {
 fn a_missing_parent_that_left_a_trail_is_not_from_outside() {
     let mut rig = after_a_loss(0);
     rig.visit(0, 70, "100000000000000460.");
-    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-2 unverified"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified, host-2 unverified"]);
 }
 
 #[test]
 fn a_forgotten_parent_of_any_age_is_missed_if_its_id_or_its_trail_shows_that_it_is_inside() {
-    let missed = "1 spans, ? unanswered, host-2 unverified";
+    let missed = "1 spans, ? unanswered, ? unverified, host-2 unverified";
     for (parent, trail, verdict) in
         [(mark_span_id(7), "", missed), (70, "100000000000000460.", missed), (70, "", "1 spans")]
     {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::new(4).with_no_export_delay();
         rig.hosts[2].forgot_ms = Some(rig.now_ms);
         rig.run(100_000);
         rig.visit(0, parent, trail);
@@ -55,7 +55,7 @@ fn one_gap_stands_for_the_old_losses_of_a_large_fleet() {
 
 #[test]
 fn a_caller_is_not_disowned_by_a_host_that_has_evicted_the_trace_since_it_was_stored() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::new(4).with_no_export_delay();
     rig.visit(1, 70, "");
     assert_eq!(rig.collect(1, 200), ["1 spans"]);
     let caller = rig.begin(1, 70, "");
@@ -234,4 +234,17 @@ fn an_entry_that_a_later_revision_finds_dates_the_request_however_little_older_i
     rig.start(0);
     rig.run(1000);
     assert_eq!(rig.verdicts()[1..], ["2 spans, host-2 unverified"]);
+}
+
+#[test]
+fn an_old_caller_behind_a_hop_that_replaces_the_parent_is_missed_if_the_request_began_inside() {
+    let losses: [fn(&mut Rig); 2] = [|rig| rig.lose_pool(0), |rig| rig.hosts[0].forgot_ms = Some(rig.now_ms)];
+    for lose in losses {
+        let mut rig = Rig::new(4);
+        rig.trace = mark_trace_id(rig.trace);
+        lose(&mut rig);
+        rig.run(65_000);
+        rig.visit(1, 70, "");
+        assert_eq!(rig.collect(1, 7100), ["1 spans, ? unanswered, ? unverified, host-0 unverified"]);
+    }
 }

@@ -1,8 +1,6 @@
 //! Who can say "no", and what it costs when one cannot.
 
 use backtrail_coordinator::Settings;
-use std::time::Duration;
-
 use backtrail_model::{ClusterKey, Doubt};
 use backtrail_wire::link::{Losses, ToCoordinator};
 
@@ -14,12 +12,12 @@ fn causes(rig: &Rig) -> Vec<Option<Doubt>> {
 
 #[test]
 fn a_call_that_leaves_the_fleet_is_no_gap_and_no_wait_beyond_the_export_delay() {
-    let mut rig = Rig::new(4);
-    rig.replace_coordinator_with(Settings { export_delay: Duration::ZERO, ..Settings::default() });
-    let entry = rig.begin(0, 0, "");
-    rig.send_call(entry, 1, Via::Outside);
-    rig.end(&[entry], 0);
-    assert_eq!(rig.collect(0, 100), ["1 spans"]);
+    for (mut rig, wait_ms) in [(Rig::new(4).with_no_export_delay(), 100), (Rig::new(4), 5500)] {
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Outside);
+        rig.end(&[entry], 0);
+        assert_eq!(rig.collect(0, wait_ms), ["1 spans"]);
+    }
 }
 
 #[test]

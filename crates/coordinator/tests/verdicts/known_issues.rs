@@ -1,20 +1,9 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
+use backtrail_model::Class;
 use backtrail_model::tier::{Identity, Tier};
 
 use crate::rig::{Rig, Via};
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a late seal")]
-fn known_issue_a_seal_is_late_when_most_hosts_hang() {
-    let mut rig = Rig::new(5);
-    rig.visit(0, 0, "");
-    rig.hosts[1..].iter_mut().for_each(|host| host.is_paused = true);
-    assert!(
-        !rig.collect(0, 10_000).is_empty(),
-        "KNOWN ISSUE: a late seal, since the silence seems to be the coordinator's own"
-    );
-}
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a loss from before")]
@@ -28,22 +17,11 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a new stock SDK")]
-fn known_issue_a_request_that_enters_at_a_new_stock_sdk_is_complete_without_it() {
-    let mut rig = Rig::new(4);
-    rig.visit(0, 70, "");
-    rig.collect(0, 5000);
-    rig.describe(1, |info| info.uncounted = true);
-    rig.loose_span(1, 0, 10);
-    assert!(rig.revise(1, 7100).starts_with("2 spans"));
-    assert_ne!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a new stock SDK passes for a caller outside the fleet");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: an old caller")]
 fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed() {
     let mut rig = Rig::new(4);
-    let caller = rig.begin(0, 0, "");
+    // The request began outside the fleet, so its trace ID has no mark.
+    let caller = rig.begin(0, 69, "");
     rig.send_call(caller, 1, Via::Queue);
     rig.end(&[caller], 0);
     rig.lose_pool(0);
@@ -55,33 +33,16 @@ fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
 fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
-    let mut rig = Rig::new(2);
-    // Host 1 served the entry into a pool that no coordinator heard of, and its message has no trail.
-    rig.visit(0, backtrail_model::trail::mark_span_id(70), "");
-    let verdict = rig.collect(0, 7100).remove(0);
-    assert!(verdict.starts_with("1 spans, ? unanswered"));
-    assert!(verdict.contains("host-1"), "KNOWN ISSUE: a host in no gap, where nothing dates the request");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a long silence")]
-fn known_issue_a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced() {
-    let mut rig = Rig::new(4);
-    rig.kill(2);
-    let silent_since_ms = rig.now_ms;
-    rig.now_ms += 2 * 3_600_000;
-    rig.run(5000);
-    rig.pair(Via::Direct);
-    assert_eq!(rig.collect(0, 400_000), ["2 spans, host-2 unverified"]);
-    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap();
-    (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, rig.now_ms - silent_since_ms);
-    rig.roster_version += 1;
-    rig.replace_coordinator();
-    rig.inherit(&[]);
-    rig.run(5000);
-    rig.start(2);
-    rig.run(5000);
-    assert_eq!(rig.verdicts()[1..], ["2 spans"], "KNOWN ISSUE: a long silence is read back only for its first hour");
+    let mut rig = Rig::new(3);
+    // Host 1 served the entry into a pool that no coordinator heard of. Its message to host 2 has no trail.
+    let caller = rig.begin(2, backtrail_model::trail::mark_span_id(70), "");
+    let callee = rig.call(caller, 0, Via::Direct);
+    rig.end(&[callee, caller], 0);
+    rig.lose_pool(2);
+    assert_eq!(rig.collect(0, 7100).len(), 1);
+    let gaps = format!("{:?}", rig.revisions[0].1.gaps);
+    assert!(gaps.contains("host-2"));
+    assert!(gaps.contains("host-1"), "KNOWN ISSUE: a host in no gap, behind another host's lost pool");
 }
 
 #[test]
@@ -95,18 +56,6 @@ fn known_issue_a_visit_that_has_shed_spans_is_counted_right_after_its_agent_rest
     rig.write_span(job, 100, 0);
     rig.revise(0, 7100);
     assert_eq!(rig.revisions[1].1.headline.spans, 2, "KNOWN ISSUE: span_count leaves out spans that are stored");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a short stall")]
-fn known_issue_a_later_revision_waits_out_a_stall_of_under_two_seconds() {
-    let mut rig = Rig::new(4);
-    let (entry, trail) = rig.pair(Via::Queue);
-    rig.collect(0, 5000);
-    rig.visit(3, entry, &trail);
-    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
-    assert_eq!(rig.revise(3, 3000), "3 spans");
-    assert_eq!(rig.verdicts()[1], "3 spans", "KNOWN ISSUE: a short stall gives a later revision a gap");
 }
 
 #[test]
@@ -152,20 +101,6 @@ fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a second watch")]
-fn known_issue_a_pool_lost_in_the_watch_of_a_revision_that_only_added_a_doubt_gets_a_gap() {
-    let mut rig = Rig::new(4);
-    rig.pair(Via::Queue);
-    rig.collect(0, 35_000);
-    rig.lose_pool(3);
-    rig.run(45_000);
-    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
-    rig.lose_pool(2);
-    rig.run(70_000);
-    assert!(rig.verdicts().len() > 2, "KNOWN ISSUE: a second watch collects late work, but tells of no loss");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
 fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
     let mut rig = Rig::new(8);
@@ -176,4 +111,53 @@ fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
     rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
     rig.run(3000);
     assert_eq!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a new stock SDK")]
+fn known_issue_a_new_stock_sdk_that_is_a_second_receiver_is_missing_from_a_complete_trace() {
+    let mut rig = Rig::new(4);
+    let (entry, _) = rig.pair(Via::Queue);
+    rig.collect(0, 2400);
+    rig.describe(2, |info| info.uncounted = true);
+    rig.loose_span(2, entry, 10);
+    assert!(rig.revise(2, 7100).starts_with("3 spans"));
+    assert_ne!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: a new stock SDK that nothing points to is not waited for");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stripped message")]
+fn known_issue_a_stripped_message_beside_a_database_call_is_complete() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.visit(1, entry, "");
+    let verdict = rig.collect(0, 7100).remove(0);
+    assert!(verdict.starts_with("2 spans"));
+    assert_eq!(verdict, "2 spans", "KNOWN ISSUE: a stripped message may be either call of its span");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an outside parent")]
+fn known_issue_an_outside_parent_that_begins_with_the_mark_is_no_gap() {
+    let mut rig = Rig::new(4);
+    rig.visit(0, 0xb7ac_1234_5678_9abc, "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans"], "KNOWN ISSUE: an outside parent passes for a missing caller");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a manual trigger")]
+fn known_issue_a_manual_trigger_whose_hosts_are_all_silent_is_stored_in_time() {
+    let mut rig = Rig::new(4);
+    rig.visit(1, 0, "");
+    rig.kill(1);
+    rig.fire(0, Class::Manual);
+    rig.run(10_000);
+    let in_time = rig.verdicts();
+    rig.start(1);
+    rig.run(2000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "1 spans");
+    assert!(!in_time.is_empty(), "KNOWN ISSUE: a manual trigger is pending until a host that has the trace is back");
 }

@@ -279,3 +279,34 @@ fn a_caller_inside_the_request_whose_sdk_has_never_exported_is_running() {
     rig.remove(unexported, |_| true);
     assert_eq!(rig.collect(0, 7100), ["2 spans, ? unanswered, host-1 running"]);
 }
+
+#[test]
+fn a_callee_is_found_or_named_though_its_callers_pool_is_lost() {
+    type Fate = fn(&mut Rig, u64);
+    let fates: [(Fate, &str); 3] = [
+        (|_, _| {}, "2 spans, host-1 crashed"),
+        (|rig, _| rig.kill(2), "1 spans, host-1 crashed, host-2 unverified"),
+        (Rig::drop_visit, "1 spans, host-1 crashed, host-2 unverified"),
+    ];
+    for (fate, verdict) in fates {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        let caller = rig.call(entry, 1, Via::Direct);
+        let callee = rig.call(caller, 2, Via::Queue);
+        rig.end(&[callee, caller, entry], 0);
+        rig.lose_pool(1);
+        fate(&mut rig, callee);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
+
+#[test]
+fn a_receiver_that_dropped_its_message_is_named_beside_the_unanswered_call() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    let consumer = rig.call(entry, 1, Via::Queue);
+    rig.end(&[consumer, entry], 0);
+    rig.drop_visit(consumer);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-1 unverified"]);
+    assert_eq!(rig.revisions[0].1.gaps[1].cause, Some(backtrail_model::Doubt::Evicted));
+}

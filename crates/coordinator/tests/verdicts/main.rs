@@ -5,6 +5,7 @@ mod causes;
 mod deadline;
 mod doubts;
 mod duties;
+mod exports;
 mod flow;
 mod headlines;
 mod known_issues;
@@ -235,7 +236,7 @@ fn a_missing_caller_that_no_crumb_names_is_still_declared() {
     rig.kill(0);
     rig.fire(1, Class::Error);
     rig.run(7100);
-    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-0 unverified"]);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, ? unverified, host-0 unverified"]);
 }
 
 #[test]
@@ -263,7 +264,7 @@ fn a_visit_that_begins_after_the_last_call_comes_in_the_next_revision() {
     let consumer = rig.begin(1, entry, &trail);
     rig.end(&[consumer], 0);
     rig.offer(1, OfferReason::Late);
-    rig.run(1300);
+    rig.run(2300);
     assert_eq!(rig.verdicts(), ["1 spans, ? unanswered", "2 spans, host-2 unverified"]);
 }
 

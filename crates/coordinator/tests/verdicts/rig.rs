@@ -94,6 +94,7 @@ pub enum Via {
 pub struct Rig {
     pub core: Coordinator,
     pub now_ms: u64,
+    pub trace: TraceId,
     pub hosts: Vec<Host>,
     pub revisions: Vec<(u64, Seal)>,
     /// Those of other traces, which only an heir reads.
@@ -128,6 +129,7 @@ impl Rig {
         let mut rig = Self {
             core,
             now_ms: 0,
+            trace: TRACE,
             hosts,
             revisions,
             other_seals: Vec::new(),
@@ -151,6 +153,12 @@ impl Rig {
 
     pub fn declaring_all_calls_direct(mut self) -> Self {
         self.replace_coordinator_with(Settings { all_calls_direct: true, ..Settings::default() });
+        self
+    }
+
+    /// A request with an outside parent is then sealed as soon as any other.
+    pub fn with_no_export_delay(mut self) -> Self {
+        self.replace_coordinator_with(Settings { export_delay: Duration::ZERO, ..Settings::default() });
         self
     }
 
@@ -256,7 +264,7 @@ impl Rig {
         write_field(&mut span, 4, Value::Bytes(&parent_span.to_be_bytes()));
         write_field(&mut span, 7, Value::Fixed64(1));
         write_field(&mut span, 8, Value::Fixed64(1 + lasted_ms * 1_000_000));
-        let header = Header { trace: TRACE, visit: LOOSE_VISIT, source: 0, flags: 0 };
+        let header = Header { trace: self.trace, visit: LOOSE_VISIT, source: 0, flags: 0 };
         Record { header, body: Body::Span(&span) }.append_to(&mut record);
         self.append(host, &record);
     }
@@ -285,7 +293,7 @@ impl Rig {
         let (host, records) = self.visits.get_mut(&visit).unwrap();
         *records += u32::from(!matches!(body, Body::Begin { .. } | Body::End { .. }));
         let (host, mut record) = (*host, Vec::new());
-        Record { header: Header { trace: TRACE, visit, source: 0, flags }, body }.append_to(&mut record);
+        Record { header: Header { trace: self.trace, visit, source: 0, flags }, body }.append_to(&mut record);
         self.append(host, &record);
     }
 
@@ -354,7 +362,7 @@ impl Rig {
     }
 
     fn send_offer(&mut self, host: usize, reason: OfferReason, waited_ms: u32) {
-        let offer = Offer { trace: TRACE, reason, waited_ms, crumbs: Default::default() };
+        let offer = Offer { trace: self.trace, reason, waited_ms, crumbs: Default::default() };
         self.send(host, ToCoordinator::Offer(Box::new(offer)));
     }
 
@@ -419,7 +427,7 @@ impl Rig {
     fn answer(&mut self, index: usize, message: ToAgent) {
         let host = &mut self.hosts[index];
         match message {
-            ToAgent::Ask { trace, .. } | ToAgent::Release { trace, .. } if trace != TRACE => {}
+            ToAgent::Ask { trace, .. } | ToAgent::Release { trace, .. } if trace != self.trace => {}
             ToAgent::Ask { ticket, trigger, .. } => {
                 host.asked_as = Some(trigger.class);
                 let (_, asks, sent) = host.stream.filter(|stream| stream.0 == ticket).unwrap_or_default();
@@ -428,14 +436,14 @@ impl Rig {
             }
             ToAgent::RollCall(call) => {
                 let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
-                let ours = asked.position(|one| one == ClusterKey::default().fingerprint(TRACE));
+                let ours = asked.position(|one| one == ClusterKey::default().fingerprint(self.trace));
                 host.rolls_heard += usize::from(ours.is_some());
                 host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
                 let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
                 host.replays_heard += usize::from(is_inherited && !call.is_last_look);
                 host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
                 let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
-                host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(TRACE)));
+                host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(self.trace)));
                 let is_hit = match host.stream {
                     Some((_, _, sent)) => sent < host.records.len(),
                     None => host.has_evicted || !host.records.is_empty(),

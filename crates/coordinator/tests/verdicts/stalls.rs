@@ -182,6 +182,8 @@ fn a_silent_host_that_nothing_names_costs_one_wait_and_then_none() {
     rig.fire_late(0, Class::Error, 8000);
     rig.run(1100);
     assert_eq!(rig.verdicts(), ["2 spans, host-5 unverified"]);
+    // By now its silence is longer than a stall.
+    rig.run(1000);
     rig.visit(2, entry, &trail);
     assert_eq!(rig.revise(2, 200), "3 spans, host-5 unverified");
 }
@@ -270,5 +272,26 @@ fn late_work_is_stored_in_time_beside_a_host_whose_answers_are_far_behind() {
         rig.hosts[5].delay_ms = 0;
         run_hearing(&mut rig, 5, 30_000);
         assert_eq!(rig.verdicts()[2..], [if is_named { "4 spans" } else { "3 spans" }]);
+    }
+}
+
+#[test]
+fn a_later_revision_waits_out_a_stall_of_under_two_seconds() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 5000);
+    rig.visit(3, entry, &trail);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
+    assert_eq!(rig.revise(3, 3000), "3 spans");
+    assert_eq!(rig.verdicts()[1], "3 spans");
+}
+
+#[test]
+fn a_seal_is_on_time_when_most_hosts_hang() {
+    for hosts in [5, 40] {
+        let mut rig = Rig::new(hosts);
+        rig.pair(Via::Direct);
+        rig.hosts[1..].iter_mut().for_each(|host| host.is_paused = true);
+        assert!(rig.collect(0, 8500)[0].starts_with("1 spans, host-1 unreachable"));
     }
 }

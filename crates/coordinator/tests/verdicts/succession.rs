@@ -186,3 +186,23 @@ fn a_host_that_expired_and_is_back_before_the_heir_has_a_roster_is_collected() {
     rig.run(5000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
+
+#[test]
+fn a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced() {
+    let mut rig = Rig::new(4);
+    rig.kill(2);
+    let silent_since_ms = rig.now_ms;
+    rig.now_ms += 2 * 3_600_000;
+    rig.run(5000);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 400_000), ["2 spans, host-2 unverified"]);
+    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap();
+    (entry.departed, entry.may_be_serving, entry.departed_ms_ago) = (true, true, rig.now_ms - silent_since_ms);
+    rig.roster_version += 1;
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(5000);
+    rig.start(2);
+    rig.run(5000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
+}

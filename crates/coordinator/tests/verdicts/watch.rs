@@ -1,5 +1,8 @@
 //! Work that comes during a revision's watch is in a later revision, or that revision says that it may be lost.
 
+use backtrail_model::Doubt;
+use backtrail_wire::link::{Losses, OfferReason, ToCoordinator};
+
 use crate::rig::{Rig, Via};
 
 /// A complete trace whose message can be delivered again.
@@ -147,4 +150,111 @@ fn a_pool_lost_during_the_watch_is_noticed_though_its_host_outstays_both_the_wat
     rig.start(3);
     rig.run(10_000);
     assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+}
+
+#[test]
+fn a_revision_that_only_adds_a_doubt_states_no_more_watch_than_is_kept() {
+    for wait_ms in [10_000, 20_000, 45_000, 55_000] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.run(35_000);
+        rig.lose_pool(3);
+        rig.run(wait_ms);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+        let seal = &rig.revisions[1].1;
+        assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 60_000_000);
+        let is_watched = rig.now_ms * 1000 < seal.watched_until_unix_us;
+        rig.lose_pool(2);
+        rig.run(70_000);
+        assert_eq!(rig.verdicts().pop().unwrap().contains("host-2"), is_watched, "after {wait_ms} ms");
+    }
+}
+
+/// A trace that is stored with no roll call.
+fn closed() -> Rig {
+    let mut rig = Rig::new(4).declaring_all_calls_direct();
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 200), ["2 spans"]);
+    rig
+}
+
+#[test]
+fn a_closed_trace_is_in_doubt_for_a_loss_during_the_watch_on_its_own_hosts_alone() {
+    let losses: [fn(&mut Rig, usize); 2] = [Rig::lose_pool, |rig, host| rig.hosts[host].lost_ms = Some(rig.now_ms)];
+    let doubt = &["2 spans, host-1 unverified"][..];
+    for (host, wait_ms, later) in [(1, 100, doubt), (1, 50_000, doubt), (1, 70_000, &[]), (3, 10_000, &[])] {
+        for (lose, has_heir) in losses.into_iter().flat_map(|lose| [(lose, false), (lose, true)]) {
+            let mut rig = closed();
+            if has_heir {
+                rig = rig.declaring_all_calls_direct();
+                rig.inherit(&[]);
+            }
+            rig.run(wait_ms);
+            lose(&mut rig, host);
+            rig.run(100_000);
+            assert_eq!(rig.verdicts()[1..], *later, "host {host} after {wait_ms} ms, with an heir: {has_heir}");
+        }
+    }
+}
+
+#[test]
+fn a_closed_trace_keeps_the_doubt_of_its_watch_in_later_revisions() {
+    let mut rig = closed();
+    rig.run(10_000);
+    rig.lose_pool(1);
+    rig.run(10_000);
+    rig.visit(0, 0, "");
+    assert_eq!(rig.revise(0, 1000), "3 spans, host-1 unverified");
+}
+
+#[test]
+fn a_closed_trace_names_a_host_that_has_evicted_its_late_work() {
+    let mut rig = closed();
+    rig.evict(1);
+    rig.offer(1, OfferReason::LateAndLost);
+    rig.run(1000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans, host-1 evicted"]);
+}
+
+#[test]
+fn a_pool_lost_during_the_watch_is_noticed_though_its_host_is_silent_when_the_trace_is_judged_again() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.run(10_000);
+    rig.lose_pool(3);
+    rig.run(20);
+    rig.kill(3);
+    rig.run(20_000);
+    rig.start(3);
+    rig.run(100_000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans, host-3 unverified");
+    assert_eq!(rig.revisions.last().unwrap().1.gaps[0].cause, Some(Doubt::Crashed));
+}
+
+#[test]
+fn a_hung_visit_has_crashed_once_its_host_is_rebooted_however_late() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.collect(0, 600_000);
+    rig.lose_pool(1);
+    rig.run(5000);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 running", "2 spans, host-1 crashed"]);
+}
+
+#[test]
+fn a_host_that_leaves_during_the_watch_is_in_doubt_only_if_it_has_dropped_records() {
+    for (has_dropped, revisions) in [(false, 1), (true, 2)] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.run(10_000);
+        let losses = Losses { dropped_at_ms: has_dropped.then_some(rig.now_ms), forgot_at_ms: None };
+        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses });
+        rig.kill(3);
+        rig.roster[3].departed = true;
+        rig.roster_version += 1;
+        rig.run(100_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
+    }
 }

@@ -41,7 +41,7 @@ fn a_host_whose_first_known_pool_is_younger_than_the_request_cannot_say_no() {
 fn a_marked_parent_is_missing_though_the_roster_has_forgotten_its_host() {
     let (mut rig, parent) = (Rig::new(2), mark_span_id(70));
     rig.visit(0, parent, &trail_from("gone", parent));
-    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified"]);
 }
 
 #[test]
@@ -137,13 +137,13 @@ fn a_dialled_host_that_joined_since_is_not_said_to_have_crashed() {
 
 #[test]
 fn a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing() {
-    for (wait_ms, verdict) in [(30_000, "1 spans, ? unanswered, new unverified"), (70_000, "1 spans, ? unanswered")] {
+    for (wait_ms, verdict) in [(30_000, ", new unverified"), (70_000, "")] {
         let mut rig = Rig::new(2);
         rig.run(5000);
         join(&mut rig, "new");
         rig.run(wait_ms);
         rig.visit(0, mark_span_id(70), "");
-        assert_eq!(rig.collect(0, 7100), [verdict]);
+        assert_eq!(rig.collect(0, 7100), [format!("1 spans, ? unanswered, ? unverified{verdict}")]);
     }
 }
 
@@ -219,6 +219,10 @@ fn a_host_in_a_storm_keeps_no_pin_waiting_for_a_new_stock_sdk() {
         rig.send(0, ToCoordinator::Offer(Box::new(offer)));
     }
     assert_eq!(rig.collect(0, 500), ["1 spans, ? unverified"]);
+    rig.visit(2, 0, "");
+    rig.revise(2, 4000);
+    assert!(!rig.verdicts().contains(&"2 spans".into()), "late work does not end the wait");
+    assert_eq!(rig.revise(2, 15_000), "2 spans");
 }
 
 #[test]
@@ -248,4 +252,15 @@ fn what_a_host_has_evicted_as_stored_is_a_gap_only_if_the_store_lacks_it() {
         rig.visit(3, 0, "");
         assert_eq!(rig.collect(3, 8000).last().unwrap(), expected);
     }
+}
+
+#[test]
+fn a_caller_that_nothing_names_may_have_been_lost_before_any_host_joined() {
+    let mut rig = Rig::new(3);
+    rig.lose_pool(2);
+    rig.run(100_000);
+    // Host 1 served the entry into a pool that no coordinator heard of, and its message has no trail.
+    rig.visit(0, mark_span_id(70), "");
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified, host-2 unverified"]);
+    assert!(rig.revisions[0].1.gaps[1].detail.ends_with("before its host joined: host-0, host-1"));
 }

@@ -35,7 +35,11 @@ impl Case<'_> {
             plan.hop == Hop::Direct && plan.timeout_us.is_none() && !plan.stripped && !plan.calls_outside
         };
         let is_brief = self.ended_ms().saturating_sub(self.began_ms()) < LEAST_PATIENCE_MS;
+        // A loss on one of its own hosts during the watch may have taken late work, which a later revision says.
+        let may_lack_late_work =
+            revision.head.revision > 1 && self.places().any(|place| self.harm(place).may_lose(self.began_ms()));
         self.circumstances.all_calls_direct
+            && !may_lack_late_work
             && is_brief
             && !self.is_harmed()
             && self.places().all(|place| is_closed(place) && self.has_all_of(revision, place))

@@ -101,6 +101,7 @@ impl Collector {
             began_by: self.born_at,
             newcomers_since: self.born_at,
             before_birth: Since { lost: self.born_at - 2 * look_back, forgot: self.born_at - look_back },
+            began_inside: false,
             earlier: self.stored.search.as_ref(),
             roll: self.roll.as_ref(),
             all_calls_direct: request.all_calls_direct,

@@ -266,11 +266,15 @@ impl Applications {
 
     fn request(&mut self, now: Time, truth: &mut Truth) -> Option<usize> {
         // Sequential IDs with a time in front, as some SDKs make them.
-        let trace = truth.add_trace(TraceId::from(u128::from(now / SECOND) << 96 | u128::from(self.new_id())));
-        self.plans.push(self.workload.plan(&mut self.rng));
+        let id = TraceId::from(u128::from(now / SECOND) << 96 | u128::from(self.new_id()));
+        let plan = self.workload.plan(&mut self.rng);
+        let is_from_outside = self.rng.random_bool(self.workload.outside);
+        let is_stock = is_from_outside || self.workload.is_loose(plan[0].service);
+        let trace = truth.add_trace(if is_stock { id } else { backtrail_model::trail::mark_trace_id(id) });
+        self.plans.push(plan);
         let mut inbound = Inbound::default();
-        if self.rng.random_bool(self.workload.outside) {
-            inbound.parent_span = self.rng.random::<u64>() >> 1;
+        if is_from_outside {
+            inbound.parent_span = self.rng.random();
             truth.traces[trace].is_from_outside = true;
             if self.rng.random() {
                 let forged: Vec<usize> = (0..3).map(|_| self.rng.random_range(0..self.hosts.len() * 2)).collect();

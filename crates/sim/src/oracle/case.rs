@@ -1,16 +1,16 @@
 //! One revision beside the truth about its request.
 
-use backtrail_model::{Doubt, Gap};
+use backtrail_model::{Doubt, Gap, GapReason};
 
-use super::{Check, Revision, Violation};
-use crate::agenda::{SECOND, Time};
+use super::{Asks, Check, Revision, Violation};
+use crate::agenda::{NEVER, SECOND, Time};
 use crate::application::EXPORT_DELAY;
 use crate::truth::{Call, Trace, Truth, Visit};
 
 /// A coordinator reads the store's roster several times in this time.
 pub const ROSTER_LAG: Time = SECOND;
-/// From the trigger.
-const LONGEST_EXPORT_WAIT: Time = 5 * SECOND;
+/// From the trigger. A partial revision has no gap to say that it could wait no longer.
+pub const LONGEST_EXPORT_WAIT: Time = 5 * SECOND;
 
 pub type Finding = Result<(), Violation>;
 
@@ -19,6 +19,7 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     /// Every revision so far. The last is on trial.
     pub revisions: &'a [Revision],
+    pub asks: &'a Asks,
 }
 
 impl Case<'_> {
@@ -66,14 +67,23 @@ impl Case<'_> {
         self.truth.hosts[host].joined.is_some_and(|joined| joined + ROSTER_LAG < self.revision().as_of)
     }
 
-    /// A stock SDK that has replied to a visit of the revision is given the time for its first export.
+    /// A stock SDK that has replied to a visit of the revision, or that has called one, is given the time for its first export.
     fn awaits_export_until(&self, visit: &Visit) -> Time {
-        let has_replied = |call: &&Call| call.is_reply_plain && self.is_sound(&self.trace.visits[call.visit]);
+        let (trace, gaps) = (self.trace, &self.revision().gaps);
         // A seal that did not wait says so, and cannot know the host.
-        let has_declined =
-            self.revision().gaps.iter().any(|gap| gap.host.is_none() && gap.cause == Some(Doubt::NoCounts));
-        let call = self.trace.call_of(visit).filter(has_replied).filter(|_| !has_declined);
-        call.map_or(0, |call| call.replied.saturating_add(EXPORT_DELAY).min(self.trace.flagged + LONGEST_EXPORT_WAIT))
+        if gaps.iter().any(|gap| gap.host.is_none() && gap.cause == Some(Doubt::NoCounts)) {
+            return 0;
+        }
+        let has_replied = |call: &&Call| call.is_reply_plain && self.is_sound(&trace.visits[call.visit]);
+        let replied = trace.call_of(visit).filter(has_replied).map(|call| call.replied);
+        let is_its_callee = |callee: &&Visit| {
+            let caller = trace.call_of(callee).map(|call| &trace.visits[call.visit]);
+            caller.is_some_and(|caller| std::ptr::eq(caller, visit)) && !callee.loose && self.is_sound(callee)
+        };
+        let called = trace.visits.iter().filter(is_its_callee).map(|callee| callee.ended).max();
+        let is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
+        let latest = if is_partial { trace.flagged + LONGEST_EXPORT_WAIT } else { NEVER };
+        replied.max(called.filter(|_| visit.loose)).map_or(0, |at| at.saturating_add(EXPORT_DELAY).min(latest))
     }
 
     /// The design's three limits of scope. They are the only reasons for which a verdict may pass over a visit.

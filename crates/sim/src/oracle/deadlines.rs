@@ -65,11 +65,11 @@ impl Oracle {
         if let Some(trigger) = triggers.iter().find(|trigger| end.could_travel(trigger, PIN_LIMIT)) {
             self.check_pins(trace, trigger, end);
         }
-        // A trigger with nothing to store waits while a silent host may have it all. One from the API is then refused.
+        // A manual trigger names no host, so with nothing to store it waits while a silent host may have it all.
         let is_due = |trigger: &&Trigger| {
             let (from, to) = (trigger.at, trigger.at + FAILOVER_LIMIT);
             let can_all_answer = !end.truth.hosts.iter().any(|host| host.was_troubled(from, to));
-            (trigger.origin.is_some() && can_all_answer
+            (trigger.origin.is_some() && (can_all_answer || trigger.class != Class::Manual)
                 || trace.visits.iter().any(|visit| end.is_there(visit, from, to)))
                 && end.could_travel(trigger, FAILOVER_LIMIT)
                 && !end.truth.store.touch(from, to)
@@ -130,9 +130,8 @@ impl Oracle {
             !truth.needs_no_roll_call(trace) && truth.hosts.iter().any(|host| host.was_troubled(trace.flagged, sealed));
         let walk = 2 * end.scenario.link_delay * (trace.visits.len() as Time + 4);
         let limit = walk + if is_doubted { DOUBT_LIMIT } else { PROMPT_LIMIT };
-        // A reply with no trail may be from a stock SDK that has yet to export for the first time.
-        let first_export = if trace.calls.iter().any(|call| call.is_reply_plain) { ANNOUNCED_EXPORT_DELAY } else { 0 };
-        let ready = trace.visits.iter().map(|visit| visit.ended + first_export).fold(trigger.at, Time::max);
+        let ends = trace.visits.iter().map(|visit| visit.ended).chain(trace.first_export_due(ANNOUNCED_EXPORT_DELAY));
+        let ready = ends.fold(trigger.at, Time::max);
         if sealed > ready + limit {
             self.report(
                 Check::NeedlessWait,

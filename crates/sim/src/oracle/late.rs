@@ -29,12 +29,12 @@ impl Case<'_> {
         Ok(())
     }
 
-    /// If the first revision's watch covers a visit that a pool was then lost with, the last revision has it or a gap for its host.
+    /// If some revision's watch covers a visit that a pool was then lost with, the last revision has it or a gap for its host.
     pub fn check_late_losses(&self, now: Time, is_up: impl Fn(usize) -> bool) -> Finding {
-        let first = &self.revisions[0];
+        let (first, watched_until) = (&self.revisions[0], self.revision().watched_until);
         let is_untold = |visit: &Visit| {
             let history = &self.truth.hosts[visit.host];
-            (first.as_of..first.watched_until.saturating_sub(SECOND)).contains(&visit.begun)
+            (first.as_of..watched_until.saturating_sub(SECOND)).contains(&visit.begun)
                 && history.joined.is_some_and(|joined| joined + ROSTER_LAG < first.as_of)
                 && (is_up(visit.host) && history.lost_pool(visit.begun, now))
                 && !self.has_every_span(visit)

@@ -74,9 +74,8 @@ impl Oracle {
             RefusalReason::PinSpace => !end.scenario.has_small_pools(),
             RefusalReason::StoreFull => !was_full,
             RefusalReason::TooLarge | RefusalReason::OriginLost => true,
-            RefusalReason::Unreachable => !end.truth.hosts.iter().any(|host| host.was_troubled(0, end.now)),
-            // `Oracle::refuse` judges each trace that is called not found.
-            RefusalReason::LaneFull | RefusalReason::NotFound => false,
+            // `Oracle::refuse` judges each trace that is called not found or unreachable.
+            RefusalReason::LaneFull | RefusalReason::NotFound | RefusalReason::Unreachable => false,
         };
         let check = if counts.fired < fired || counts.fired > fired && !fires_itself || ended > counts.fired {
             Check::Ledger

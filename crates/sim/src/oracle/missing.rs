@@ -84,8 +84,14 @@ impl Case<'_> {
     fn check_declared(&self, place: usize, visit: &Visit) -> Finding {
         let lacks = format!("it lacks some of visit {place} on {}", host_name(visit.host));
         let has_gap = |is_wanted: &dyn Fn(&Gap) -> bool| self.gaps_on(visit.host).any(is_wanted);
+        let shares_a_gap = |gap: &Gap| {
+            let names = gap.detail.rsplit_once(": ").filter(|_| gap.cause == Some(Doubt::Crashed));
+            names.is_some_and(|(_, names)| names.split(", ").any(|name| name == host_name(visit.host)))
+        };
         if self.revision().gaps.is_empty() {
             self.violation(Check::FalseComplete, lacks)
+        } else if self.truth.was_lost_before_joining(visit) && self.revision().gaps.iter().any(shares_a_gap) {
+            Ok(())
         } else if !has_gap(&|_| true) && self.is_in_roster(visit.host) {
             self.violation(Check::HostNotNamed, lacks)
         } else if visit.exported || !self.is_in_scope(visit) {

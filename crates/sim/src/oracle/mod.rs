@@ -15,12 +15,12 @@ use backtrail_api::Fleet;
 use backtrail_model::record::records;
 use backtrail_model::{Class, Gap, Refusal, RefusalReason, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent, ToCoordinator};
-use case::Case;
+use case::{Case, ROSTER_LAG};
 
 use crate::agenda::Time;
-use crate::scenario::Scenario;
+use crate::scenario::{HORIZON, Scenario};
 use crate::store::{Commit, Spans};
-use crate::truth::{Truth, Visit};
+use crate::truth::{HostHistory, Truth, Visit};
 use crate::{UNIX_US, host_place};
 
 /// A way to break a promise.
@@ -103,8 +103,12 @@ pub struct Aftermath<'a> {
     pub open_collections: u64,
 }
 
+/// By host and coordinator: when each ask for a piece was sent, in order.
+type Asks = BTreeMap<(usize, usize), Vec<Time>>;
+
 #[derive(Default)]
 pub struct Oracle {
+    asks: Asks,
     pub revisions: BTreeMap<TraceId, Vec<Revision>>,
     /// When each host first had each trace pinned.
     pub pinned: BTreeMap<(TraceId, usize), Time>,
@@ -135,21 +139,25 @@ impl Oracle {
     /// A refusal on its way to the store.
     pub fn refuse(&mut self, refusal: &Refusal, truth: &Truth, now: Time) {
         self.refused.insert(refusal.trace);
-        let Some(trace) = truth.trace(refusal.trace).filter(|_| refusal.reason == RefusalReason::NotFound) else {
-            return;
-        };
+        let Some(trace) = truth.trace(refusal.trace) else { return };
+        // The trigger is pending for a horizon, and the host must still be silent then.
+        let is_silent = |host: &HostHistory| host.was_troubled(now.min(trace.flagged + HORIZON - ROSTER_LAG), now);
+        if refusal.reason == RefusalReason::Unreachable && !truth.hosts.iter().any(is_silent) {
+            self.report(Check::NeedlessRefusal, refusal.trace, "it was called unreachable, and no host is silent");
+        }
         let is_held = |visit: &Visit| {
             visit.turned_up() < trace.flagged
                 && truth.hosts[visit.host].joined.is_some_and(|joined| joined < trace.flagged)
                 && truth.is_held(visit, now)
         };
-        if trace.visits.iter().any(is_held) {
+        if refusal.reason == RefusalReason::NotFound && trace.visits.iter().any(is_held) {
             self.report(Check::NeedlessRefusal, refusal.trace, "it was called not found, and a host holds it");
         }
     }
 
-    pub fn sent_down(&mut self, message: &ToAgent) {
+    pub fn sent_down(&mut self, message: &ToAgent, host: usize, coordinator: usize, now: Time) {
         match *message {
+            ToAgent::Ask { .. } => self.asks.entry((host, coordinator)).or_default().push(now),
             ToAgent::Release { trace, outcome: Outcome::Refused { reason, .. }, .. } => {
                 self.refused.insert(trace);
                 self.store_was_full.extend((reason == RefusalReason::StoreFull).then_some(trace));
@@ -185,7 +193,7 @@ impl Oracle {
             spans,
             gaps: seal.gaps.clone(),
         });
-        let case = Case { truth, trace, revisions };
+        let case = Case { truth, trace, revisions, asks: &self.asks };
         match case.check_contents() {
             Ok(()) => {
                 let findings =
@@ -205,7 +213,7 @@ impl Oracle {
             // A full store refuses a later revision as it does a first one, and counts that.
             if let Some(revisions) = self.revisions.get(&trace.id).filter(|_| !self.store_was_full.contains(&trace.id))
             {
-                let case = Case { truth: end.truth, trace, revisions };
+                let case = Case { truth: end.truth, trace, revisions, asks: &self.asks };
                 let late_work = case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up));
                 let late_work = late_work.and(case.check_late_losses(end.now, is_up));
                 let class = if self.refused.contains(&trace.id) { Ok(()) } else { case.check_class(is_up) };

@@ -3,10 +3,10 @@
 
 use backtrail_model::{Doubt, Gap, GapReason};
 
-use super::case::{Case, Finding, ROSTER_LAG, describe};
+use super::case::{Case, Finding, LONGEST_EXPORT_WAIT, ROSTER_LAG, describe};
 use super::{Check, Revision};
 use crate::agenda::{MS, NEVER, SECOND, Time};
-use crate::application::EXPORT_DELAY;
+use crate::application::{ANNOUNCED_EXPORT_DELAY, EXPORT_DELAY};
 use crate::host_place;
 use crate::scenario::HORIZON;
 use crate::truth::{Call, Visit};
@@ -17,7 +17,10 @@ const STALL: Time = 2 * SECOND;
 const TIME_TO_WAIT: Time = 6 * SECOND;
 /// Hosts share no clock, so on healthy links a loss this shortly before a request may seem to be during it.
 const DATING_ERROR: Time = 500 * MS;
-const STORM_TRACES: usize = 50;
+/// The fewest asks in one second that can pass for a host's storm of 250 traces a second, which is measured over less.
+const STORM_ASKS: usize = 90;
+/// The hosts that began the fleet joined within this time of the first.
+const FOUNDING: Time = SECOND;
 
 impl Case<'_> {
     pub fn check_reasons(&self) -> Finding {
@@ -36,6 +39,9 @@ impl Case<'_> {
                 && self.truth.is_held(visit, sealed)
                 && self.is_in_roster(visit.host)
                 && !self.truth.hosts[visit.host].was_cut_from(sealer, self.trace.begun(), sealed)
+                // A drop during the watch may have taken late work.
+                && (self.revisions.len() == 1
+                    || !self.truth.hosts[visit.host].drops_noticed.touch(self.trace.begun(), sealed))
         };
         if !gaps.is_empty() && self.truth.needs_no_roll_call(self.trace) && self.trace.visits.iter().all(is_unharmed) {
             return self.violation(Check::NeedlessGap, "its edges are closed and its hosts unharmed");
@@ -72,8 +78,8 @@ impl Case<'_> {
             GapReason::Unreachable => has_anonymous_part,
             GapReason::Unverified => {
                 has_anonymous_part
-                    || self.trace.calls.iter().any(|call| call.is_reply_plain) && self.is_amid_storm()
-                    || self.trace.has_doubles(|_| true)
+                    || self.could_not_wait_for_export()
+                    || self.trace.has_doubles(|call| call.replied >= self.revision().as_of)
                     || self.trace.visits.iter().any(|visit| !self.is_sound(visit))
             }
             GapReason::Crashed => self.trace.visits.iter().any(|visit| self.has_crashed(visit)),
@@ -82,9 +88,28 @@ impl Case<'_> {
         }
     }
 
-    /// Whether so many requests were flagged that a seal may decline to wait for a new stock SDK.
+    /// Whether the first export of a new stock SDK would have come after the seal, which had no time or no room to wait.
+    fn could_not_wait_for_export(&self) -> bool {
+        let (trace, sealed) = (self.trace, self.revision().sealed);
+        let Some(due) = trace.first_export_due(ANNOUNCED_EXPORT_DELAY) else { return false };
+        // An agent dates a record by when it read it, a slow link blurs that date, and a later revision dates the stored
+        // records by the last seal.
+        let is_late = |visit: &Visit| self.truth.hosts[visit.host].was_troubled(visit.begun, sealed);
+        let read = trace.visits.iter().any(is_late).then_some(sealed).into_iter();
+        let stored = self.revisions.iter().rev().nth(1).filter(|base| !base.gaps.is_empty()).map(|base| base.sealed);
+        let exported = read.chain(stored).map(|at| at.saturating_add(ANNOUNCED_EXPORT_DELAY)).fold(due, Time::max);
+        exported.saturating_add(DATING_ERROR) > self.revision().as_of
+            && (exported > self.trace.flagged + LONGEST_EXPORT_WAIT || self.is_amid_storm())
+    }
+
+    /// Whether a coordinator that sealed the trace had a storm of asks for one of its hosts meanwhile.
     fn is_amid_storm(&self) -> bool {
-        self.truth.traces.iter().filter(|other| other.flagged <= self.revision().sealed).count() >= STORM_TRACES
+        let during = self.trace.flagged.saturating_sub(2 * SECOND)..=self.revision().sealed;
+        let is_storm =
+            |asks: &[Time]| during.contains(&asks[STORM_ASKS - 1]) && asks[STORM_ASKS - 1] - asks[0] <= SECOND;
+        let sealers = self.revisions.iter().map(|revision| revision.sealer);
+        let links = sealers.flat_map(|sealer| self.trace.visits.iter().map(move |visit| (visit.host, sealer)));
+        links.filter_map(|link| self.asks.get(&link)).any(|asks| asks.windows(STORM_ASKS).any(is_storm))
     }
 
     /// Whether the revision lacks a visit that called another.
@@ -160,14 +185,19 @@ impl Case<'_> {
     }
 
     /// Nothing can show that a host's first known pool is its first. That matters if the host joined after the request began,
-    /// if nothing dates the request, or if a trail names another pool of it.
+    /// if it is a newcomer and nothing dates the request, or if a trail names another pool of it.
     fn may_have_had_an_unknown_pool(&self, host: usize) -> bool {
-        let joined = self.truth.hosts[host].joined.unwrap_or(NEVER);
-        joined >= self.earliest_possible_start(host) || self.trace.forged.contains(&host)
+        let (trace, joined) = (self.trace, self.truth.hosts[host].joined.unwrap_or(NEVER));
+        let founded = self.truth.hosts.iter().filter_map(|host| host.joined).min().unwrap_or(0) + FOUNDING;
+        let newcomers_since = trace.begun().saturating_sub(HORIZON + EXPORT_DELAY).max(founded);
+        let is_undated = !self.is_dated();
+        joined.saturating_add(self.dating_error(host)) >= trace.begun()
+            || (is_undated && joined >= newcomers_since)
+            || trace.forged.contains(&host)
     }
 
-    /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
-    fn earliest_possible_start(&self, host: usize) -> Time {
+    /// Whether the revision surely has the request's first record, and a date for it.
+    fn is_dated(&self) -> bool {
         let (truth, trace, sealed) = (self.truth, self.trace, self.revision().sealed);
         // A visit whose caller is missing looks like an entry whose parent is outside.
         let is_at_hand = |visit: &Visit| {
@@ -176,13 +206,17 @@ impl Case<'_> {
                 && self.is_in_roster(visit.host)
                 && !truth.hosts[visit.host].was_cut_from(self.revision().sealer, trace.flagged, sealed)
         };
-        let is_dated = !trace.is_from_outside && self.shows(&trace.visits[0]) && trace.visits.iter().all(is_at_hand);
+        !trace.is_from_outside && self.is_sound(&trace.visits[0]) && trace.visits.iter().all(is_at_hand)
+    }
+
+    /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
+    fn earliest_possible_start(&self, host: usize) -> Time {
         // If the entry itself may be missing, or came through an exporter, the request may be of any age.
-        if !trace.visits.first().is_some_and(|entry| self.is_sound(entry) && !entry.loose) {
+        if !self.trace.visits.first().is_some_and(|entry| self.is_sound(entry) && !entry.loose) {
             return 0;
         }
-        let lookback = if is_dated { 0 } else { HORIZON + EXPORT_DELAY - DATING_ERROR };
-        trace.begun().saturating_sub(lookback + self.dating_error(host))
+        let lookback = if self.is_dated() { 0 } else { HORIZON + EXPORT_DELAY - DATING_ERROR };
+        self.trace.begun().saturating_sub(lookback + self.dating_error(host))
     }
 
     /// An age is as uncertain as the message that carried it was slow.

@@ -178,6 +178,17 @@ impl Trace {
         visit.call.map(|call| &self.calls[call])
     }
 
+    /// When a new stock SDK would have exported, if the request has a reply with no trail or an unmarked parent. A host
+    /// dates its records only by the newest of the trace.
+    pub fn first_export_due(&self, export_delay: Time) -> Option<Time> {
+        let callers = self.calls.iter().filter(|call| call.is_reply_plain).map(|call| &self.visits[call.visit]);
+        let is_stocks = |visit: &&Visit| self.call_of(visit).is_some_and(|call| self.visits[call.visit].loose);
+        let callees = self.visits.iter().filter(is_stocks).chain(self.visits.first().filter(|_| self.is_from_outside));
+        let hosts = callers.chain(callees).map(|visit| visit.host);
+        let ended = hosts.flat_map(|host| self.visits_on(host)).map(Visit::handed_over).max();
+        ended.map(|ended| ended.saturating_add(export_delay))
+    }
+
     /// Whether a visit without a trail may pass for the receiver of a chosen call, or of another from the same span whose
     /// reply had no trail.
     pub fn has_doubles(&self, is_chosen: impl Fn(&Call) -> bool) -> bool {

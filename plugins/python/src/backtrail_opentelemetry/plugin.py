@@ -1,4 +1,4 @@
-"""The hooks into the SDK: its sampler, its span IDs, its exporters, and the W3C propagator."""
+"""The hooks into the SDK: its sampler, its IDs, its exporters, and the W3C propagator."""
 
 import os
 from collections.abc import Callable
@@ -8,6 +8,7 @@ from typing import Any
 from opentelemetry.context import Context, set_value
 from opentelemetry.propagators.textmap import Setter, default_setter
 from opentelemetry.sdk.trace import ReadableSpan, Span, TracerProvider, sampling
+from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
 from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
@@ -54,6 +55,14 @@ def _mark_span_ids(provider: TracerProvider) -> None:
     """Patches the generator that the provider's tracers share."""
     stock_generate, mark = provider.id_generator.generate_span_id, trail.SPAN_ID_MARK << 48
     provider.id_generator.generate_span_id = lambda: mark | stock_generate() % 2**48  # type: ignore[method-assign]
+
+
+def _mark_trace_ids(provider: TracerProvider) -> None:
+    """Likewise, unless the application has a generator of its own, whose trace IDs may mean something."""
+    generator, mark = provider.id_generator, trail.TRACE_ID_MARK << 64
+    if type(generator) is RandomIdGenerator:
+        stock_generate, rest = generator.generate_trace_id, ~(0xFFFFFFFF << 64)
+        generator.generate_trace_id = lambda: mark | stock_generate() & rest  # type: ignore[method-assign]
 
 
 def _skip_copies(provider: TracerProvider, address: str) -> None:
@@ -123,6 +132,7 @@ def install(provider: TracerProvider) -> Processor:
     os.register_at_fork(after_in_child=processor.after_fork)
     _record_all(provider)
     _mark_span_ids(provider)
+    _mark_trace_ids(provider)
     _patch_w3c_propagator(processor)
     _watch_garbage(processor)
     servers.install(processor)

@@ -18,6 +18,8 @@ KEY = re.compile(r"[0-9a-f]{32}")
 
 #: The first 16 bits of every span ID, which show a parent to be inside the fleet when its trail has been stripped.
 SPAN_ID_MARK = 0xB7AC
+#: Bytes 4 to 7 of a trace ID, which show that the request began inside the fleet when its parent ID has been replaced.
+TRACE_ID_MARK = 0xB7ACB7AC
 
 _MAX_OTHER_CRUMBS = 7
 #: A call has one fewer than a reply, which leaves room for the signature.

@@ -1,0 +1,63 @@
+//! The wait for a stock SDK that has never exported, which its host therefore knows nothing of.
+//!
+//! Such an SDK may have sent a reply with no trail, or have made a missing parent span that has no mark. Only a roll call
+//! after its first export can rule it out. A seal that cannot wait for that says so, and a later revision settles it.
+
+use backtrail_model::{Gap, GapReason};
+use backtrail_proof::{FRESH, Obligation, Verdict};
+
+use super::Common;
+use super::collection::Collection;
+use crate::time::{LONG_AGO, Time, millis};
+
+/// Stored gaps are known by this text, so it must not change.
+pub(super) const FIRST_EXPORT: &str =
+    "a stock SDK that has never exported may have had a part, and the seal could not wait for it";
+/// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
+const MARGIN: Time = millis(400);
+
+pub(super) fn awaits_export(gap: &Gap) -> bool {
+    gap.detail == FIRST_EXPORT
+}
+
+/// One sixth of the export delay is slack: the default allows 6 s for SDKs that hold a span for 5.
+fn least_delay(common: &Common) -> Time {
+    common.settings.export_delay.as_micros() as Time * 5 / 6
+}
+
+impl Collection {
+    /// By when such an SDK had ended a span of the request, unless a stored revision has ruled one out.
+    fn stock_span_ended_by(&self, verdict: &Verdict, common: &Common) -> Option<Time> {
+        let gaps = self.stored_gaps();
+        let was_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
+        let is_unsettled = was_partial || gaps.iter().any(awaits_export);
+        let stored_at = self.base.as_ref().filter(|_| is_unsettled).map(|base| base.changed_at);
+        let replied_at = verdict.plain_reply_layer.and_then(|layer| match layer {
+            FRESH => self.plain_reply_at.max(stored_at),
+            _ => stored_at,
+        });
+        // A caller's span ends just after the visit that it called.
+        let returned_at = |&id| {
+            let stream = common.fleet.find(id).and_then(|index| self.walk.get(index));
+            let may_be_new = was_partial || !self.has_stored_piece_of(id);
+            stream.filter(|_| may_be_new).and_then(|stream| stream.newest_at).max(stored_at)
+        };
+        let ended_by = verdict.called_by_strangers.iter().map(returned_at).fold(replied_at, Option::max);
+        ended_by.filter(|_| !common.settings.export_delay.is_zero())
+    }
+
+    /// Until when the seal waits before the roll call that is to rule such an SDK out.
+    pub(super) fn export_wait_ends(&self, verdict: &Verdict, last_call: Time, common: &Common) -> Time {
+        let Some(ended_by) = self.stock_span_ended_by(verdict, common).filter(|_| !self.skips_export_wait) else {
+            return LONG_AGO;
+        };
+        let latest = (ended_by + least_delay(common)).clamp(last_call - MARGIN, last_call);
+        (ended_by + common.settings.export_delay.as_micros() as Time).min(latest)
+    }
+
+    /// What the trace owes if its search ended too soon for that.
+    pub(super) fn first_export_owed(&self, verdict: &Verdict, common: &Common) -> Option<Obligation> {
+        let exported_by = self.stock_span_ended_by(verdict, common)? + least_delay(common);
+        (verdict.search.as_ref()?.until < exported_by).then_some(Obligation::FirstExport)
+    }
+}

@@ -1,0 +1,15 @@
+# A trace was `complete` without a caller that was lost long before
+
+**Found by** a review, on processes. A broker replaced a message's parent ID and dropped its trail. The sender's host lost its pool 65 s before the consumer began, or had forgotten the visit 15 s before.
+
+**Cause.** The consumer's records were those of a request from outside, for which a host's "no" need reach back only 60 s or 10 s.
+
+**Fix.** Such a hop keeps only the trace ID, so that now carries the evidence. The Rust SDK and the plug-ins put `b7acb7ac` into the IDs that they make. A marked trace with no root lacks a caller inside the fleet:
+it has an `unanswered` gap, and every loss counts. The mark is in bytes 4 to 7, which leaves the random end that W3C asks for and the start by which people know a trace. An application's own generator is left alone,
+since its IDs may be request IDs or 64 bits long.
+
+**Tests.** `an_old_caller_behind_a_hop_that_replaces_the_parent_is_missed_if_the_request_began_inside`, and one for the mark in each SDK.
+
+**Not chosen.** Counting every loss for every outside parent would leave none `complete` once any host had evicted anything.
+
+**Cost.** Trace IDs have 96 random bits. A request that began outside is [still open](verdicts-still-open.md).
