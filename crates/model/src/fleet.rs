@@ -48,6 +48,8 @@ pub struct RosterEntry {
     pub may_be_serving: bool,
     /// It left in order, and told a coordinator what it held.
     pub has_said_goodbye: bool,
+    /// So did each of its earlier pools, as far back as a watch can matter.
+    pub follows_goodbye: bool,
 }
 
 impl RosterEntry {

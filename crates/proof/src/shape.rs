@@ -117,6 +117,12 @@ impl<'a> Shape<'a> {
                 (*left, edge.is_matched) = (*left - 1, true);
             }
         }
+        // The receiver that may have been a receipted message's may still be that of another call of its span.
+        for siblings in self.edges.chunk_by_mut(|a, b| a.id.span == b.id.span) {
+            let guesses = siblings.iter().filter(|edge| edge.is_ambiguous).count();
+            let open = siblings.iter_mut().filter(|edge| !edge.is_matched && edge.call.reply.is_none());
+            open.take(guesses).for_each(|edge| edge.is_ambiguous = true);
+        }
     }
 
     /// The visits that began after an earlier one on their host had ended. Each has that visit's ID as its parent.
@@ -215,7 +221,7 @@ impl<'a> Shape<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::facts::FRESH;
+    use crate::facts::{FRESH, Reply};
 
     const CONSUMER: HostId = HostId(2);
 
@@ -268,6 +274,30 @@ mod tests {
     #[should_panic(expected = "KNOWN ISSUE: two links")]
     fn known_issue_two_links_to_one_message_do_not_answer_for_a_second() {
         assert_eq!(matched(&[(7, None), (7, None)]), [1], "KNOWN ISSUE: two links with no trail are matched by count");
+    }
+
+    #[test]
+    fn a_receipt_for_the_message_that_may_have_had_a_consumer_leaves_that_doubt_to_another() {
+        let visit = VisitId { host: HostId(1), id: 1 };
+        let call = |number| {
+            let reply = (number == 3).then_some(Reply { has_trail: false, replier: None, is_direct: false });
+            Call {
+                visit,
+                number,
+                layer: FRESH,
+                sent: Some(Sent { span: 7, is_message: number < 3, target: None }),
+                reply,
+            }
+        };
+        let consumer = |id, call, is_receipt| {
+            let begin = Some(Begin { parent_span: 7, call, caller: None, is_receipt });
+            Visit { begin, end: Some(0), ..Visit::new(VisitId { host: CONSUMER, id }) }
+        };
+        for named in [None, Some(CallId { span: 7, number: 1 })] {
+            let visits = [consumer(1, None, false), consumer(2, named, true)].into();
+            let facts = Facts { visits, calls: [1, 2, 3].map(call).into(), marks: Vec::new() };
+            assert!(Shape::of(&facts).edges.iter().all(|edge| edge.is_matched || edge.is_ambiguous), "{named:?}");
+        }
     }
 
     #[test]

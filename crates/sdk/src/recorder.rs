@@ -91,7 +91,8 @@ impl Recorder {
         }
     }
 
-    /// Flags a trace, during a visit or after it. False if the trigger was refused, which the agent then counts.
+    /// Flags a trace, during a visit or after it. For a request that this host did not serve, give [`Class::Manual`]. False
+    /// if the trigger was refused, which the agent then counts.
     pub fn trigger(&self, trace: TraceId, class: Class, reason: Reason<'_>) -> bool {
         self.trigger_with_related(trace, class, reason, &[])
     }

@@ -96,6 +96,8 @@ pub(crate) struct Host {
     /// stored one.
     pub(super) pongs_wanted: usize,
     pub departure: Option<Departure>,
+    /// A pool whose predecessor said goodbye, and the latest that an earlier one can have been lost without.
+    pub(super) after_goodbye: Option<(Epoch, Option<Time>)>,
     /// When it was last heard before it expired, until the traces of that time have been read back.
     pub(super) silent_since: Option<Time>,
     /// The store's roster has `info`.
@@ -197,8 +199,15 @@ impl Host {
     pub(super) fn lose(&mut self, epoch: Epoch) {
         if epoch != self.info.epoch && !self.lost_epochs.contains(&epoch) {
             self.lost_epochs.push(epoch);
+            self.after_goodbye = None;
             self.lost_epochs.drain(..self.lost_epochs.len().saturating_sub(LOST_EPOCHS_KEPT));
         }
+    }
+
+    /// No earlier than it last lost a pool that may have had late work. One that says goodbye has handed that over.
+    pub(super) fn crashed_at(&self, now: Time) -> Option<Time> {
+        let after_goodbye = self.after_goodbye.filter(|&(epoch, _)| epoch == self.info.epoch);
+        after_goodbye.map_or_else(|| self.pool_lost_at(now), |(_, earlier)| earlier)
     }
 
     /// No earlier than it last lost a pool.

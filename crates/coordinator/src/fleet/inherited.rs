@@ -237,7 +237,7 @@ impl Inherited {
     /// Puts in doubt those of the batches whose watch began before the host's latest loss.
     fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) {
         let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
-        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.pool_lost_at(now))) else { return };
+        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.crashed_at(now))) else { return };
         // A batch's time is rounded up to a second.
         let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
         let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));

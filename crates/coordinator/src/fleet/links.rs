@@ -91,7 +91,7 @@ impl Links {
             }
         };
         if known.is_some() {
-            fleet.hello(index, hello);
+            fleet.hello(index, hello, now);
             return None;
         }
         if let Some(former) = fleet[index].link.as_ref().map(|link| link.id) {
@@ -108,7 +108,7 @@ impl Links {
         self.hosts.insert(id, index);
         self.has_news = true;
         (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);
-        fleet.hello(index, hello);
+        fleet.hello(index, hello, now);
         rounds.catch_up(fleet, index, now);
         if fleet.listening_since > now && fleet.is_gathered() {
             fleet.listening_since = now;

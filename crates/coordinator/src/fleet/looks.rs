@@ -116,7 +116,7 @@ impl Rounds {
 
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
-        let pool_lost_at = host.pool_lost_at(now);
+        let pool_lost_at = host.crashed_at(now);
         let Host { watching, clock, .. } = host;
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;

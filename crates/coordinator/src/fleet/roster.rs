@@ -36,17 +36,21 @@ impl Fleet {
     }
 
     /// Takes a registration from the host itself.
-    pub(super) fn hello(&mut self, index: HostIndex, hello: Hello) {
+    pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Time) {
         let Hello { info, pool_made_at_ms, horizon_ms, stock_services, .. } = hello;
         let host = &mut self[index];
         host.is_registered &= host.info == info && host.departure.is_none();
-        (host.departure, host.is_forgotten) = (None, false);
+        let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);
+        let after_goodbye =
+            (has_said_goodbye && host.info.epoch != info.epoch).then(|| (info.epoch, host.crashed_at(now)));
+        host.is_forgotten = false;
         (host.pool_made_at_ms, host.stock_services) = (pool_made_at_ms, stock_services);
         host.horizon = Some(millis(horizon_ms));
         let (is_new_pool, former) = (host.info.epoch != info.epoch, host.info.clone());
         let is_in_doubt = is_new_pool || host.pongs_wanted > 0;
         host.has_told_of_exporters = info.uncounted || (host.has_told_of_exporters && !is_new_pool);
         self.describe(index, info);
+        self[index].after_goodbye = after_goodbye.or(self[index].after_goodbye);
         self.pass_on_exporters(index, &former);
         if is_in_doubt {
             self.challenge(index);
@@ -151,6 +155,9 @@ impl Fleet {
         }
         let lost = entry.lost_epochs.into_iter().chain((!is_ours_lost).then_some(stored_epoch));
         lost.for_each(|epoch| self[index].lose(epoch));
+        if entry.follows_goodbye && self[index].info.epoch == stored_epoch {
+            self[index].after_goodbye = Some((stored_epoch, None));
+        }
         if is_replaced || self[index].info.epoch == stored_epoch {
             self.challenge(index);
         }

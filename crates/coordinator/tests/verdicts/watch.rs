@@ -258,3 +258,32 @@ fn a_host_that_leaves_during_the_watch_is_in_doubt_only_if_it_has_dropped_record
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
     }
 }
+
+#[test]
+fn a_pool_that_said_goodbye_has_lost_no_late_work() {
+    for (has_crashed_before, revisions) in [(false, 1), (true, 2)] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        if has_crashed_before {
+            rig.lose_pool(3);
+        }
+        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+        rig.lose_pool(3);
+        rig.run(100_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
+    }
+}
+
+#[test]
+fn an_heir_learns_from_the_roster_that_a_pool_said_goodbye() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+    rig.lose_pool(3);
+    rig.run(5000);
+    rig.roster.iter_mut().for_each(|entry| entry.follows_goodbye = entry.info.name == "host-3");
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(100_000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}

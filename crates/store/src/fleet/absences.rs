@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use backtrail_model::HostId;
+use backtrail_api::Stretch;
+use backtrail_model::{Epoch, HostId};
 
 use super::{EXPIRE_MS, Fleet, Host};
 
@@ -57,15 +58,18 @@ impl Fleet {
         self.synced_unix_ms.saturating_sub(INHERITED_MS + stood_still_ms)
     }
 
+    /// For each pool that the host has lately lost with no goodbye, the time since its last report.
+    pub(super) fn recent_losses(&self, host: &Host) -> impl Iterator<Item = Stretch> {
+        let unknown = |(epoch, _): &(Epoch, _)| self.books.unknown((HostId::of(&host.info.name), *epoch));
+        host.lost.iter().filter_map(unknown).filter(|stretch| stretch.to_unix_ms >= self.inherited_since_unix_ms())
+    }
+
     /// The hosts that are away or lately were, each with the time of day since when.
     pub(super) fn away_since_unix_ms(&self) -> Vec<(HostId, u64)> {
-        let oldest_ms = self.inherited_since_unix_ms();
         let since = |(&id, host): (&HostId, &Host)| {
             let returned = self.absences.returns.range((id, 0)..=(id, u64::MAX)).map(|(_, &since_ms)| since_ms);
             let away = host.is_away(self.clock_ms).then(|| host.heard_unix_ms(self.clock_ms, self.synced_unix_ms));
-            let lost = host.lost.iter().filter_map(|(epoch, _)| self.books.unknown((id, *epoch)));
-            let lost =
-                lost.filter(|stretch| stretch.to_unix_ms >= oldest_ms).filter_map(|stretch| stretch.from_unix_ms);
+            let lost = self.recent_losses(host).filter_map(|stretch| stretch.from_unix_ms);
             Some((id, lost.chain(returned).chain(away).min()?))
         };
         self.hosts.iter().filter_map(since).collect()
@@ -74,7 +78,7 @@ impl Fleet {
 
 #[cfg(test)]
 mod tests {
-    use backtrail_model::{Epoch, HostInfo};
+    use backtrail_model::HostInfo;
     use backtrail_wire::store::Sync;
 
     use super::*;
@@ -96,6 +100,20 @@ mod tests {
         assert_eq!(fleet.inherited_since_unix_ms(), START_MS + 1_010_000 - INHERITED_MS);
         run(fleet, 5010..6001, &[]);
         assert_eq!(fleet.inherited_since_unix_ms(), START_MS + 6_000_000 - INHERITED_MS);
+    }
+
+    #[test]
+    fn the_roster_tells_a_goodbye_from_a_lost_pool() {
+        let fleet = &mut Fleet::default();
+        let flags = |fleet: &Fleet| fleet.roster().iter().map(|it| (it.has_said_goodbye, it.follows_goodbye)).next();
+        run(fleet, 0..1, &[("host", 1)]);
+        fleet.sync(&Sync { departed: vec![HostId::of("host")], ..Sync::default() }, START_MS);
+        assert_eq!(flags(fleet), Some((true, false)));
+        run(fleet, 1..2, &[("host", 2)]);
+        assert_eq!(flags(fleet), Some((false, true)));
+        run(fleet, 2..3, &[("host", 3)]);
+        fleet.remove_host(HostId::of("host"), START_MS + 3000);
+        assert_eq!(flags(fleet), Some((false, false)));
     }
 
     #[test]

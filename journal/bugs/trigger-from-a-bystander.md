@@ -1,0 +1,9 @@
+# An error trigger from a host with no part in the request gave that host a gap
+
+**Found by** a tester of the core. A monitor called `recorder.trigger(id, Class::Error, ..)` for other hosts' requests. Where its own host had a stock SDK or had evicted anything, the trace listed that host as `running` or `evicted`.
+
+**Cause.** An error or slow trigger is taken as proof that its host served the request. The SDK's words were "during a visit or after it", and did not say what else to use.
+
+**What was done.** The manual and the method's comment now say to use `Class::Manual` for another host's request, which makes no such claim. The code is unchanged, and no test was added.
+
+**Why.** The agent cannot tell a bystander from a host that has evicted and forgotten the visit. Without the claim, the second would have its real failure refused as `not_found`, or lose the gap that names it.
