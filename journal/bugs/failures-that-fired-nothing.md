@@ -13,3 +13,6 @@ did not find it, and Jaeger's API marked no span. A Rust service's trigger for H
 
 **Cost, and what is left.** Packing scans a span again if it has a status, an event or a status key. The filters of traces that were stored before lack the term, so
 `error=true` finds those only by their status.
+
+**A callee's reset.** A Node handler that destroyed its socket with its own call's `ECONNRESET` was taken for a client that had left. Node makes that error up, so it names no system call, and now fails the request:
+`a response that is broken off with its callee's reset has failed`. A callee's reset that the kernel reported still looks like the client's.

@@ -17,3 +17,7 @@ a mapping marked `MADV_DONTFORK` keeps. A trigger also makes the child leave, si
 **Tests.** `a_child_that_records_nothing_does_not_hide_its_parents_end_and_can_still_fire` and `a_forked_child_has_its_own_ids_and_its_death_is_seen` in `crates/sdk/tests/fork.rs`.
 
 **Cost.** Each child that records has a ring, and its first visit makes system calls.
+
+**Python, afterwards.** A tester of the fixes killed a process that had forked through C, where no at-fork hook runs. Its child kept the spool's socket and lock, and nothing fired while that lived.
+The agent now also asks whether the socket's maker still exists, at one system call for each spool and drain. An agent in another PID namespace cannot, and there the request fires `still_open`.
+Test: `a_death_is_seen_though_a_forked_child_keeps_the_socket`.

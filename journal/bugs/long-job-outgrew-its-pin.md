@@ -12,3 +12,5 @@ counts in the stored records that the host has shed. Spans from an evicting host
 
 **What is left.** An agent that restarts, or has shed every stored record, sends no repeats. Its spans are then stored, but `span_count` stays too low:
 `known_issue_a_visit_that_has_shed_spans_is_counted_right_after_its_agent_restarts`.
+The count needs to know which records of the stream are stored. Spans of a visit have no identity in a proof, to keep it small, and a restart rebuilds a pin's parts, so the saved place would mean nothing.
+Saving a place that survives both a restart and the carrying of blocks would do. That changes the pool's format, and was not tried.

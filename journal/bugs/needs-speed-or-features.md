@@ -5,8 +5,7 @@ expected to fail, and its name begins with `known_issue_`.
 
 | Bug | Cause | The test's name goes on |
 | --- | --- | --- |
-| One long pin keeps an agent's new kinds of span from getting templates. | Retirement goes by the pool's oldest record. | `a_long_pin_does_not_keep_new_kinds_of_span_from_getting_templates` |
-| The Rust SDK retires no template. | No request thread can be waited for. | `a_template_that_is_no_longer_used_makes_room_for_a_new_one` |
+| The Rust SDK retires no template. | A request's thread uses a template with no lock, and cannot be waited for. A number that is used again too soon would give a span another's fields. | `a_template_that_is_no_longer_used_makes_room_for_a_new_one` |
 | Certificates do not expire, and cannot be revoked. | Nothing renews them, and there is no list. | `a_certificate_expires_within_a_century`, `a_hosts_certificate_is_refused_once_it_has_been_replaced` |
 | Whoever can read can also trigger, and remove a silent host. | There is one API token. | `some_token_reads_traces_and_changes_nothing` |
 | Stored traces are not encrypted. | Not built. | `a_stored_span_cannot_be_read_from_the_disk` |

@@ -210,6 +210,11 @@ impl Learner {
         self.table.now = now;
     }
 
+    /// Whether its templates take over half of their budget.
+    pub fn is_crowded(&self) -> bool {
+        self.table.bytes > self.table.budget / 2
+    }
+
     /// Frees the numbers and the room of the templates that were last used before `time`. Returns whether there were any.
     pub fn retire(&mut self, time: u64) -> bool {
         let changed = self.table.changed.len();

@@ -50,7 +50,9 @@ function interruption({ socket, response }) {
   if (response.writableEnded || !(response.destroyed || socket.destroyed)) return {};
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
-  if (!own && !endedHere.get(socket) && (socket.readableEnded || CLIENT_LEFT.test(String(sockets?.code)))) return { isCancelled: !response.headersSent };
+  // A handler may destroy the socket with the reset of its own call, which Node makes up and gives no system call.
+  const isClients = CLIENT_LEFT.test(String(sockets?.code)) && (sockets?.code !== "ECONNRESET" || "syscall" in sockets);
+  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return { isCancelled: !response.headersSent };
   const error = own ?? sockets;
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }

@@ -337,6 +337,12 @@ test("a cached reply's trail is not this call's", async () => {
   assert.equal(stamps().at(-1).split("\n")[1], "reply indirect 1 ");
 });
 
+test("a response that is broken off with its callee's reset has failed", async () => {
+  const reset = Object.assign(new Error("aborted"), { code: "ECONNRESET" });
+  await exchange((request, response) => response.write("x", () => request.socket.destroy(reset)));
+  assert.equal(spooled().at(-1).status?.code, 2);
+});
+
 test("a call that is answered by an upgrade has its reply", async () => {
   const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
   const other = require("node:net").createServer((socket) => socket.resume().end(head)).listen(0, "127.0.0.1");

@@ -5,6 +5,7 @@ import contextlib
 import copy
 import wsgiref.util
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp.web
@@ -14,10 +15,12 @@ import flask
 import grpc
 import pytest
 import tornado.web
+import wrapt
 from aiohttp.test_utils import make_mocked_request
 from conftest import INBOUND, outlines
 from django.http import FileResponse, StreamingHttpResponse
 from django.test import RequestFactory
+from opentelemetry import context as contexts
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
@@ -427,3 +430,17 @@ def test_an_exception_that_is_handled_around_the_event_loop_fails_no_request(sdk
     except ImportError:
         asyncio.run(end(span)) if span else begin().end()
     assert sdk.spooled()[-1]["status"]["code"] == 0
+
+
+def test_a_celery_publish_that_raises_ends_its_span(sdk):
+    class Celery:
+        def send_task(self):
+            # As its instrumentation does, which keeps the span.
+            self.publish = sdk.tracer.start_span("apply_async", kind=trace.SpanKind.PRODUCER)
+            contexts.attach(trace.set_span_in_context(self.publish))
+            raise TypeError
+
+    wrapt.notify_module_loaded(SimpleNamespace(__name__="celery.app.base", Celery=Celery))
+    with sdk.tracer.start_as_current_span("POST", kind=trace.SpanKind.SERVER), pytest.raises(TypeError):
+        (app := Celery()).send_task()
+    assert (outlines(sdk)[-1], app.publish.status.is_ok) == (["entry", "end 2"], False)

@@ -143,6 +143,8 @@ pub struct Agent {
     sweep_ms: u64,
     /// The pool has been searched for hangs among the untracked visits that began before then.
     examined_ms: u64,
+    /// When the carried records were last read for their templates.
+    carried_read_ms: u64,
 }
 
 impl Agent {
@@ -185,6 +187,7 @@ impl Agent {
             cursors: Vec::new(),
             sweep_ms: now.ms,
             examined_ms: 0,
+            carried_read_ms: 0,
             pool,
             settings,
         }

@@ -101,7 +101,7 @@ impl Agent {
     /// The chosen visits that have been open since `since_ms` or later, and for which the table does not fire.
     fn find_untracked(&mut self, since_ms: u64, is_chosen: impl Fn(&Visit) -> bool) -> Vec<(TraceId, Visit, Survey)> {
         let (pool, mut open) = (&mut self.pool, BTreeMap::new());
-        pool.log.scan(&pool.memory, since_ms, |Record { header, body }, came_ms| match body {
+        pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| match body {
             Body::Begin { .. } => {
                 let process = self.sources.named(header.source, came_ms).and_then(|held| held.process);
                 let doubted_ms = self.totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);

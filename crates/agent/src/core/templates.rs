@@ -4,7 +4,7 @@
 //! only its template's number changed.
 //!
 //! A template is saved in the same transaction as the first record that names it. It is retired only once the log has
-//! evicted every block that was open at its last use, so a record never outlives its template.
+//! evicted every block that was open at its last use, or those that it still carries do not name it, so a record never outlives its template.
 
 use std::borrow::Cow;
 
@@ -116,8 +116,25 @@ fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> boo
 }
 
 impl Agent {
+    /// A pin carries old records round the log, and their age must not keep a crowded table from retiring other templates. So
+    /// once in a lap their own templates count as used. Returns the time before which the log then has no other records.
+    fn touch_carried_templates(&mut self) -> Option<u64> {
+        let Self { pool, templates, .. } = self;
+        let lap_ms =
+            pool.log.whole_since_ms().filter(|&lap_ms| lap_ms > self.carried_read_ms && templates.is_crowded())?;
+        self.carried_read_ms = self.now.ms;
+        templates.set_time(self.now.ms);
+        pool.log.scan(&pool.memory, 0..=lap_ms, |record, _| {
+            if let Body::Templated { template, .. } = record.body {
+                templates.touch(template);
+            }
+        });
+        Some(lap_ms)
+    }
+
     pub(super) fn retire_templates(&mut self) {
-        if self.pool.log.oldest_ms().is_some_and(|oldest_ms| self.templates.retire(oldest_ms)) {
+        let unused_before_ms = self.touch_carried_templates().or(self.pool.log.oldest_ms());
+        if unused_before_ms.is_some_and(|time_ms| self.templates.retire(time_ms)) {
             // A retired number may go to another template.
             self.adopted.clear();
         }

@@ -27,6 +27,7 @@ use backtrail_otlp::spooled;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process::{Pid, test_kill_process};
 
 pub const EXTENSION: &str = "spool";
 /// A spool has this extension until it is whole and its socket listens.
@@ -193,26 +194,41 @@ fn header(file: &File) -> io::Result<[u64; 8]> {
     if words[0] == MAGIC { Ok(words) } else { Err(damaged("it is damaged, or from a plug-in of another version")) }
 }
 
+/// rustix cannot give the ID zero, which stands for a process in another namespace.
+#[allow(unsafe_code)]
+fn listening_process(stream: &UnixStream) -> Option<Pid> {
+    let (mut peer, mut len) = (libc::ucred { pid: 0, uid: 0, gid: 0 }, size_of::<libc::ucred>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes, which is the size of `peer`.
+    let result = unsafe {
+        libc::getsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &raw mut len)
+    };
+    Pid::from_raw(peer.pid.max(0)).filter(|_| result == 0)
+}
+
 /// The socket on which a spool's writer listens for as long as it lives. No byte is ever sent on it.
 pub struct Lifeline {
     pub path: PathBuf,
     connection: Option<UnixStream>,
+    /// The process that made the socket, if the agent's namespace shows it.
+    maker: Option<Pid>,
 }
 
 impl Lifeline {
     pub fn of(spool: &Path) -> Self {
-        Self { path: spool.with_extension(SOCKET_EXTENSION), connection: None }
+        Self { path: spool.with_extension(SOCKET_EXTENSION), connection: None, maker: None }
     }
 
     /// Only a missing socket or a refusal proves a death, and only if the spool is not locked. A writer that is frozen or never accepts is alive.
+    /// A child that C code has forked keeps both the socket and the lock, so the end of the socket's maker proves it too.
     pub fn is_cut(&mut self) -> bool {
         let is_open = |mut stream: &UnixStream| stream.read(&mut [0]).is_err_and(|e| e.kind() == ErrorKind::WouldBlock);
         if self.connection.as_ref().is_some_and(is_open) {
-            return false;
+            return self.maker.is_some_and(|maker| test_kill_process(maker) == Err(Errno::SRCH));
         }
         let connected = self.connect();
         let is_cut = matches!(connected, Err(Errno::CONNREFUSED | Errno::NOENT));
         self.connection = connected.ok();
+        self.maker = self.connection.as_ref().and_then(listening_process);
         is_cut && !self.is_spool_locked()
     }
 

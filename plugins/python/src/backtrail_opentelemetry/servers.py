@@ -1,6 +1,7 @@
 """The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
 import asyncio
+import functools
 import sys
 from types import ModuleType
 from typing import Any
@@ -10,7 +11,7 @@ from opentelemetry import propagate
 from opentelemetry.context import Context
 from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
-from opentelemetry.trace import Span, Tracer, get_current_span
+from opentelemetry.trace import Span, SpanKind, StatusCode, Tracer, get_current_span
 
 from . import bodies, replies, rpc
 from .patches import STOCK, on_import
@@ -25,6 +26,7 @@ def install(processor: Processor) -> None:
     rpc.install(processor)
     _read_every_requests_headers()
     on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
+    on_import("celery.app.base", _end_failed_celery_publishes)
 
 
 def _read_every_requests_headers() -> None:
@@ -85,3 +87,22 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
             raise
 
     kind.__call__ = call
+
+
+def _end_failed_celery_publishes(module: ModuleType) -> None:
+    """The stock instrumentation makes a publish's span current, and ends it only if the publish succeeds."""
+    stock_send = module.Celery.send_task
+
+    @functools.wraps(stock_send)
+    def send_task(*args: Any, **kwargs: Any) -> Any:
+        before = get_current_span()
+        try:
+            return stock_send(*args, **kwargs)
+        except Exception as error:
+            span = get_current_span()
+            if span is not before and span.is_recording() and getattr(span, "kind", None) is SpanKind.PRODUCER:
+                span.set_status(StatusCode.ERROR, repr(error))
+                span.end()
+            raise
+
+    module.Celery.send_task = send_task

@@ -79,22 +79,24 @@ fn templates_go_with_their_last_records_and_a_pinned_record_keeps_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: one pin")]
-fn known_issue_a_long_pin_does_not_keep_new_kinds_of_span_from_getting_templates() {
+fn a_long_pin_does_not_keep_new_kinds_of_span_from_getting_templates() {
     // The pool has room for the records of about three releases, and the table for about nine of their templates.
     let do_all_get_templates = |is_pinned| {
         let mut rig = Rig::new(1 << 20);
-        (1..=30).all(|release| {
+        let is_learnt = (1..=30).all(|release| {
             record_queries(&mut rig, release << 20..(release << 20) + 10_000, release);
             if is_pinned && release == 1 {
                 rig.fire((1 << 20) + 9_999, Class::Error);
             }
             rig.wait(2_000);
             has_template(&rig, &query(1, release)[200..300])
-        })
+        });
+        let (pinned, is_evicted) = rig.pull(0, (1 << 20) + 9_999);
+        assert_eq!(contains(&pinned, &query(1, 1)[200..300]) && !is_evicted, is_pinned);
+        is_learnt
     };
     assert!(do_all_get_templates(false));
-    assert!(do_all_get_templates(true), "KNOWN ISSUE: one pin keeps every template from being retired");
+    assert!(do_all_get_templates(true));
 }
 
 fn has_template(rig: &Rig, text: &[u8]) -> bool {

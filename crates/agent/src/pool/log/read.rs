@@ -1,6 +1,6 @@
 //! Finding and reading a trace's records.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use backtrail_model::record::{Record, records};
 use backtrail_model::{Fingerprint, TraceId};
@@ -125,11 +125,11 @@ impl Log {
         records(bytes).flatten()
     }
 
-    /// Passes on every record of the blocks that took any at or after `since_ms`, each with its block's first time.
-    pub fn scan(&mut self, memory: &Memory, since_ms: u64, mut each: impl FnMut(Record<'_>, u64)) {
+    /// Passes on every record of the blocks that were open at any of `times`, each with its block's first time.
+    pub fn scan(&mut self, memory: &Memory, times: RangeInclusive<u64>, mut each: impl FnMut(Record<'_>, u64)) {
         for place in 0..self.blocks.len() {
             let Block { head, place: found, .. } = self.blocks[place];
-            if found != Place::Gone && head.last_ms >= since_ms {
+            if found != Place::Gone && head.last_ms >= *times.start() && head.first_ms <= *times.end() {
                 let bytes = self.raw(memory, self.first_block.wrapping_add(place as u32), 0..head.valid_len as usize);
                 records(bytes).flatten().for_each(|(record, _)| each(record, head.first_ms));
             }

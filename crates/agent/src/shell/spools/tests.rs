@@ -1,8 +1,10 @@
 //! Spools that a stand-in plug-in writes, against a real pool.
 
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixListener;
+use std::process::{Command, Stdio};
 
 use backtrail_model::trail::KEY_FILE;
 use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason};
@@ -234,4 +236,25 @@ fn the_folders_owner_can_read_the_key() {
     let (first, _kept) = (key(), File::open(folder.path().join(KEY_FILE)));
     host.drain();
     assert_eq!((first.0, key()), (folder.path().metadata().unwrap().uid(), first));
+}
+
+#[test]
+fn a_death_is_seen_though_a_forked_child_keeps_the_socket() {
+    const PROGRAM: &str = "import os, socket, sys
+listener = socket.socket(socket.AF_UNIX)
+listener.bind(sys.argv[1])
+listener.listen()
+os.fork()
+os.write(1, b'!')
+os.read(0, 1)";
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new("python3");
+    command.args(["-c", PROGRAM]).arg(folder.path().join(SPOOL).with_extension(SOCKET_EXTENSION));
+    let mut parent = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let _keeps_the_child = parent.stdin.take();
+    parent.stdout.as_mut().unwrap().read_exact(&mut [0; 2]).unwrap();
+    let mut lifeline = Lifeline::of(&folder.path().join(SPOOL));
+    assert!(!lifeline.is_cut() && !lifeline.is_cut());
+    parent.kill().and_then(|()| parent.wait()).unwrap();
+    assert!(lifeline.is_cut());
 }
