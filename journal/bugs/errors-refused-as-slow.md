@@ -13,6 +13,8 @@ A full agent also searched all its pins for each slow one that it gave up, if er
 
 **Tests.** `crates/coordinator/tests/verdicts/ranks.rs`, and `the_work_to_give_up_a_pin_does_not_grow_with_the_table`.
 
+**Result.** Four runs of `overload --hosts 40` on 32 quiet cores refused 9,513 to 53,680 slow traces and none of their 68,000 errors, which were all stored within 10 s. `overload-small-tier` refused no error either.
+
 **Dropped on paper.** Asking the one host again under the same ticket. Its stream begins again at the first record, and nothing tells those pieces from the former stream's.
 
 **Cost.** One more ask and an empty piece for each host of a trace that rises while it is collected. The agents' links have a new format.

@@ -5,8 +5,10 @@
 
 mod holds;
 mod limit;
+mod offers;
 mod queue;
 
 pub(crate) use holds::{Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
+pub(crate) use offers::Offers;
 pub(crate) use queue::{Admission, Place, Queue};

@@ -8,7 +8,7 @@ use crate::time::{NEVER, SILENCE, WALK_LIMIT};
 use crate::trace::{Charge, Collection, Next, Phase};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
-const DECISIONS_PER_TURN: usize = 1500;
+pub(super) const DECISIONS_PER_TURN: usize = 1500;
 
 impl Turn<'_> {
     fn memory(&self) -> u64 {

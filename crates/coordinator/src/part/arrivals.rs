@@ -26,8 +26,8 @@ impl Turn<'_> {
         };
         self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
             let fleet = &turn.shared.common().fleet;
-            let Some(Sender { host, generation, epoch_tag }) = senders[read as usize] else { return };
-            let is_replaced = fleet[host].link.is_none() || fleet[host].generation != generation;
+            let Some(sender @ Sender { host, epoch_tag, .. }) = senders[read as usize] else { return };
+            let is_replaced = sender.is_replaced(fleet);
             match item {
                 // A link that has been replaced loses its last messages, as any link may. But its answer to a roll call
                 // may have been counted, and that vouched for this piece.
@@ -48,11 +48,32 @@ impl Turn<'_> {
                         turn.table.touch(ticket);
                     }
                 }
-                Item::Offer(offer) => turn.handle_offer(host, *offer),
+                Item::Offer(offer) => turn.read_or_queue(sender, offer),
                 Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),
                 Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
             }
         });
+    }
+
+    fn read_or_queue(&mut self, sender: Sender, offer: Box<Offer>) {
+        // A host that has told of lost work takes the next release for an answer, so nothing may overtake that.
+        if (self.offers_left == 0 || self.budget.offers.len() > 0) && offer.reason != OfferReason::LateAndLost {
+            return self.budget.offers.push((sender, self.shared.now), offer);
+        }
+        self.offers_left = self.offers_left.saturating_sub(1);
+        self.handle_offer(sender.host, *offer);
+    }
+
+    pub(super) fn read_waiting_offers(&mut self) {
+        while self.offers_left > 0
+            && let Some(((sender, came_at), mut offer)) = self.budget.offers.pop()
+        {
+            if !sender.is_replaced(&self.shared.fleet) {
+                self.offers_left -= 1;
+                offer.waited_ms = offer.waited_ms.saturating_add(((self.shared.now - came_at) / millis(1)) as u32);
+                self.handle_offer(sender.host, *offer);
+            }
+        }
     }
 
     /// A host that had no room for a slow trace may have room for the error that it has since become.

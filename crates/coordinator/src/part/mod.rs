@@ -13,15 +13,16 @@ use std::sync::Arc;
 use backtrail_model::{Rank, RefusalReason, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
+use self::advance::DECISIONS_PER_TURN;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AT_ONCE, Table};
-use crate::admission::{Holds, Queue};
-use crate::fleet::{Hit, Revisit};
+use crate::admission::{Holds, Offers, Queue};
+use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::Share;
 use crate::stats::Stats;
-use crate::time::HORIZON;
+use crate::time::{HORIZON, Time};
 use crate::trace::{Collection, Common, Output, Progress, Shared};
 
 /// The host, link and pool that one read came from.
@@ -30,6 +31,12 @@ pub(crate) struct Sender {
     pub host: HostIndex,
     pub generation: u32,
     pub epoch_tag: u32,
+}
+
+impl Sender {
+    fn is_replaced(self, fleet: &Fleet) -> bool {
+        fleet[self.host].link.is_none() || fleet[self.host].generation != self.generation
+    }
 }
 
 /// For each read of a batch.
@@ -85,6 +92,8 @@ fn refusal_key(trace: TraceId, rank: Rank, reason: RefusalReason) -> u64 {
 /// The part's share of admission.
 #[derive(Debug, Default)]
 pub(crate) struct Budget {
+    /// Each with the time at which it came.
+    offers: Offers<(Sender, Time)>,
     queue: Queue,
     holds: Holds,
     /// The large traces that wait for a grant.
@@ -116,6 +125,8 @@ struct Turn<'a> {
     budget: &'a mut Budget,
     /// This part's share of the limit on work in hand.
     limit_bytes: u64,
+    /// How many more offers it may read.
+    offers_left: usize,
     shared: Shared<'a>,
 }
 
@@ -129,7 +140,7 @@ impl Part {
     /// About how many things its next turn will do.
     pub(crate) fn waiting(&self) -> usize {
         let Input { items, replies, errands, .. } = &self.input;
-        items + replies.len() + errands.len() + self.table.dirty()
+        items + replies.len() + errands.len() + self.table.dirty() + self.budget.offers.len()
     }
 
     pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
@@ -144,7 +155,7 @@ impl Part {
     pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, decides: bool) {
         let Self { table, recently, budget, input, output, stats } = self;
         let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
-        let mut turn = Turn { table, recently, budget, limit_bytes, shared };
+        let mut turn = Turn { table, recently, budget, limit_bytes, offers_left: DECISIONS_PER_TURN, shared };
         input.items = 0;
         input.errands.retain(|errand| !turn.take_early_hit(errand));
         let mut shares = input.shares.drain(..);
@@ -152,6 +163,7 @@ impl Part {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());
             turn.handle_share(share, &senders);
         }
+        turn.read_waiting_offers();
         let sealed = |reply: &StoreReply| match reply {
             StoreReply::Seal { attempt, .. } => Some(attempt.ticket),
             _ => None,

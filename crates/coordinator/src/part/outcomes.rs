@@ -29,6 +29,7 @@ impl Turn<'_> {
             StoreReply::IsPending { query, trace } => {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());
+                let pending = pending.or(self.budget.offers.has_trigger_for(trace).then(Vec::new));
                 shared.output.to_store.push(StoreRequest::Pending { query, pending });
             }
         }

@@ -8,7 +8,11 @@ use crate::rig::{Rig, TRACE, Via};
 
 /// Host 7 offers many other traces, and never answers for them.
 pub fn crowd(rig: &mut Rig, class: Class) {
-    for sequence in 1..400 {
+    flood(rig, class, 399);
+}
+
+fn flood(rig: &mut Rig, class: Class, traces: u64) {
+    for sequence in 1..=traces {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
         let reason =
             OfferReason::Fired { trigger: Trigger { id, class, kind: 0, unix_us: 1 }, cause: Cause::default() };
@@ -71,6 +75,21 @@ fn an_error_starts_though_slow_traces_have_taken_the_whole_limit() {
     crowd(&mut rig, Class::Slow);
     assert!(rig.core.stats().backlog > 0);
     assert_eq!(rig.collect(0, 200), ["2 spans"]);
+}
+
+#[test]
+fn one_turn_reads_a_bounded_share_of_a_flood_of_offers_and_an_error_overtakes_the_rest() {
+    for traces in [15_000, 150_000] {
+        let mut rig = finished_request(Settings::default());
+        flood(&mut rig, Class::Slow, traces);
+        assert_eq!(rig.core.stats().offers, 6_000, "of {traces}");
+        rig.fire(0, Class::Error);
+        rig.run(5);
+        assert_eq!(rig.core.stats().offers, 12_000, "of {traces}");
+        assert!(rig.core.progress(TRACE).is_some());
+        rig.run(200);
+        assert_eq!((rig.verdicts(), rig.core.stats().offers), (vec!["2 spans".to_string()], traces + 1));
+    }
 }
 
 fn busy_hosts(rig: &Rig) -> usize {
