@@ -303,6 +303,6 @@ fn a_visit_that_is_open_in_an_older_copy_ends_with_its_process_and_fires_nothing
     rig = rig.restart();
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
     let (stream, _) = rig.pull(0, 1);
-    assert!(records(&stream).flatten().any(|(record, _)| record.header.flags & flag::CRASHED != 0));
+    assert!(records(&stream).flatten().any(|(record, _)| matches!(record.body, Body::End { .. })));
     assert_eq!(rig.counts(Class::Error).fired, 0);
 }
