@@ -159,3 +159,10 @@ async fn a_client_that_stops_in_the_middle_of_a_body_is_refused() {
     closed.await.expect("the server closes the connection").unwrap();
     assert!(answer.starts_with("HTTP/1.1 400"), "{answer}");
 }
+
+#[test]
+fn a_metrics_token_without_an_api_token_is_refused() {
+    let command = <NodeConfig as clap::Args>::augment_args(clap::Command::new("node"));
+    let parse = |flags: &[&str]| command.clone().no_binary_name(true).try_get_matches_from(flags).is_ok();
+    assert!(parse(&["--metrics-token-file=m", "--token-file=t"]) && !parse(&["--metrics-token-file=m"]));
+}
