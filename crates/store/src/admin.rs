@@ -133,7 +133,7 @@ async fn remove(view: &View, address: String) -> anyhow::Result<String> {
             "{address} is marked as leaving, but {leaderless} groups have no quorum to drop it; {}",
             stall_advice(view)
         );
-        let progress = (left.len(), silent_members(view));
+        let progress = (left.len(), silent_members(view, None));
         if reported.replace(progress.clone()).as_ref() != Some(&progress) {
             let (left, silent) = progress;
             let silent = if silent.is_empty() { silent } else { format!(", and may be waiting for {silent}") };
@@ -144,14 +144,15 @@ async fn remove(view: &View, address: String) -> anyhow::Result<String> {
 }
 
 /// The members that do not answer and have not been abandoned, as a list for people.
-fn silent_members(view: &View) -> String {
+fn silent_members(view: &View, but: Option<&String>) -> String {
     let Some(layout) = view.layout() else { return String::new() };
-    let is_silent = |node: &&String| !layout.is_abandoned(node) && view.peer(node).fresh().is_none();
+    let is_silent =
+        |node: &&String| Some(*node) != but && !layout.is_abandoned(node) && view.peer(node).fresh().is_none();
     layout.members.keys().filter(is_silent).cloned().collect::<Vec<_>>().join(", ")
 }
 
 fn stall_advice(view: &View) -> String {
-    match silent_members(view) {
+    match silent_members(view, None) {
         silent if silent.is_empty() => "every member answers, so see the nodes' logs".into(),
         silent => format!("start {silent} again, or `abandon` each that is gone for good"),
     }
@@ -169,5 +170,10 @@ async fn abandon(view: &View, address: String) -> anyhow::Result<String> {
         let request = Message::new(&Request::from(Inner::Abandon(address.clone())), []);
         peer.control.call::<()>(request, PATIENCE).await?;
     }
-    Ok(format!("{} store nodes no longer wait for {address}. Empty its data folder before it runs again.", live.len()))
+    let advice = match silent_members(view, Some(&address)) {
+        silent if silent.is_empty() => silent,
+        silent => format!(" A group that has lost its quorum still waits for {silent}: start or abandon each."),
+    };
+    let told = live.len();
+    Ok(format!("{told} store nodes no longer wait for {address}. Empty its data folder before it runs again.{advice}"))
 }

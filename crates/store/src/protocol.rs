@@ -1,5 +1,6 @@
 //! What store nodes are asked, by coordinators and by each other. Each request's comment names its answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
@@ -223,6 +224,8 @@ pub struct Status {
     pub sees_leaders: Vec<bool>,
     /// The nodes that an operator has declared gone and the layout does not show so yet, each with its version then.
     pub declared: Vec<(String, u64)>,
+    /// The groups that have no log, and that an operator has given up.
+    pub given_up: BTreeSet<Group>,
     /// Nodes outside its layout that it has to hear from.
     pub rumoured: Vec<String>,
     pub sightings: Sightings,

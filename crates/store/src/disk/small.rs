@@ -5,7 +5,7 @@
 //! copy  checksum of the rest: xxh3, u64 LE; version: u8; the value in postcard
 //! ```
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
@@ -28,10 +28,19 @@ pub fn save<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
     replace(path, &encode(value))
 }
 
+/// As [`save`], for a value that says something of its own file.
+pub fn save_with<T: Serialize>(path: &Path, value: impl FnOnce(&Metadata) -> T) -> io::Result<()> {
+    replace_with(path, |file| file.write_all(&encode(&value(&file.metadata()?))))
+}
+
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_with(path, |file| file.write_all(bytes))
+}
+
+fn replace_with(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
+    write(&mut file)?;
     file.sync_data()?;
     std::fs::rename(draft, path)?;
     super::sync_parent(path)

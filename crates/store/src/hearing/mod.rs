@@ -79,9 +79,8 @@ pub fn judge(
     let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
     let unheard = membership.nodes().filter(|(id, _)| is_awaited(id) && is_left(id) && !heard.contains_key(id));
     let mut unheard: Vec<_> = unheard.map(|(_, node)| node.addr.clone()).collect();
-    // The survivor of an emptied quorum may have been replaced long ago.
-    let has_empty_voter = membership.voter_ids().any(|id| heard.get(&id).is_some_and(|one| one.last.is_none()));
-    if membership.voter_ids().eq([me]) || !is_vouched_for || (has_empty_voter && !is_viable) {
+    // The survivor of an emptied or abandoned quorum may have been replaced long ago.
+    if membership.voter_ids().eq([me]) || !is_viable {
         let others = known.iter().filter(|(id, _)| is_left(id) && !heard.contains_key(id));
         unheard.extend(others.map(|(_, address)| address.clone()));
     }
@@ -148,6 +147,11 @@ mod tests {
     fn a_survivor_beside_an_emptied_quorum_hears_every_node() {
         let heard = [("a", disk(1, "a", "abd", 0, 3)), ("b", Testimony::default()), ("d", Testimony::default())];
         assert_eq!(a_finds(&heard, ""), Finding::Waiting(vec!["c".into()]));
+    }
+
+    #[test]
+    fn a_survivor_beside_an_abandoned_quorum_hears_every_node() {
+        assert_eq!(a_finds(&[("a", disk(1, "a", "abd", 0, 3))], "bd"), Finding::Waiting(vec!["c".into()]));
     }
 
     #[test]

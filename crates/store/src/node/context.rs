@@ -189,6 +189,7 @@ impl Context {
 
     pub fn status(&self, known_version: u64) -> Status {
         let declared = self.members.declared.lock().clone().into_iter().collect();
+        let given_up = self.members.given_up.lock().clone();
         let sightings = self.view.sightings.lock().clone();
         let (layout, joined) = (self.view.layout(), *self.members.joined.lock());
         let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
@@ -213,6 +214,7 @@ impl Context {
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             declared,
+            given_up,
             rumoured: self.rumoured(),
             sightings,
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),

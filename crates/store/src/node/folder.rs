@@ -1,11 +1,12 @@
 //! A node's data folder as a whole: its lock, whose it is, and how a founder's is prepared.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,21 @@ pub struct Owner {
     pub layout: Layout,
     /// See [`super::members::Members::declared`].
     pub declared: BTreeMap<String, u64>,
-    /// A file may end before them.
+    /// A file may end before them, or before the [`Stamp`] that follows them.
     pub sightings: Sightings,
+    /// The file is not the one that the node wrote, or was written while the node still doubted such a copy.
+    #[serde(skip)]
+    pub is_copy: bool,
+}
+
+/// A file's inode and time of birth, which it holds itself. `cp`, `tar` and `rsync` keep neither, but a volume's snapshot does.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Stamp(u64, Option<SystemTime>);
+
+impl Stamp {
+    fn of(file: &Metadata) -> Self {
+        Self(file.ino(), file.created().ok())
+    }
 }
 
 impl Owner {
@@ -74,16 +88,21 @@ impl Owner {
             layout: layout.into(),
             declared: BTreeMap::new(),
             sightings: Sightings::new(),
+            is_copy: false,
         };
+        let actual = Stamp::of(&path.metadata()?);
+        let stamped =
+            |(owner, stamp): (Self, Option<Stamp>)| Self { is_copy: stamp.is_some_and(|it| it != actual), ..owner };
         let owner = match version {
-            small::VERSION => postcard::from_bytes(&[&bytes[..], &[0]].concat()),
+            small::VERSION => postcard::from_bytes(&[&bytes[..], &[0; 2]].concat()).map(stamped),
             _ => postcard::from_bytes(&bytes).map(former),
         };
         Ok(Some((owner.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?, version)))
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        FILES.iter().try_for_each(|file| small::save(&dir.join(file), self))
+        let stamped = |file: &Metadata| (self, Some(if self.is_copy { Stamp::default() } else { Stamp::of(file) }));
+        FILES.iter().try_for_each(|file| small::save_with(&dir.join(file), stamped))
     }
 }
 
@@ -111,8 +130,8 @@ pub(super) fn founding_layout(address: &str, founders: &[String], shards: u32) -
 
 /// The folder must not be in use by a cluster. What an earlier try with other founders left in it is removed.
 pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout) -> anyhow::Result<()> {
-    let (declared, sightings) = <_>::default();
-    let owner = Owner { address: address.into(), joined: layout.version, layout: layout.clone(), declared, sightings };
+    let (joined, (declared, sightings, is_copy)) = (layout.version, <_>::default());
+    let owner = Owner { address: address.into(), joined, layout: layout.clone(), declared, sightings, is_copy };
     if Owner::load(dir)?.as_ref() == Some(&owner) {
         return Ok(());
     }

@@ -17,7 +17,6 @@ use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::raft::{Group, Note, node_id};
 use crate::replica::Replica;
-use crate::view::Sightings;
 use crate::{blocking, unavailable};
 
 /// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
@@ -38,11 +37,15 @@ pub struct Members {
     /// The nodes that an operator has declared gone and that the layout does not show so yet, each with the version
     /// of the layout at that time. The fleet's group may have no quorum to commit it.
     pub declared: Mutex<BTreeMap<String, u64>>,
-    /// `declared` and the sightings as they are on disk. It is held while the layout is saved.
-    saved: tokio::sync::Mutex<(BTreeMap<String, u64>, Sightings)>,
+    /// What this process last saved. It is held while the layout is saved.
+    saved: tokio::sync::Mutex<Option<Owner>>,
+    /// The nodes that a copy of a sole survivor's folder calls abandoned. They may have joined again since it was made,
+    /// so each is awaited until it answers or is abandoned again.
+    pub doubted: Mutex<BTreeSet<String>>,
     hearsay: Mutex<Hearsay>,
-    /// The groups of which no live node has had a log since the last abandon. Only these may be founded again empty.
-    given_up: Mutex<BTreeSet<Group>>,
+    /// The groups of which no live node has had a log since one of their nodes was abandoned. Only these may be founded
+    /// again empty.
+    pub given_up: Mutex<BTreeSet<Group>>,
 }
 
 /// The members by a coordinator's layout that is newer than this node's. A node that is restored from its days alone,
@@ -58,8 +61,9 @@ struct Hearsay {
 impl Context {
     /// The nodes that nobody waits for.
     pub fn abandoned(&self) -> BTreeSet<u64> {
-        let (layout, rumoured) = (self.view.layout(), self.rumoured());
-        let committed = layout.iter().flat_map(|layout| layout.abandoned()).filter(|node| !rumoured.contains(node));
+        let (layout, mut doubted) = (self.view.layout(), self.rumoured());
+        doubted.extend(self.members.doubted.lock().iter().cloned());
+        let committed = layout.iter().flat_map(|layout| layout.abandoned()).filter(|node| !doubted.contains(node));
         committed.chain(self.members.declared.lock().keys()).map(|address| node_id(address)).collect()
     }
 
@@ -85,8 +89,12 @@ impl Context {
         }
         tracing::warn!(node = address, "an operator has abandoned a store node");
         self.members.hearsay.lock().dismissed.insert(address.clone());
-        self.members.declared.lock().insert(address, self.layout()?.version);
-        *self.members.given_up.lock() = (0..=self.layout()?.fleet_group()).filter(|&it| !self.has_log(it)).collect();
+        self.members.doubted.lock().remove(&address);
+        let layout = self.layout()?;
+        let held = (0..).zip(&layout.places).filter(|(group, nodes)| nodes.contains(&address) && !self.has_log(*group));
+        let held: Vec<Group> = held.map(|(group, _)| group).collect();
+        self.members.given_up.lock().extend(held);
+        self.members.declared.lock().insert(address, layout.version);
         // A full disk must not keep an operator from ending a stall.
         self.save_layout().await.ok();
         Ok(())
@@ -109,6 +117,19 @@ impl Context {
         declared.retain(|address, version| {
             layout.bars.get(address).is_none_or(|bar| !bar.is_abandoned && bar.version <= *version)
         });
+    }
+
+    /// A node may be told of an abandon only after the layout has taken the abandoned node's places away.
+    fn share_given_up(&self) {
+        let (live, mut given_up) = (self.view.live(), self.members.given_up.lock());
+        given_up.extend(live.iter().flat_map(|(_, status)| &status.given_up));
+        given_up.retain(|&group| !self.has_log(group));
+    }
+
+    fn end_doubts(&self, layout: &Layout) {
+        let is_silent =
+            |node: &str| self.view.peer(node).seen().status.or(self.view.peer(node).seen().foreign).is_none();
+        self.members.doubted.lock().retain(|node| layout.is_abandoned(node) && is_silent(node));
     }
 
     /// Returns why this node must stop, as soon as it must.
@@ -180,16 +201,15 @@ impl Context {
         let mut saved = self.members.saved.lock().await;
         let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
         let (joined, sightings) = (self.joined(&layout), self.view.sightings.lock().clone());
-        let rest = (declared.clone(), sightings.clone());
-        let is_saved = layout.version == self.members.saved_version.load(Relaxed) && rest == *saved;
-        if is_saved || layout.shuts_out(&self.address, joined) {
+        let (address, is_copy) = (self.address.clone(), !self.members.doubted.lock().is_empty());
+        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings, is_copy };
+        if saved.as_ref() == Some(&owner) || layout.shuts_out(&self.address, joined) {
             return Ok(());
         }
-        let (address, dir, lock) = (self.address.clone(), self.data_dir.clone(), self.lock.clone());
-        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings };
-        let saving = blocking(move || owner.save(&dir).map(|()| drop(lock))).await;
-        saving.inspect_err(|error| throttled!(error, %error, "cannot save the layout")).map_err(unavailable)?;
-        *saved = rest;
+        let (dir, lock) = (self.data_dir.clone(), self.lock.clone());
+        let saving = blocking(move || owner.save(&dir).map(|()| drop(lock)).map(|()| owner)).await;
+        let saving = saving.inspect_err(|error| throttled!(error, %error, "cannot save the layout"));
+        *saved = Some(saving.map_err(unavailable)?);
         self.members.saved_version.store(layout.version, Relaxed);
         Ok(())
     }
@@ -199,7 +219,8 @@ impl Context {
         loop {
             let layout = self.view.wait_for_layout().await;
             self.share_declared(&layout);
-            self.members.given_up.lock().retain(|&group| !self.has_log(group));
+            self.share_given_up();
+            self.end_doubts(&layout);
             self.save_layout().await.ok();
             let was_stalled = std::mem::replace(&mut looked, Instant::now()).elapsed() > RECOVERY;
             if was_stalled || self.fleet_replica().and_then(|replica| replica.leadership()).is_err() {
@@ -261,6 +282,14 @@ impl Context {
         });
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
+        // A group with no log has nothing to copy, and its places show whose abandon would give it up.
+        for (nodes, group) in layout.places.iter().zip(0..).filter(|(_, group)| !self.has_log(*group)) {
+            if nodes.iter().all(|node| next.members.contains_key(node) && !next.is_abandoned(node))
+                && nodes.len() == REPLICAS
+            {
+                next.places[group as usize] = nodes.clone();
+            }
+        }
         let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);
         if is_new_generation || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
             tracing::info!(cluster = %next.cluster, members = ?next.members, "the layout has changed");

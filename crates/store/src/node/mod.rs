@@ -62,6 +62,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     if let Some(saved) = saved {
         *context.members.joined.lock() = Some(saved.joined);
         *context.members.declared.lock() = saved.declared;
+        if saved.is_copy && saved.layout.active().count() == 1 {
+            *context.members.doubted.lock() = saved.layout.abandoned().cloned().collect();
+        }
         *context.view.sightings.lock() = saved.sightings;
         context.view.offer(&saved.layout);
     }

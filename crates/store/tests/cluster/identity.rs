@@ -216,16 +216,24 @@ async fn abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not
     for node in [b, c, missed] {
         cluster.crash(node).await;
     }
-    cluster.run(survivor);
+    // The abandon takes effect only once every member has been heard. This one saves nothing of it.
+    let (draft, before) = (cluster.data(missed).join("cluster.new"), cluster.dir.path().join("before"));
+    copy(&cluster.data(missed), &before);
+    std::fs::remove_file(&draft).ok();
+    std::fs::create_dir(&draft).unwrap();
+    cluster.stores[missed].config.max_disk = Some(1);
+    [survivor, missed].into_iter().for_each(|node| cluster.run(node));
     for gone in [b, c] {
         cluster.abandon(gone).await;
     }
     let has_no_place =
         async || cluster.get(other, "/api/v1/cluster").await.1["stores"].to_string().matches("lost").count() == 2;
     until("the layout has the abandon", has_no_place).await;
-    for node in [survivor, other] {
+    for node in [missed, survivor, other] {
         cluster.stop(node).await;
     }
+    copy(&before, &cluster.data(missed));
+    cluster.stores[missed].config.max_disk = None;
     cluster.set_clocks(60);
     [b, c, missed].into_iter().for_each(|node| cluster.run(node));
     until("they have a leader", async || cluster.get(missed, "/api/v1/fleet").await.0 == 200).await;

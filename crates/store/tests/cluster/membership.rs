@@ -8,6 +8,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SHARDS, files, until};
+use crate::writer::Writer;
 
 async fn replicas_on(cluster: &Cluster, node: usize) -> u64 {
     let stores = cluster.get(node, "/api/v1/cluster").await.1["stores"].clone();
@@ -338,4 +339,54 @@ async fn a_shard_that_has_lost_all_its_disks_goes_on_after_an_abandon_and_not_be
     writer.store(20).await;
     cluster.check(&[holders[0]], &writer.stored).await;
     assert_eq!(cluster.read(holders[0], lost, "1").await, Err((404, "maybe_lost".into())));
+}
+
+/// Six nodes of which the first shard's three have just crashed.
+async fn without_the_first_shards_nodes() -> (Cluster, Writer, Vec<usize>, Vec<usize>) {
+    let mut cluster = Cluster::start(6, |_| {}).await;
+    for node in 0..6 {
+        cluster.stop(node).await;
+        cluster.stores[node].config.rebuild_after = Duration::from_secs(3);
+    }
+    (0..6).for_each(|node| cluster.run(node));
+    let mut writer = cluster.writer();
+    writer.store(20).await;
+    cluster.settle().await;
+    let places = cluster.places().await;
+    let (holders, others): (Vec<_>, Vec<_>) =
+        (0..6).partition(|&node| places[0].contains(&cluster.address(node).into()));
+    for &node in &holders {
+        cluster.crash(node).await;
+    }
+    (cluster, writer, holders, others)
+}
+
+#[tokio::test]
+async fn abandoning_a_node_gives_up_no_shard_that_it_never_held() {
+    let (mut cluster, writer, holders, others) = without_the_first_shards_nodes().await;
+    let unmounted = |cluster: &Cluster, node| cluster.dir.path().join(format!("unmounted-{node}"));
+    cluster.crash(others[0]).await;
+    for &node in &holders {
+        std::fs::rename(cluster.data(node), unmounted(&cluster, node)).unwrap();
+        cluster.run(node);
+    }
+    for &node in &holders {
+        until("it serves its API", async || cluster.get(node, "/api/v1/cluster").await.0 == 200).await;
+    }
+    cluster.abandon(others[0]).await;
+    // A shard that is given up is founded within a few beats.
+    sleep(Duration::from_secs(3)).await;
+    let trace = writer.stored.keys().copied().find(|trace| trace.shard(SHARDS) == 0).unwrap();
+    assert_eq!(cluster.try_read(others[1], trace).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
+async fn a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them() {
+    let (cluster, mut writer, holders, _) = without_the_first_shards_nodes().await;
+    // Unless they took the fleet's quorum with them, they are soon lost, and their other replicas move.
+    sleep(Duration::from_secs(7)).await;
+    for node in holders {
+        cluster.abandon(node).await;
+    }
+    writer.store(20).await;
 }

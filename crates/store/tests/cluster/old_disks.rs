@@ -123,3 +123,51 @@ async fn a_cluster_of_one_takes_in_no_node_that_a_copy_of_its_disk_would_not_wai
     cluster.settle().await;
     assert_eq!(stores(&cluster).await, Some(2));
 }
+
+#[tokio::test]
+async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_are_abandoned_again() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let old = cluster.dir.path().join("old");
+    for node in 1..3 {
+        cluster.crash(node).await;
+        cluster.wipe(node);
+        cluster.abandon(node).await;
+    }
+    cluster.await_voters(1).await;
+    until("the layout shows it", async || cluster.places().await.iter().all(|nodes| nodes.len() == 1)).await;
+    cluster.stop(0).await;
+    copy(&cluster.data(0), &old);
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.await_voters(3).await;
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    let (trace, stored) = (*writer.stored.keys().next().unwrap(), std::mem::take(&mut writer.stored));
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    copy(&old, &cluster.data(0));
+    let mut writer = writer.restarted(&cluster);
+    // A restart does not make it forget that it is a copy.
+    for _ in 0..2 {
+        cluster.run(0);
+        until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+        assert_eq!(cluster.try_read(0, trace).await.unwrap_err().0, 503);
+        cluster.stop(0).await;
+    }
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.check(&[0], &stored).await;
+
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    copy(&old, &cluster.data(0));
+    cluster.run(0);
+    for node in 1..3 {
+        cluster.abandon(node).await;
+    }
+    cluster.stop(0).await;
+    cluster.run(0);
+    writer = writer.restarted(&cluster);
+    writer.store(5).await;
+}
