@@ -2,10 +2,11 @@
 
 **Found by** reading, while fixing [the same for a callee](first-request-through-a-stock-sdk.md). Until its first export the SDK's span looks like a parent from outside.
 
-**Cause.** Only a reply with no trail made the seal wait for a first export. That wait had four more faults, of which a tester of the core found the last two:
+**Cause.** Only a reply with no trail made the seal wait for a first export. That wait had five more faults, of which a tester of the core found the last two:
 
 - It ended 5.4 s after the trigger, however late the reply had come, and the trace was `complete` all the same.
 - A missing hop was not waited for if some other host was in doubt (harsh seed 1358).
+- A mirror's visit stood for the replier, although a visit with a trail puts one in its reply (slow seed 50000143).
 - Any later revision dropped the gap of a seal that had not waited, at once.
 - Nothing else ever closed that gap. A host that came back got it for each trace, since its replayed rounds passed for a storm and its old records for new.
 

@@ -19,6 +19,7 @@ read of the store and a small seal for each late trigger. The tests are the two 
 | Triggers past the eighth that is pending on a host whose room for pins is half taken. Each costs the room of a pin, which another trace needs more. With room, a host offers 32: `every_trigger_of_a_trace_is_offered_to_be_listed`. | `known_issue_a_host_that_is_short_of_pins_offers_every_trigger_of_a_trace` |
 
 Higher limits would only move these. They need a count that agents send and that a seal stores, which changes the pack's format, and was not tried.
+A read does say when the list is full (`a_full_list_of_triggers_says_that_there_may_be_more`).
 
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

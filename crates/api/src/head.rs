@@ -118,6 +118,7 @@ pub(crate) struct Head<'a> {
     watched_until: Option<String>,
     gaps: Vec<ShownGap<'a>>,
     triggers: Vec<ShownTrigger<'a>>,
+    may_have_more_triggers: bool,
 }
 
 #[derive(Serialize)]
@@ -172,6 +173,7 @@ impl<'a> Head<'a> {
             watched_until: known(opened.evidence.watched_until_unix_us),
             gaps: opened.evidence.gaps.iter().map(gap).collect(),
             triggers: opened.evidence.triggers.iter().map(trigger).collect(),
+            may_have_more_triggers: opened.evidence.triggers.len() >= TriggerNote::MOST_LISTED,
         }
     }
 }

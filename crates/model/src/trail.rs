@@ -173,6 +173,14 @@ mod tests {
     use crate::Epoch;
 
     #[test]
+    #[should_panic(expected = "KNOWN ISSUE: span IDs collide")]
+    fn known_issue_two_spans_of_a_giant_trace_hardly_ever_share_an_id() {
+        let ids = 2f64.powi((mark_span_id(u64::MAX) ^ mark_span_id(0)).count_ones() as i32);
+        let chance = 1e6 * 1e6 / 2.0 / ids;
+        assert!(chance < 1e-6, "KNOWN ISSUE: span IDs collide in one trace of a million spans in {:.0}", 1.0 / chance);
+    }
+
+    #[test]
     fn a_truncated_trail_keeps_its_whole_crumbs() {
         let crumb = Crumb::new(HostId::of("host-7"), Epoch(0x1234_5678_9abc));
         let text = [b"100f067aa0ba902b71f.".as_slice(), &crumb.to_text(), &UNKNOWN_CRUMB, b"abc"].concat();

@@ -20,6 +20,8 @@ pub(crate) struct Edge<'a> {
     pub sent: &'a Sent,
     /// Some visit or span came from this call.
     pub is_matched: bool,
+    /// One of those had a trail. It would have put one in its reply, so a reply with none is another's.
+    pub has_trailed_receiver: bool,
     /// The host that replied has no visit from this call.
     pub missing_replier: Option<Crumb>,
     /// It is not matched, but the receiver that another call of its span was given may be its own.
@@ -53,7 +55,8 @@ impl<'a> Shape<'a> {
             let missing_replier = call.reply.and_then(|reply| reply.replier);
             let sent = call.sent.as_ref()?;
             let id = CallId { span: sent.span, number: call.number };
-            Some(Edge { id, call, sent, is_matched: false, is_ambiguous: false, missing_replier, is_closed: false })
+            let (is_matched, has_trailed_receiver, is_ambiguous, is_closed) = Default::default();
+            Some(Edge { id, call, sent, is_matched, has_trailed_receiver, is_ambiguous, missing_replier, is_closed })
         };
         let mut edges: SmallVec<_> = facts.calls.iter().inspect(step).filter_map(edge).collect();
         edges.sort_unstable_by_key(Edge::id);
@@ -162,7 +165,7 @@ impl<'a> Shape<'a> {
             let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.id.host);
             let is_direct = edge.call.reply.is_some_and(|reply| reply.is_direct);
             edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.is_message;
-            edge.is_matched = true;
+            (edge.is_matched, edge.has_trailed_receiver) = (true, true);
             edge.missing_replier.take_if(|_| is_replier);
             self.missing_hops.extend((!is_adjacent).then_some(begin.parent_span));
         }

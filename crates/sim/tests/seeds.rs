@@ -64,7 +64,7 @@ fn every_promise_holds_while_links_stall() {
 
 #[test]
 fn every_promise_holds_with_a_slow_node() {
-    holds((0..SLOW_SEEDS).into_par_iter(), Scenario::slow, "--slow");
+    holds((0..SLOW_SEEDS).into_par_iter().chain([45600478, 50000143]), Scenario::slow, "--slow");
 }
 
 #[test]

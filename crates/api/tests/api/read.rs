@@ -234,3 +234,14 @@ async fn clients_that_stop_reading_a_large_trace_keep_nobody_from_it() {
     assert!(stalled.iter().all(|response| response.status() == 200));
     assert!(stalled.remove(0).bytes().await.is_err(), "the longest stalled client was not cut off");
 }
+
+#[tokio::test]
+async fn a_full_list_of_triggers_says_that_there_may_be_more() {
+    let node = Node::start().await;
+    for (trace, listed, may_have_more) in [(1, 31, false), (2, 32, true)] {
+        let mut seal = seal(trace, 0, vec![named("host-0", &[(1, "a")])]);
+        seal.triggers = vec![seal.triggers[0].clone(); listed];
+        node.put(&[seal]);
+        assert_eq!(node.ok(&format!("/api/v1/traces/{trace}")).await["may_have_more_triggers"], may_have_more);
+    }
+}

@@ -249,7 +249,8 @@ fn introduce(Heading { summary, latest_revision, maybe_lost_revisions, triggers 
         lines.push(format!("Longest wait: {} in {service} {operation}", text::duration(*duration_ns)));
     }
     if let Some((first, others)) = triggers.split_first() {
-        let others = if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
+        let at_least = if triggers.len() >= backtrail_model::TriggerNote::MOST_LISTED { "at least " } else { "" };
+        let others = if others.is_empty() { String::new() } else { format!(", and {at_least}{} more", others.len()) };
         lines.push(format!("Kept by {}{others}", first.describe()));
     }
     match latest_revision {

@@ -48,6 +48,7 @@ impl Coordinator {
 
     fn do_chores(&mut self) {
         let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
+        fleet.note_reset(*now);
         let blocked = self.parts.iter_mut().map(|part| std::mem::take(&mut part.budget.was_blocked));
         let load = Load {
             round_trip: fleet.measure(*now),

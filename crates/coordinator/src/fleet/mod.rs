@@ -220,6 +220,20 @@ impl Fleet {
         self.to_flush.iter().all(Vec::is_empty)
     }
 
+    /// Links that all close within a second were more likely reset on this side, so their hosts get a stall's time to dial again.
+    pub(crate) fn note_reset(&mut self, now: Time) {
+        let since = now - SILENCE;
+        if self.iter().any(|(_, host)| host.link.as_ref().is_some_and(|link| link.opened_at < since)) {
+            return;
+        }
+        let closed = self.iter().filter(|(_, host)| host.generation > 0 && host.down_since >= since);
+        let (count, is_any_down) =
+            closed.fold((0, false), |(count, any), (_, host)| (count + 1, any || host.link.is_none()));
+        if count > 1 && is_any_down && self.listening_since < since {
+            self.listening_since = now + SILENCE;
+        }
+    }
+
     /// Measures the hosts' round trips, counting an unanswered ping at its age. Returns the upper quartile by traffic,
     /// because a full link or thread delays the busiest hosts long before the median one, and most traces cross them.
     /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.

@@ -173,6 +173,10 @@ impl<'a> Reasons<'a> {
             Obligation::Unread(crumb) if self.is_replaced(crumb) => {
                 finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
             }
+            Obligation::Unread(crumb) if self.has_left_after_sending(crumb.host) => {
+                let detail = Text::const_new("left the fleet after it had sent its part, and may have had more");
+                doubt(Some(crumb.host), Doubt::Crashed, detail, LONG_AGO)
+            }
             Obligation::Unread(crumb) if let Some(found) = self.lost_with_pin(crumb) => found,
             Obligation::Unread(crumb) => {
                 self.out_of_reach(crumb).or_else(|| self.back_too_late(crumb.host)).unwrap_or_else(|| {
@@ -377,6 +381,15 @@ impl<'a> Reasons<'a> {
         self.loss(claim.host, self.since(), Some(claim.epoch_tag), "had no room to keep this request")
     }
 
+    /// A goodbye lists every trace that the host holds, whether or not it has sent all of it.
+    fn has_left_after_sending(&self, id: HostId) -> bool {
+        let (fleet, collection) = (&self.common.fleet, self.collection);
+        let stream = fleet.find(id).and_then(|index| collection.walk.get(index));
+        fleet.get(id).and_then(|host| host.departure.as_ref()).is_some_and(|departure| departure.farewell.is_some())
+            && collection.facts.has_host(id)
+            && stream.is_none_or(|stream| stream.left == 0)
+    }
+
     /// Whether a pool that made a claim has given way to another. It may never have been in the roster.
     fn is_replaced(&self, claim: Crumb) -> bool {
         let is_other = |tag| tag != claim.epoch_tag;
@@ -423,7 +436,17 @@ impl<'a> Reasons<'a> {
 
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
-        let since = Since::at(self.collection.born_at);
+        let Collection { base, born_at, began_by, .. } = self.collection;
+        let was_only_doubted = |gap: &Gap| {
+            matches!(gap.cause, Some(Doubt::Crashed | Doubt::Evicted))
+                && gap.host.as_deref().map(HostId::of) == Some(id)
+        };
+        // An exported span puts the early bound of the request's start seconds too early, and a revision keeps no other.
+        let since = Since::at(match base {
+            None if *began_by < NEVER && self.collection.facts.loose().next().is_some() => *began_by,
+            Some(base) if base.gaps.iter().any(was_only_doubted) => base.as_of,
+            _ => *born_at,
+        });
         self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
     }
 

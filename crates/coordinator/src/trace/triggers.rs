@@ -4,9 +4,6 @@ use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerId, Trig
 
 use crate::fleet::Fleet;
 
-/// A revision lists this many triggers, and beyond them only the first of a higher class.
-const MOST_LISTED: usize = 32;
-
 #[derive(Debug)]
 pub(crate) struct Triggers {
     /// The one that stores the trace. `None` until the trace is known to be flagged.
@@ -81,7 +78,7 @@ impl Triggers {
     }
 
     pub(crate) fn put_off(&mut self, trigger: Trigger, cause: &Cause) {
-        if self.notes.len() < MOST_LISTED && !self.ids.contains(&Some(trigger.id)) {
+        if self.notes.len() < TriggerNote::MOST_LISTED && !self.ids.contains(&Some(trigger.id)) {
             self.after_seal.push((trigger, cause.clone()));
         }
     }
@@ -126,7 +123,7 @@ impl Triggers {
             if is_blank(&self.notes[place]) {
                 self.notes[place] = note;
             }
-        } else if self.notes.len() < MOST_LISTED || is_highest {
+        } else if self.notes.len() < TriggerNote::MOST_LISTED || is_highest {
             self.ids.push(id);
             self.notes.push(note);
         }

@@ -106,3 +106,33 @@ fn a_host_with_no_room_to_watch_is_asked_again_every_few_seconds_and_the_watch_s
     rig.run(60_000);
     assert_eq!(rig.hosts[3].rolls_heard, 17);
 }
+
+#[test]
+fn a_host_that_leaves_once_its_part_has_come_is_only_in_doubt() {
+    let (mut rig, mut fingerprints) = (Rig::new(4), Vec::new());
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 1000);
+    ClusterKey::default().fingerprint(TRACE).append_to(&mut fingerprints);
+    rig.send(1, ToCoordinator::Goodbye { fingerprints: fingerprints.into(), losses: Losses::default() });
+    rig.kill(1);
+    rig.visit(2, entry, &trail);
+    assert_eq!(rig.revise(2, 1000), "3 spans, host-1 unverified");
+}
+
+#[test]
+fn a_dialled_stock_host_is_not_said_to_have_crashed_for_a_reboot_before_the_request() {
+    let mut rig = Rig::new(4);
+    rig.run(10_000);
+    rig.hosts[1].info.export_delay_ms = 6000;
+    rig.lose_pool(1);
+    rig.run(3000);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Stock);
+    rig.end(&[entry], 0);
+    // A proxy's span lies between.
+    rig.loose_span(1, 70, 10);
+    rig.collect(0, 7100);
+    rig.visit(2, entry, &trail);
+    rig.revise(2, 7100);
+    assert!(rig.verdicts().iter().all(|verdict| !verdict.contains("crashed")), "{:?}", rig.verdicts());
+}

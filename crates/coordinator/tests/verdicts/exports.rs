@@ -109,3 +109,14 @@ fn an_old_database_call_on_a_host_that_has_been_away_costs_no_wait_and_no_doubt(
     rig.run(1000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
+
+#[test]
+fn a_mirrors_visit_does_not_stand_for_the_stock_sdk_that_replied() {
+    let mut rig = Rig::new(4);
+    let (entry, _) = rig.pair(Via::Outside);
+    rig.collect(0, 4000);
+    rig.describe(2, |info| info.uncounted = true);
+    rig.loose_span(2, entry, 10);
+    rig.run(3000);
+    assert_eq!(rig.verdicts(), ["3 spans, host-2 unverified"]);
+}

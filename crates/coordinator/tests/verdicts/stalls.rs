@@ -295,3 +295,17 @@ fn a_seal_is_on_time_when_most_hosts_hang() {
         assert!(rig.collect(0, 8500)[0].starts_with("1 spans, host-1 unreachable"));
     }
 }
+
+#[test]
+fn links_that_are_all_reset_at_the_last_call_are_not_blamed_on_their_hosts() {
+    for reset_ms in [5300, 5700] {
+        let mut rig = Rig::new(8);
+        rig.begin(0, 0, "");
+        rig.collect(0, reset_ms);
+        (0..8).for_each(|host| rig.kill(host));
+        rig.run(1800);
+        (0..8).for_each(|host| rig.start(host));
+        rig.run(1000);
+        assert_eq!(rig.verdicts(), ["1 spans, host-0 running"], "at {reset_ms} ms");
+    }
+}
