@@ -16,10 +16,3 @@
 | A count or a search can be inexact, or run out of time. | An exact answer may have to read every trace. | `unconfirmed`, `short_by`, `truncated` and `searched_back_to`, and warnings for Jaeger. | [Search](../../docs/api.md#search), [Jaeger](../../docs/integrations.md#jaeger) |
 | Writes stall when one store node is gone and another is killed. | The restarted node cannot show that its disk is current, and the other may hold the only copy of a trace. | Nothing is acknowledged. Stored traces are served, other IDs get 503, and `BacktrailShardStalled` pages. | [When writes stall](../../docs/store.md#when-writes-stall) |
 | Forwarding can deliver a span twice. | A sender that dies cannot know whether its last request arrived, and OTLP has no way to ask. | It is sent again with the same IDs, and not lost. | [Delivery](../../docs/integrations.md#delivery) |
-
-## Where the answer still says too little
-
-These were found by reading, and were not shown on a cluster.
-
-- A host that has been silent for a week leaves the roster by itself, and traces are `complete` without it, though it may still serve.
-- Jaeger's lists of services, operations and dependencies do not say that they come from the newest traces only.

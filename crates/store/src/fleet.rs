@@ -37,7 +37,7 @@ pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 /// A host that is silent for this long has expired: roll calls are no longer kept for it, and its pending triggers count as
 /// `origin_lost`. Silence does not show that it has stopped serving, so verdicts still list it.
 pub const EXPIRE_MS: u64 = 5 * 60_000;
-/// After this long it is removed, if no operator has done so.
+/// A host that has left or been removed is forgotten after this long. One that is only silent may still be serving.
 const FORGET_MS: u64 = 7 * 24 * 3_600_000;
 /// Each expired host costs every roll call and every open trace a little, so one entry stands for any beyond these.
 const MOST_EXPIRED_LISTED: usize = 64;
@@ -261,7 +261,7 @@ impl Fleet {
                 self.books.end((*id, host.info.epoch), self.synced_unix_ms, host.deregistered);
                 self.roster_changes += 1;
             }
-            over.extend((silent_ms >= FORGET_MS).then_some(*id));
+            over.extend((host.deregistered && silent_ms >= FORGET_MS).then_some(*id));
         }
         over.into_iter().for_each(|id| self.forget(id));
     }
@@ -487,6 +487,11 @@ mod tests {
         assert_eq!(in_doubt(&fleet), ["0"]);
         fleet.clock_ms += FORGET_MS;
         fleet.sync(&Sync::default(), hour_ms + 1000);
+        assert_eq!((in_doubt(&fleet), fleet.roster().len()), (vec!["0".into()], 1), "silence alone removed it");
+        fleet.remove_host(HostId::of("0"), hour_ms + 2000);
+        assert!(in_doubt(&fleet).is_empty());
+        fleet.clock_ms += FORGET_MS;
+        fleet.sync(&Sync::default(), hour_ms + 3000);
         assert_eq!(fleet.roster(), []);
     }
 
