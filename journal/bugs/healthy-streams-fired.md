@@ -14,3 +14,5 @@ fired `crash` at an orderly exit.
 **Rust.** The same tester found that a download fired `still_open` if its body never had to wait, since only a wait announced a response. A part that is sent a second after the first now does too.
 A body that ended before its `Content-Length` fired nothing, and now fails its request. That costs a reading of the clock for each part but the last, until the response is announced.
 Tests: `a_download_that_its_client_reads_slowly_shows_that_it_has_begun`, `a_body_that_ends_before_its_length_fails_its_request`.
+A tester of the fix found both again: a body of known size that is shorter than its header, and a download whose client pauses within its first second. Every body is now measured, and 128 KiB announce a response too:
+`a_whole_body_that_is_shorter_than_its_length_fails_its_request`, `a_download_that_its_client_pauses_at_once_shows_that_it_has_begun`.

@@ -27,5 +27,8 @@ A name can now differ between two copies, so it moved from the identity's frame 
 With redaction on, each request's attributes are searched once more; that was not timed. Tests: `a_redacted_value_does_not_leave_in_a_name`,
 `a_span_is_the_same_one_whether_or_not_its_names_are_redacted`, `an_identity_that_was_stored_under_the_former_hashes_doubles_no_span`.
 
-**Still open.** A visit that is running or has crashed has a name and no attributes, so only a path or a URL can be told in it. Making an alias of every such name would hide the operation
+A tester of the fix found the path again in ASGI's `GET /users/ada http send`, and in the span that fails a request late. Neither has the request's attributes. A path in an internal span's name is now an alias,
+and the late span has those attributes: `a_hidden_path_does_not_leave_in_the_name_of_an_internal_span_that_lacks_it`.
+
+**Still open.** A span's name that repeats another span's value is not searched for it. A visit that is running or has crashed has a name and no attributes, so only a path or a URL can be told in it. Making an alias of every such name would hide the operation
 of every crash and hang on a host with any rule, which changes the cause. See `known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`.

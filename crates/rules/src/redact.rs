@@ -14,6 +14,7 @@ use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
 use crate::failure::{STATUS_ERROR, has_failed};
 use crate::names::Secrets;
 use crate::pattern::Pattern;
+use crate::routine::KIND_INTERNAL;
 
 /// Values nested deeper than this many messages are not searched, so they are hidden.
 const MAX_DEPTH: u32 = 64;
@@ -116,12 +117,14 @@ impl Redactor {
 
     /// A name as it may leave the host without its span, whose values are not known. Only a path or a URL can be told in it.
     pub fn bare_name<'a>(&self, name: &'a [u8]) -> Cow<'a, [u8]> {
-        let is_hidden = |word: &&[u8]| match word {
+        Secrets::new(self.hidden_words(name).map(Cow::Borrowed).collect(), Some(self.cluster_key)).conceal(name)
+    }
+
+    fn hidden_words<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        name.split(|&byte| byte == b' ').filter(|word| match word {
             [b'/', _, ..] => self.hides_any(&PATH_KEYS),
             _ => memchr::memmem::find(word, b"://").is_some() && self.hides_any(&URL_KEYS),
-        };
-        let values = name.split(|&byte| byte == b' ').filter(is_hidden).map(Cow::Borrowed).collect();
-        Secrets::new(values, Some(self.cluster_key)).conceal(name)
+        })
     }
 
     /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
@@ -293,8 +296,13 @@ impl<'a> Search<'a> {
     }
 
     /// What the names in `span` must not repeat. A path that equals a route which leaves anyway is no secret.
-    fn secrets(&self, span: &[u8]) -> Secrets<'a> {
-        let mut values = self.hidden_texts();
+    ///
+    /// An internal span is often named after its request, as ASGI's `http send` is, and lacks that one's attributes.
+    fn secrets(&self, span: &'a [u8]) -> Secrets<'a> {
+        let (mut values, head) = (self.hidden_texts(), SpanHead::scan(span));
+        if head.kind <= KIND_INTERNAL {
+            values.extend(self.redactor.hidden_words(head.name).map(Cow::Borrowed));
+        }
         let route = (!values.is_empty() && !self.redactor.hides(ROUTE.as_bytes()))
             .then(|| attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).map(attribute::text));
         values.retain(|value| Some(value.as_ref()) != route.as_ref().and_then(Option::as_deref));

@@ -13,7 +13,7 @@ const HEALTH_CHECKS: [&str; 6] = ["live", "liveness", "ready", "readiness", "sta
 /// These are ordinary words, so they count only as the whole path.
 const PROBE_PATHS: [&str; 7] = ["/livez", "/readyz", "/live", "/ready", "/ping", "/-/healthy", "/-/ready"];
 const PROBE_AGENTS: [&str; 5] = ["kube-probe/", "ELB-HealthChecker/", "GoogleHC/", "Envoy/HC", "Consul Health Check"];
-const KIND_INTERNAL: u8 = 1;
+pub(crate) const KIND_INTERNAL: u8 = 1;
 
 /// Whether a request that is over its threshold is a health probe that was still answered quickly.
 pub fn is_prompt_probe(span: &[u8], head: &SpanHead<'_>) -> bool {

@@ -429,3 +429,22 @@ async fn a_download_that_its_client_reads_slowly_shows_that_it_has_begun() {
     body.collect().await.unwrap();
     assert_eq!(tree_of(&mut host, 1).await.matches("http send").count(), 1);
 }
+
+#[tokio::test]
+async fn a_whole_body_that_is_shorter_than_its_length_fails_its_request() {
+    let mut host = Host::new("host-0");
+    let answer = async |_| Response::builder().header("content-length", 3).body(Body::from("xx"));
+    let server = ServerLayer::new(host.recorder.clone()).layer(tower::service_fn(answer));
+    server.oneshot(Request::new(Body::empty())).await.unwrap().into_body().collect().await.unwrap();
+    assert_eq!(host.drain().triggers.len(), 1);
+}
+
+#[tokio::test]
+async fn a_download_that_its_client_pauses_at_once_shows_that_it_has_begun() {
+    let mut host = Host::new("host-0");
+    let parts = || stream::repeat_with(|| Ok::<_, std::io::Error>(vec![0; 200 << 10]));
+    let answer = move |_| std::future::ready(Response::builder().body(Body::from_stream(parts())));
+    let server = ServerLayer::new(host.recorder.clone()).layer(tower::service_fn(answer));
+    server.oneshot(Request::new(Body::empty())).await.unwrap().into_body().frame().await.unwrap().unwrap();
+    assert_eq!(tree_of(&mut host, 1).await.matches("http send").count(), 1);
+}

@@ -303,3 +303,10 @@ def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk
         leaked.append(sdk.tracer.start_span("publish"))
     if not outlines(sdk)[-1][-1].startswith("end"):
         raise KnownIssue
+
+
+def test_the_span_that_fails_a_request_late_has_the_values_that_its_name_may_repeat(sdk):
+    request = sdk.tracer.start_span("ada", kind=SpanKind.SERVER, attributes={"user": "ada", "http.status_code": 200})
+    request.end()
+    sdk.processor.fail_late(request, KeyError())
+    assert [pair["key"] for pair in sdk.spooled()[-1]["attributes"]] == ["user", "error.type", "backtrail.visit"]

@@ -23,6 +23,8 @@ pub const OTHER: &str = "_OTHER";
 const GRPC_UNKNOWN: u16 = 2;
 /// A response that is still being sent this long after its first part is a download.
 const DOWNLOAD_AGE: Duration = Duration::from_secs(1);
+/// So is one that goes on past this. A client that pauses can stop it from being polled only after more.
+const DOWNLOAD_BYTES: u64 = 128 << 10;
 
 /// Text on the stack, which takes as much as fits.
 #[derive(Default)]
@@ -133,11 +135,18 @@ impl Exchange {
             span = Span::default();
         }
         let unannounced = (self.side == Side::Server).then_some(status);
-        // A body that knows its own length keeps to it, and a client's transport reports a short one by itself.
-        let may_fall_short =
-            self.side == Side::Server && !self.is_head && response.body().size_hint().exact().is_none();
-        let owed_bytes = if may_fall_short { promised_bytes(&response).unwrap_or(0) } else { 0 };
-        response.map(|body| TracedBody { body, span, side: self.side, unannounced, first_sent: None, owed_bytes })
+        // A client's transport reports a short body by itself.
+        let may_fall_short = self.side == Side::Server && !self.is_head && span.is_recording();
+        let promised_bytes = if may_fall_short { promised_bytes(&response).unwrap_or(0) } else { 0 };
+        response.map(|body| TracedBody {
+            body,
+            span,
+            side: self.side,
+            unannounced,
+            first_sent: None,
+            sent_bytes: 0,
+            promised_bytes,
+        })
     }
 }
 
@@ -208,8 +217,9 @@ pin_project! {
         // A server's status, until the body shows itself to be a stream or a download.
         unannounced: Option<StatusCode>,
         first_sent: Option<Instant>,
-        // What a server's `Content-Length` promises beyond the parts so far.
-        owed_bytes: u64,
+        sent_bytes: u64,
+        // By a server's `Content-Length`.
+        promised_bytes: u64,
     }
 }
 
@@ -221,7 +231,8 @@ impl<B: Default> Default for TracedBody<B> {
             side: Side::Server,
             unannounced: None,
             first_sent: None,
-            owed_bytes: 0,
+            sent_bytes: 0,
+            promised_bytes: 0,
         }
     }
 }
@@ -241,7 +252,7 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
         };
         let ended = match &frame {
             Some(Ok(frame)) => {
-                *this.owed_bytes = this.owed_bytes.saturating_sub(frame.data_ref().map_or(0, Buf::remaining) as u64);
+                *this.sent_bytes += frame.data_ref().map_or(0, Buf::remaining) as u64;
                 let trailers =
                     frame.trailers_ref().inspect(|trailers| note_grpc_status(this.span, *this.side, trailers));
                 trailers.is_some() || this.body.is_end_stream()
@@ -253,13 +264,14 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
             None => true,
         };
         if ended {
-            if std::mem::take(this.owed_bytes) > 0 {
+            if this.sent_bytes < this.promised_bytes {
                 fail(this.span, OTHER, &"the body is shorter than its Content-Length");
             }
             *this.span = Span::default();
-        } else if let Some(status) =
-            this.unannounced.take_if(|_| this.first_sent.get_or_insert_with(Instant::now).elapsed() >= DOWNLOAD_AGE)
-        {
+        } else if let Some(status) = this.unannounced.take_if(|_| {
+            *this.sent_bytes >= DOWNLOAD_BYTES
+                || this.first_sent.get_or_insert_with(Instant::now).elapsed() >= DOWNLOAD_AGE
+        }) {
             announce(this.span, status);
         }
         Poll::Ready(frame)

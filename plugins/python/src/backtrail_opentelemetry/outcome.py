@@ -16,6 +16,7 @@ HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
 ABORT_CODE = "_backtrail_abort_code"
 
 _GRPC_STATUS_KEYS = ("rpc.grpc.status_code", "rpc.response.status_code")
+STATUS_KEYS = (*HTTP_STATUS_KEYS, *_GRPC_STATUS_KEYS)
 # The gRPC codes, by number and by name, that a client also makes up when it has had no answer.
 _GRPC_UNANSWERED = (1, "CANCELLED", 4, "DEADLINE_EXCEEDED", 13, "INTERNAL", 14, "UNAVAILABLE")
 _GRPC_OK = (0, "OK")

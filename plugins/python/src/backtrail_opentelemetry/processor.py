@@ -192,12 +192,15 @@ class Processor(SpanProcessor):
             return
         if visit := self._enter(place.visit, request, request.end_time):
             own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
+            # Redaction finds a value in a name by the span's own attributes.
+            left_out = (otlp.ATTRIBUTE, *outcome.STATUS_KEYS)
+            attributes = {key: value for key, value in otlp.attributes_of(request).items() if key not in left_out}
             span = ReadableSpan(
                 request.name,
                 own,
                 parent,
                 request.resource,
-                BoundedAttributes(),
+                BoundedAttributes(attributes=attributes),
                 start_time=request.end_time or request.start_time,
                 end_time=time.time_ns(),
                 instrumentation_scope=request.instrumentation_scope,

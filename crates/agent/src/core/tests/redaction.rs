@@ -168,3 +168,14 @@ fn a_span_is_the_same_one_whether_or_not_its_names_are_redacted() {
 fn known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span() {
     assert!(!leaves_in_a_name("user.name", MARKER, None, 0), "KNOWN ISSUE: an unfinished span's name is not searched");
 }
+
+#[test]
+fn a_hidden_path_does_not_leave_in_the_name_of_an_internal_span_that_lacks_it() {
+    let span = [wrap(&[5], &[b"GET /", MARKER, b" http send"].concat()), vec![6 << 3, 1]].concat();
+    let leaves = ["other", "url.path"].map(|rule| {
+        let mut out = Vec::new();
+        backtrail_rules::Redactor::from(vec![rule.into()]).records(&record(1, 1, 0, Body::Span(&span)), &mut out);
+        out.windows(MARKER.len()).any(|bytes| bytes == MARKER)
+    });
+    assert_eq!(leaves, [true, false]);
+}
