@@ -7,10 +7,12 @@ such requests were stored as `crash`.
 
 **Cause.** A visit ends only when all its spans have.
 
-**Fix, in part.** In Python a span that is freed without its end is recorded, with no duration, and leaves its visit. A request's own span is left open, so that it still fires. That costs one call of `__del__` for each span.
-Celery's instrumentation keeps its span, so the plug-in ends that one when `send_task` raises: `test_a_celery_publish_that_raises_ends_its_span`.
+**Fix, in part.** The plug-in ends Celery's span when `send_task` raises: `test_a_celery_publish_that_raises_ends_its_span`.
 
-**Still open.** Any other span that something still refers to looks like work that goes on after the response, and a stop that cuts such work short must fire. No fix is possible for those.
-Node tells of a freed object only once it is gone, so each span would need a copy and a registration; that was not tried.
+**Tried, and undone.** Python recorded a span that was freed without its end, from `__del__`. A tester of the fix found two harms. The collector finalizes a cycle in any order, so a span was taken just before
+its generator ended it, and the application's own exporter got 0 of 10. And a collection inside a write took the visits' lock after the spool's, which deadlocked the application.
+A collected generator could do that already, so the two are now one lock. Tests: `test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporter`,
+`test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread`.
 
-**Tests.** `test_a_span_that_is_dropped_without_its_end_is_recorded_and_ends_its_visit` and `test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open`, in `plugins/python/tests/test_visits.py`.
+**Still open.** A span that something still refers to looks like work that goes on after the response, and a stop that cuts such work short must fire. No fix is possible for those.
+See `test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open`.

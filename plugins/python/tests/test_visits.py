@@ -1,4 +1,5 @@
 import datetime
+import gc
 import os
 import pickle
 import re
@@ -288,12 +289,40 @@ def test_a_call_from_a_span_that_takes_work_does_not_name_that_spans_own_address
     assert outlines(sdk)[1] == ["note", "call request"] and "rates:80" not in stamps(sdk)[1]
 
 
-def test_a_span_that_is_dropped_without_its_end_is_recorded_and_ends_its_visit(sdk):
+def test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporter(sdk):
+    def ending(span):
+        with span:
+            yield
+
     with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER):
-        sdk.tracer.start_span("publish")
-    assert [span.get("name") for span in sdk.spooled()[1:]] == ["publish", "request"]
-    assert outlines(sdk)[-1] == ["entry", "end 2"]
-    assert [span.name for span in sdk.exporter.get_finished_spans()] == ["request"]
+        cycle = []
+        # The collector finalizes a cycle's objects oldest first.
+        cycle.append(sdk.tracer.start_span("older"))
+        cycle.append(ending(cycle[0]))
+        cycle.append(cycle)
+        next(cycle[1])
+        del cycle
+        gc.collect()
+    assert [span.name for span in sdk.exporter.get_finished_spans()] == ["older", "request"]
+
+
+def test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread(sdk, monkeypatch):
+    collected, other = (sdk.tracer.start_span(name) for name in ("collected", "other"))
+    ender, file = threading.Thread(target=other.end, daemon=True), sdk.processor.process().link.spool._file
+
+    def collect():
+        monkeypatch.undo()
+        ender.start()
+        ender.join(0.2)
+        collected.end()
+        return True
+
+    monkeypatch.setattr(file, "is_held", collect)
+    beginner = threading.Thread(target=lambda: sdk.tracer.start_span("new").end(), daemon=True)
+    beginner.start()
+    beginner.join(20)
+    assert not beginner.is_alive()
+    ender.join()
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is never ended cannot be told from running work")

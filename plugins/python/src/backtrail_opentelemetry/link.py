@@ -47,7 +47,10 @@ class Link:
         self.spool: Spool | None = None
         self._address, self._source, self._on_agent = address, source, on_agent
         self._folder = Path(os.environ.get("BACKTRAIL_DATA_DIR") or "/dev/shm/backtrail", "rings").absolute()
-        self._outbox = Outbox()
+        #: For visits and their outlets. The garbage collector can end a span at any allocation, so the lock
+        #: is re-entrant, and two locks would be taken in either order.
+        self.lock = threading.RLock()
+        self._outbox = Outbox(self.lock)
         # Open visits may still write to a spool that has been given up, so each is kept.
         self._spools: dict[Path, Spool] = {}
         self._attaching = threading.RLock()
@@ -125,7 +128,7 @@ class Link:
         with self._attaching:
             try:
                 if folder and folder not in self._spools and folder.is_dir():
-                    self._spools[folder] = Spool(folder)
+                    self._spools[folder] = Spool(folder, self.lock)
                 spool = self._spools.get(folder) if folder else None
                 if spool:
                     spool.maintain()

@@ -39,7 +39,7 @@ class Outbox:
     #: How long a line may wait in this process, with time to send it.
     delay_ms = 700
 
-    def __init__(self) -> None:
+    def __init__(self, lock: "threading.RLock | None" = None) -> None:
         #: The family and address of the socket on which the agent last answered.
         self.agent: tuple[int, Any] | None = None
         self._lines: deque[_Line] = deque()
@@ -49,7 +49,7 @@ class Outbox:
         self._bytes = 0
         #: The failures that were dropped since the last note about them, and the source of the latest.
         self._dropped = 0, ""
-        self._lock = threading.RLock()
+        self._lock = lock or threading.RLock()
 
     def write(self, source: str, span: str, is_failure: bool = False, visit: int = 0) -> None:
         if is_failure and self._hurry((source, span), visit):

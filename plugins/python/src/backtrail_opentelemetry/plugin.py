@@ -2,12 +2,11 @@
 
 import os
 from collections.abc import Callable
-from sys import is_finalizing
 from typing import Any
 
 from opentelemetry.context import Context, set_value
 from opentelemetry.propagators.textmap import Setter, default_setter
-from opentelemetry.sdk.trace import ReadableSpan, Span, TracerProvider, sampling
+from opentelemetry.sdk.trace import ReadableSpan, TracerProvider, sampling
 from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
 from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
@@ -77,17 +76,6 @@ def _skip_copies(provider: TracerProvider, address: str) -> None:
             processor.on_end = skipping(processor.on_end)
 
 
-def _watch_garbage(processor: Processor) -> None:
-    """A span that is dropped without its end would keep its visit open for good."""
-
-    def finalize(span: Span) -> None:
-        # At exit, it may be work that is being cut short.
-        if getattr(span, "_end_time", 0) is None and not is_finalizing():
-            processor.abandon(span)
-
-    Span.__del__ = finalize  # type: ignore[attr-defined]
-
-
 class _WithoutTracestate(Setter[Any]):
     def __init__(self, setter: Setter[Any]) -> None:
         self._setter = setter
@@ -134,7 +122,6 @@ def install(provider: TracerProvider) -> Processor:
     _mark_span_ids(provider)
     _mark_trace_ids(provider)
     _patch_w3c_propagator(processor)
-    _watch_garbage(processor)
     servers.install(processor)
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, [os.environ.get(CAPTURE_SETTING), *CAPTURED_HEADERS]))

@@ -36,7 +36,6 @@ CAPTURE_SETTING = "OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_CLIENT_RESPONSE"
 _COPY = "copy"
 # The stamp of a span that takes a request but has no visit.
 _LOOSE_ENTRY = "entry"
-_ABANDONED = "backtrail.never_ended"
 _PLACE = "_backtrail_place"
 _CAPTURED_ATTRIBUTES = tuple(f"http.response.header.{name.replace('-', '_')}" for name in CAPTURED_HEADERS)
 _NO_TRAIL = trail.Down("", "")
@@ -206,15 +205,6 @@ class Processor(SpanProcessor):
                 instrumentation_scope=request.instrumentation_scope,
             )
             self._record(visit, place.role, span, own, error)
-
-    @guarded
-    def abandon(self, span: Span) -> None:
-        """Records a span that nobody can end any more, with no duration. No exporter gets it."""
-        place = place_of(own := span.get_span_context())
-        if place and place.visit and place.role == "span" and place.visit.process.pid == os.getpid():
-            span._end_time = span.start_time
-            otlp.attributes_of(span)[_ABANDONED] = True
-            self._record(place.visit, place.role, span, own, None)
 
     def _record(
         self, visit: Visit, role: str, span: ReadableSpan, context: SpanContext, error: BaseException | None

@@ -158,10 +158,9 @@ class Spool:
     #: How long a line may wait in this process.
     delay_ms = 0
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, lock: "threading.RLock | None" = None) -> None:
         self.folder = folder
-        # Re-entrant, because the garbage collector can end a span at any allocation.
-        self._lock = threading.RLock()
+        self._lock = lock or threading.RLock()
         self._open()
 
     def _open(self) -> None:

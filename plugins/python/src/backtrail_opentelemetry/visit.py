@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import threading
 import time
 from typing import NamedTuple
 
@@ -18,8 +17,7 @@ class Process:
     def __init__(self, link: Link) -> None:
         self.pid = os.getpid()
         self.link = link
-        # Re-entrant, because the garbage collector can end a span at any allocation.
-        self.lock = threading.RLock()
+        self.lock = link.lock
         # Marked, because a visit's ID is the parent of its late work, which is not complete without it.
         self.visit_ids = itertools.count(trail.SPAN_ID_MARK << 48 | int.from_bytes(os.urandom(6), "big") >> 1)
 
