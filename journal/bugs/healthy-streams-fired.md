@@ -8,6 +8,8 @@ fired `crash` at an orderly exit.
 **Cause.** The Python plug-in knew a begun response by the status on its span, which these frameworks set at the end. Node's instrumentation ends a stream's span on `finish` or an error, and a cancelled stream has neither.
 
 **Fix.** Python notes Tornado's `flush`, aiohttp's `prepare` and ASGI's `websocket.accept`. Node ends the span with the code `CANCELLED` when the call closes, and fires `cancelled` if no message had been sent.
+A tester of that fix found the same for a unary call whose handler stops without an answer, and that a stream's error after its end fired nothing. A unary handler now gets 5 s to answer, and a later error fails the request by one more span.
+The application's exporters get such a span as cancelled. Test: `a gRPC … that its client leaves ends, and still fails if its handler does`.
 
 **Tests.** `test_a_stream_of_tornado_or_aiohttp_is_marked_once_it_has_begun`, `test_an_asgi_websocket_is_marked_once_it_is_accepted`, and `a gRPC stream that its client leaves ends as …`.
 

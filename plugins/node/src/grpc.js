@@ -1,7 +1,8 @@
 "use strict";
 // What the stock instrumentation of gRPC servers misses: a handler that throws, the start of a stream, a client that
-// leaves one, and a response that cannot be encoded.
+// leaves, and a response that cannot be encoded.
 
+const { errorMonitor } = require("node:events");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const { onLoad } = require("./modules.js");
 
@@ -10,8 +11,10 @@ const { onLoad } = require("./modules.js");
 // The instrumentation may be an ES module, which cannot be changed. So these hooks lie between it and the handler.
 const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
 const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
+// A handler whose client has left gets this long to answer, and is then taken to have stopped.
+const ANSWER_WAIT_MS = 5000;
 const CODE_KEY = "rpc.grpc.status_code";
-/** @type {WeakSet<object>} The spans of streams whose client left before their first message. */
+/** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
 
 /** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport}} Transport The call beneath a handler's, or an interceptor's. */
@@ -19,50 +22,24 @@ const leftUnanswered = new WeakSet();
 /** @typedef {(...answer: unknown[]) => unknown} Answer */
 
 /**
- * @param {Span} span
- * @param {number} code
- * @param {string} [type] Of the error, if the server is at fault.
+ * @typedef {object} Hooks
+ * @property {(span: Span, respond: () => import("./streams.js").Response) => void} onStream
+ * @property {(span: Span, code: number, type: string) => void} onLateFailure For a span that has ended.
  */
-function endWith(span, code, type) {
-  if (!span.isRecording()) return;
-  span.setAttribute(CODE_KEY, code);
-  if (type) span.setAttribute("error.type", type).setStatus({ code: SpanStatusCode.ERROR });
-  span.end();
-}
 
 /**
  * The server answers INTERNAL by itself when it cannot encode a response.
- * @param {Span} span
  * @param {Call} call
+ * @param {() => void} onInternal
  */
-function watchEncoding(span, call) {
+function watchEncoding(call, onInternal) {
   let base = call.call;
   while (base?.nextCall) base = base.nextCall;
   const stockSend = base?.sendStatus;
   if (!base || !stockSend) return;
   base.sendStatus = function (status) {
-    if (status.code === INTERNAL) endWith(span, INTERNAL, "InternalError");
+    if (status.code === INTERNAL) onInternal();
     stockSend.call(this, status);
-  };
-}
-
-/**
- * The stock instrumentation ends a span before it passes on the answer, which may yet fail. This ends it afterwards.
- * @param {Span} span
- * @param {Answer} stockAnswer
- * @returns {Answer}
- */
-function endingLast(span, stockAnswer) {
-  return (error, ...rest) => {
-    if (error) return stockAnswer(error, ...rest);
-    const stockEnd = span.end;
-    span.end = () => {};
-    try {
-      return stockAnswer(error, ...rest);
-    } finally {
-      span.end = stockEnd;
-      if (span.isRecording()) span.end();
-    }
   };
 }
 
@@ -90,28 +67,65 @@ function responseOf(call) {
   return response;
 }
 
-/** @param {(span: Span, respond: () => import("./streams.js").Response) => void} onStream */
-function watchGrpcHandlers(onStream) {
+/**
+ * @param {Span} span
+ * @param {Call} call
+ * @param {Answer | undefined} answer A call with one response has it.
+ * @param {Hooks} hooks
+ * @returns {[Answer | undefined, (error: unknown, code?: number) => void]} The handler's answer, and what fails the call.
+ */
+function watchCall(span, call, answer, { onStream, onLateFailure }) {
+  /** @type {import("./streams.js").Response | undefined} */
+  let response;
+  let hasFailed = false;
+  /** @type {(error: unknown, code?: number) => void} */
+  const fail = (error, code = UNKNOWN) => {
+    if (hasFailed) return;
+    hasFailed = true;
+    const type = error instanceof Error ? error.name : "Error";
+    if (!span.isRecording()) return onLateFailure(span, code, type);
+    span.setAttributes({ [CODE_KEY]: code, "error.type": type }).setStatus({ code: SpanStatusCode.ERROR }).end();
+  };
+  let isLeft = false;
+  /** @type {(leftMs: number) => void} */
+  const leave = (leftMs) => {
+    if (!span.isRecording()) return;
+    isLeft = true;
+    if (!response?.headersSent) leftUnanswered.add(span);
+    span.setAttribute(CODE_KEY, CANCELLED).end(new Date(leftMs));
+  };
+  // The stock instrumentation records a handler's error itself, unless the span was ended here.
+  /** @type {(error: unknown) => void} */
+  const noteError = (error) => void (isLeft && fail(error, Object(error).code));
+  if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
+  watchEncoding(call, () => fail(undefined, INTERNAL));
+  call.on(errorMonitor, noteError).once("cancelled", () => {
+    // Every call gets this event in the end. A handler that has read all of its request may still answer.
+    const mayAnswer = answer && (call.readableEnded ?? true);
+    if (!mayAnswer) process.nextTick(leave, Date.now());
+    else if (span.isRecording()) setTimeout(leave, ANSWER_WAIT_MS, Date.now()).unref();
+  });
+  /** @type {Answer} */
+  const watchedAnswer = (error, ...rest) => {
+    if (error) noteError(error);
+    return answer?.(error, ...rest);
+  };
+  return [answer && watchedAnswer, fail];
+}
+
+/** @param {Hooks} hooks */
+function watchGrpcHandlers(hooks) {
   /** @type {(handler: Answer) => (this: unknown, call: Call, answer?: Answer) => unknown} */
   const watched = (handler) =>
     function (call, answer) {
       const span = trace.getActiveSpan();
       if (!(span?.isRecording() && isStockServerSpan(/** @type {object} */ (span)))) return Reflect.apply(handler, this, arguments);
-      /** @type {import("./streams.js").Response | undefined} */
-      let response;
-      if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
-      watchEncoding(span, call);
-      call.once("close", () => {
-        // A handler that has read all of its request may still answer. Nothing else would end the others' spans.
-        if (!call.cancelled || (answer && call.readableEnded)) return;
-        if (!response?.headersSent) leftUnanswered.add(span);
-        endWith(span, CANCELLED);
-      });
+      const [watchedAnswer, fail] = watchCall(span, call, answer, hooks);
       try {
-        return answer ? handler.call(this, call, endingLast(span, answer)) : handler.call(this, call);
+        return watchedAnswer ? handler.call(this, call, watchedAnswer) : handler.call(this, call);
       } catch (error) {
         // The server answers UNKNOWN, and nothing else would end the span.
-        endWith(span, UNKNOWN, error instanceof Error ? error.name : "Error");
+        fail(error);
         throw error;
       }
     };

@@ -15,6 +15,9 @@ const GRPC_SERVER_FAULTS = /^(2|UNKNOWN|4|DEADLINE_EXCEEDED|12|UNIMPLEMENTED|13|
 const DATABASE_KEYS = ["db.system.name", "db.system"];
 const CLIENT_LEFT = /^(ECONNRESET|EPIPE|ETIMEDOUT|HPE_|ERR_HTTP_REQUEST_TIMEOUT)/;
 
+/** @type {(grpcCode: unknown) => boolean} */
+const blamesServer = (grpcCode) => GRPC_SERVER_FAULTS.test(String(grpcCode));
+
 /**
  * The agent's rule, which docs/triggers.md gives.
  * @param {ReadableSpan} span
@@ -24,7 +27,7 @@ function hasFailed({ status, attributes }) {
   if (status.code === SpanStatusCode.ERROR || status.code === SpanStatusCode.OK) return status.code === SpanStatusCode.ERROR;
   return (
     HTTP_STATUS_KEYS.some((key) => String(attributes[key]).startsWith("5")) ||
-    GRPC_STATUS_KEYS.some((key) => GRPC_SERVER_FAULTS.test(String(attributes[key])))
+    GRPC_STATUS_KEYS.some((key) => blamesServer(attributes[key]))
   );
 }
 
@@ -69,4 +72,4 @@ function grpcFailure(span) {
   return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
 
-module.exports = { grpcFailure, hasFailed, interruption, isAnswered };
+module.exports = { blamesServer, grpcFailure, hasFailed, interruption, isAnswered };

@@ -1,6 +1,7 @@
 "use strict";
 // Sorts spans into visits, counts their calls, and records each span as it ends.
 
+const { randomBytes } = require("node:crypto");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const otlp = require("./otlp.js");
 const outcome = require("./outcome.js");
@@ -124,6 +125,34 @@ class Processor {
       // After an error the visit counts the span and lacks it, which is a gap. It must still end.
       visit.endSpan(record.role, record.source, record.text, record.isFailure);
     }
+  }
+
+  /**
+   * Fails a gRPC request whose span has ended, by one more span of the same name, if `code` blames the server. No exporter gets that span.
+   * @param {import("@opentelemetry/api").Span} request
+   * @param {number} code
+   * @param {string} type Of the error.
+   */
+  failLate(request, code, type) {
+    const place = this.#places.get(request.spanContext());
+    if (!place || outcome.hasFailed(place.span) || outcome.grpcFailure(place.span).error || !outcome.blamesServer(code)) return;
+    const { name, endTime, attributes } = place.span;
+    const visit = this.#enter(place, name, endTime);
+    const own = { ...request.spanContext(), spanId: trail.SPAN_ID_MARK + randomBytes(6).toString("hex") };
+    const late = /** @type {ReadableSpan} */ (
+      /** @type {unknown} */ ({
+        name,
+        spanContext: () => own,
+        parentSpanContext: request.spanContext(),
+        kind: SpanKind.INTERNAL,
+        startTime: endTime,
+        endTime,
+        attributes: { ...attributes, "rpc.grpc.status_code": code },
+        ...{ events: [], links: [], droppedAttributesCount: 0, droppedEventsCount: 0, droppedLinksCount: 0 },
+      })
+    );
+    const text = otlp.unstamped(late, { error: type, message: "the call failed after its span had ended" });
+    visit?.endSpan(place.role, this.#sourceOf(place.span), text, place.role === "entry");
   }
 
   /**

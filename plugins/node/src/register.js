@@ -150,9 +150,10 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
   watchReplies((...reply) => installed?.processor.reply(...reply), countLoss);
-  watchGrpcHandlers(
-    guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
-  );
+  watchGrpcHandlers({
+    onStream: guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
+    onLateFailure: guarded((span, code, type) => installed?.processor.failLate(span, code, type), countLoss),
+  });
   watchGlobals(
     (provider) => (installed = install(/** @type {Provider} */ (provider), () => propagators.seesCalls())),
     () => installed && propagators.seesCalls(),

@@ -406,6 +406,7 @@ for (const [name, handler, isStream, expected] of [
   ["throws in a stream", throwing, true, [2, 2]],
   ["answers what cannot be encoded", (_, answer) => answer(null, undefined), false, [13, 2]],
   ["writes what cannot be encoded", (call) => call.write({}), true, [13, 2]],
+  ["ends its stream at once", (call) => call.end(), true, [0, 0]],
   ["answers", (_, answer) => answer(null, Buffer.alloc(0)), false, [0, 0]],
 ]) {
   test(`a gRPC handler that ${name} is recorded as its client saw it`, async () => {
@@ -424,7 +425,29 @@ for (const [writes, role] of [[true, "entry"], [false, "cancelled"]]) {
     };
     await callGrpc(handler, true, new Promise((resolve) => (leave = resolve)));
     await closed;
+    await new Promise(setImmediate);
     assert.deepEqual([outlines().at(-1), spooled().at(-1).status?.code], [[role, "end 1"], 0]);
+  });
+}
+
+/** Calls a handler that does nothing, leaves it, and gives its arguments once the call's visit has ended. */
+async function leftCall(responseStream) {
+  let [given, leave] = [];
+  await callGrpc((...own) => leave((given = own)), responseStream, new Promise((resolve) => (leave = resolve)));
+  const deadline = AbortSignal.timeout(30_000);
+  while (!stamps().at(-1).includes("\nend ")) await require("node:timers/promises").setTimeout(10, null, { signal: deadline });
+  return given;
+}
+
+for (const [kind, fail] of [
+  ["unary call", (_, answer) => answer({ code: 13 })],
+  ["stream", (call) => call.emit("error", { code: 13 })],
+]) {
+  test(`a gRPC ${kind} that its client leaves ends, and still fails if its handler does`, async () => {
+    const given = await leftCall(kind === "stream");
+    assert.deepEqual(outlines().at(-1), ["cancelled", "end 1"]);
+    fail(...given);
+    assert.deepEqual([outlines().at(-1), spooled().at(-1).status?.code], [["entry", "end 1"], 2]);
   });
 }
 
