@@ -22,4 +22,4 @@ revise every trace for ever. Such a revision now keeps its base's `as_of`, and s
 
 **Closed traces.** The same tester saw by reading that a trace which `--all-calls-direct` spares the roll call was in no round, so no loss had it judged again. It is now in a round that does not ask about it.
 A loss on one of its own hosts then lifts the declaration for that trace, since the lost work may have called any host. Late work that such a host said it had evicted was ignored too.
-The tests begin `a_closed_trace_`. That costs each host an empty round a second, and a read of each watched trace after a reboot. The lab's and the simulator's checkers took such a gap for needless, and now allow it in a later revision.
+The tests begin `a_closed_trace_`. The first fix kept any stored doubt of those hosts, so a long request on a busy host was never `complete` (seed 60000928). That costs each host an empty round a second, and a read of each watched trace after a reboot. The lab's and the simulator's checkers took such a gap for needless, and now allow it in a later revision.

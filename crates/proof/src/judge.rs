@@ -146,7 +146,9 @@ impl Case<'_> {
         let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
         open.extend((is_undated && !lists_all).then_some(Obligation::NoMoreFromThePast));
-        let is_stored_empty = self.earlier.is_some() && !self.facts.has_work();
+        // A trace with no record is stored only for a host that the evidence names, and nothing dates it either.
+        let is_stored_empty =
+            !self.facts.has_work() && (self.earlier.is_some() || open.iter().any(|it| it.named_host().is_some()));
         let began_by =
             if is_undated || is_stored_empty { self.began_by.min(self.newcomers_since) } else { self.began_by };
         new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));

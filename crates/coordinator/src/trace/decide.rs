@@ -401,14 +401,17 @@ impl Collection {
     /// the hosts that it called.
     fn may_have_lost_late_work(&self, Common { fleet, now, .. }: &Common) -> bool {
         let Some(base) = self.base.as_deref() else { return false };
-        let has_lost = |&id: &HostId| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(base.as_of));
+        let has_lost_since =
+            |time| base.hosts.iter().any(|&id| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(time)));
         let tells_of_loss = |gap: &Gap| {
             (gap.reason == GapReason::Evicted || matches!(gap.cause, Some(Doubt::Crashed | Doubt::Evicted)))
                 && gap.host.as_deref().is_none_or(|name| base.has_host(HostId::of(name)))
         };
-        !self.lost_late_work.is_empty()
-            || base.hosts.iter().any(has_lost)
-            || (base.revision > 1 && base.gaps.iter().any(tells_of_loss))
+        // While a long request runs, its busy host is in doubt merely for having forgotten that time.
+        let has_told = base.revision > 1
+            && base.gaps.iter().any(tells_of_loss)
+            && (base.are_visits_whole() || has_lost_since(self.born_at));
+        has_told || !self.lost_late_work.is_empty() || has_lost_since(base.as_of)
     }
 
     /// No live host is blamed without having been asked. Returns whether there is an answer to wait for.

@@ -442,9 +442,10 @@ impl<'a> Reasons<'a> {
                 && gap.host.as_deref().map(HostId::of) == Some(id)
         };
         // An exported span puts the early bound of the request's start seconds too early, and a revision keeps no other.
+        let is_dated_early = self.has_exporter(id) && self.collection.facts.loose().next().is_some();
         let since = Since::at(match base {
-            None if *began_by < NEVER && self.collection.facts.loose().next().is_some() => *began_by,
-            Some(base) if base.gaps.iter().any(was_only_doubted) => base.as_of,
+            None if is_dated_early && *began_by < NEVER => *began_by,
+            Some(base) if is_dated_early && base.gaps.iter().any(was_only_doubted) => base.as_of,
             _ => *born_at,
         });
         self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))

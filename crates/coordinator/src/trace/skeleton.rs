@@ -100,6 +100,10 @@ impl Base {
         self.hosts.binary_search(&host).is_ok()
     }
 
+    pub(super) fn are_visits_whole(&self) -> bool {
+        self.spans_ahead.is_empty()
+    }
+
     /// Counts a group of spans that has arrived from a pool, and returns whether the base has as many of its visit. A
     /// host that calls a piece a repeat may know of a revision that the store no longer has.
     pub(super) fn reaches(&mut self, visit: VisitId, epoch_tag: u32, spans: u32) -> bool {

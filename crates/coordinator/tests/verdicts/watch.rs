@@ -287,3 +287,16 @@ fn an_heir_learns_from_the_roster_that_a_pool_said_goodbye() {
     rig.run(100_000);
     assert_eq!(rig.verdicts(), ["2 spans"]);
 }
+
+#[test]
+fn a_long_request_whose_calls_are_closed_is_complete_though_its_host_has_forgotten_its_start() {
+    let mut rig = Rig::new(4).declaring_all_calls_direct();
+    let entry = rig.begin(0, 0, "");
+    rig.run(10_000);
+    rig.hosts[0].forgot_ms = Some(rig.now_ms - 5000);
+    rig.collect(0, 20_000);
+    rig.write_span(entry, 100, 0);
+    assert_eq!(rig.revise(0, 20_000), "2 spans, host-0 evicted");
+    rig.end(&[entry], 0);
+    assert_eq!(rig.revise(0, 1000), "2 spans");
+}
