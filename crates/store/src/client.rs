@@ -194,7 +194,7 @@ impl Shared {
                         continue;
                     }
                 };
-                let size = write.item().size();
+                let size = write.size();
                 if size > MAX_ITEM_BYTES {
                     self.replies.send(vec![reply(write.receipt(), SealResult::Refused(RefusalReason::TooLarge))]).ok();
                     continue;

@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Attempt, Chunk, Class, Seal};
+use backtrail_model::{Attempt, Chunk, Class, Seal, Source};
 use backtrail_pack::Item;
+use foldhash::HashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A pack leaves once its items take this much before compression.
 const PACK_BYTES: usize = 4 << 20;
 const PACK_ITEMS: usize = 4096;
+/// With this much in each of its items, and one item of the largest size, a pack still fits in a message.
+const USUAL_SOURCE_BYTES: usize = 16 << 10;
 /// For each shard, the packs of seals and the packs of chunks that may be under way. Further items wait.
 pub const PACKS_IN_FLIGHT: usize = 4;
 /// A trace should be readable this long after its trigger.
@@ -29,6 +32,18 @@ impl Write {
             Self::Seal(seal) => Item::Seal(seal),
             Self::Chunk(chunk) => Item::Chunk(chunk),
         }
+    }
+
+    /// Its bytes before compression. Sources count only past a usual amount, each once.
+    pub fn size(&self) -> usize {
+        let item = self.item();
+        let bytes = |source: &Arc<Source>| source.resource.len() + source.scope.len();
+        let (sources, mut seen) = (item.spans().iter().map(|group| &group.source), HashSet::default());
+        if sources.clone().map(bytes).sum::<usize>() <= USUAL_SOURCE_BYTES {
+            return item.size();
+        }
+        let distinct: usize = sources.filter(|source| seen.insert(Arc::as_ptr(source))).map(bytes).sum();
+        item.size() + distinct.saturating_sub(USUAL_SOURCE_BYTES)
     }
 
     pub fn class(&self) -> Class {

@@ -105,6 +105,11 @@ impl Layout {
         self.bars.contains_key(address) && !self.members.contains_key(address)
     }
 
+    /// Whether every other member has been abandoned.
+    pub fn is_sole_member(&self, address: &String) -> bool {
+        self.members.keys().filter(|node| !self.is_abandoned(node)).eq([address])
+    }
+
     pub fn is_placed(&self, address: &String) -> bool {
         self.places.iter().any(|nodes| nodes.contains(address))
     }

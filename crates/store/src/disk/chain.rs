@@ -13,17 +13,27 @@ use super::log::Base;
 use super::segment::{self, Segment};
 use crate::raft::LogId;
 
-/// The closed segments that follow the base. `mark` was both committed and durable, and `node` is this replica's.
+/// Whose log it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Holder {
+    pub node: u64,
+    /// By the layout. The log's own word for that may be in the very entry that is damaged.
+    pub is_sole_member: bool,
+}
+
+/// The closed segments that follow the base. `mark` was both committed and durable.
 ///
 /// Nothing is changed until every file has been read, so a read that fails costs nothing.
-pub fn load(dir: &Path, base: &Base, mark: Option<LogId>, node: Option<u64>) -> io::Result<VecDeque<Segment>> {
+pub fn load(dir: &Path, base: &Base, mark: Option<LogId>, holder: Option<Holder>) -> io::Result<VecDeque<Segment>> {
     let firsts = segment::list(dir)?;
     let ends = firsts.iter().skip(1).copied().chain([u64::MAX]);
     let found = firsts.iter().zip(ends).map(|(&first, end)| Segment::load(dir, first..end, mark.index()));
     let found = found.collect::<io::Result<Vec<_>>>()?;
     let memberships = found.iter().flat_map(|segment| &segment.memberships).chain([&base.membership]);
     let newest = memberships.max_by_key(|membership| membership.log_id().index());
-    let is_alone = newest.is_some_and(|newest| node.is_some() && newest.nodes().map(|(id, _)| *id).eq(node));
+    let is_alone = holder.is_some_and(|holder| {
+        holder.is_sole_member || newest.is_some_and(|newest| newest.nodes().map(|(id, _)| *id).eq([holder.node]))
+    });
     // A snapshot from another replica can end among entries that never committed. None of those follows it.
     let conflicts = |segment: &Segment| {
         let last = base.last.filter(|last| (segment.first..segment.next()).contains(&last.index));

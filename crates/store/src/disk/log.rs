@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+pub use super::chain::Holder;
 use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
 use super::writer::{self, Job};
@@ -170,7 +171,7 @@ impl Log {
     }
 
     /// Opens the log of this node's replica. If the node is its group's only one, damage cuts off no intact entry.
-    pub fn open_for(node: Option<u64>, dir: &Path, limits: Limits, lock: Arc<File>) -> io::Result<Self> {
+    pub fn open_for(holder: Option<Holder>, dir: &Path, limits: Limits, lock: Arc<File>) -> io::Result<Self> {
         super::create_dir(dir)?;
         let base: Base = small::load(&dir.join("base"))?.unwrap_or_default();
         let mark = writer::load_mark(dir)?;
@@ -181,7 +182,7 @@ impl Log {
             base,
             ..State::default()
         };
-        state.segments = chain::load(dir, &state.base, mark, node)?;
+        state.segments = chain::load(dir, &state.base, mark, holder)?;
         state.disk_bytes = state.segments.iter().map(Segment::len).sum();
         let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
         state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);

@@ -131,7 +131,8 @@ async fn committed_log(dir: &Path, nodes: &[String]) -> Vec<Entry> {
 
 fn open_as_a(dir: &Path) -> Log {
     let limits = Limits { bytes: u64::MAX, age: Duration::MAX };
-    Log::open_for(Some(node_id("a")), dir, limits, File::open(dir).unwrap().into()).unwrap()
+    let holder = super::log::Holder { node: node_id("a"), is_sole_member: false };
+    Log::open_for(Some(holder), dir, limits, File::open(dir).unwrap().into()).unwrap()
 }
 
 fn zero(dir: &Path, bytes: std::ops::Range<usize>) {
@@ -165,6 +166,18 @@ async fn only_a_replica_that_has_others_cuts_its_log_at_entries_whose_ids_are_lo
             log.close().await;
         }
     }
+}
+
+/// The mark is not synced, so after a loss of power it can be half a minute old.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: damage passes for a torn write")]
+async fn known_issue_a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = committed_log(dir.path(), &["a".into()]).await;
+    let last = entries.last().map(|entry| entry.log_id);
+    std::fs::remove_file(dir.path().join("committed")).unwrap();
+    zero(dir.path(), 3 * 4096..3 * 4096 + 512);
+    assert!(open_as_a(dir.path()).last() == last, "KNOWN ISSUE: damage passes for a torn write, and cuts the log");
 }
 
 #[tokio::test]

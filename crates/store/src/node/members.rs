@@ -91,13 +91,22 @@ impl Context {
         self.members.hearsay.lock().dismissed.insert(address.clone());
         self.members.doubted.lock().remove(&address);
         let layout = self.layout()?;
-        let held = (0..).zip(&layout.places).filter(|(group, nodes)| nodes.contains(&address) && !self.has_log(*group));
-        let held: Vec<Group> = held.map(|(group, _)| group).collect();
+        let held: Vec<Group> = (0..=layout.fleet_group()).filter(|&it| self.gives_up(&layout, it, &address)).collect();
         self.members.given_up.lock().extend(held);
         self.members.declared.lock().insert(address, layout.version);
         // A full disk must not keep an operator from ending a stall.
         self.save_layout().await.ok();
         Ok(())
+    }
+
+    /// Whether abandoning this node gives up a group that has no log. While some of the group's nodes run, their disks
+    /// may only be unmounted. It then takes a node that ran without its own, and that the operator has stopped for this.
+    fn gives_up(&self, layout: &Layout, group: Group, address: &String) -> bool {
+        let (nodes, last) = (&layout.places[group as usize], self.view.peer(address).seen().status);
+        let ran_empty =
+            last.is_some_and(|it| it.replica(group).is_some_and(|replica| replica.testimony.last.is_none()));
+        let are_all_down = nodes.iter().all(|node| self.view.peer(node).fresh().is_none());
+        nodes.contains(address) && !self.has_log(group) && (ran_empty || are_all_down)
     }
 
     /// Whether some live node has a log of the group.

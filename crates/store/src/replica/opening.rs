@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 use super::Replica;
 use crate::beat::{self, BEAT};
 use crate::disk::index::{self, Index, Progress};
-use crate::disk::log::{Limits, Log};
+use crate::disk::log::{Holder, Limits, Log};
 use crate::node::Context;
 use crate::raft::{Command, Group};
 use crate::{blocking, disk};
@@ -66,7 +66,9 @@ impl Replica {
             bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
             age: (context.retention() / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
         };
-        let log = Log::open_for(Some(context.id), &context.group_dir(group), limits, context.lock.clone())?;
+        let is_sole_member = context.view.layout().is_some_and(|layout| layout.is_sole_member(&context.address));
+        let holder = Holder { node: context.id, is_sole_member };
+        let log = Log::open_for(Some(holder), &context.group_dir(group), limits, context.lock.clone())?;
         let (index, progress) = is_shard.then(|| open_index(&context, group, &log)).transpose()?.unzip();
         let (progress, base): (Progress, _) = (progress.unwrap_or_default(), log.base());
         let indexed = progress.next.min(log.committed().next_index()).checked_sub(1).and_then(|last| log.log_id(last));

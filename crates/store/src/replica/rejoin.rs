@@ -92,7 +92,7 @@ impl Replica {
                                       or take it out of --peers if it never joined";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
                     } else if context.places(self.group).contains(&context.address) && !context.has_log(self.group) {
-                        let advice = "mount its disks, or if they are lost, stop one of its nodes and `abandon` it";
+                        let advice = "mount its disks, or if they are lost, stop this node and `abandon` it";
                         throttled!(warn, group = self.group, "no node has a log of this group: {advice}");
                     }
                     sleep(BEAT).await;

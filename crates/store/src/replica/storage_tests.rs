@@ -21,6 +21,13 @@ struct Flags {
     config: crate::Config,
 }
 
+fn context(dir: &TempDir) -> std::sync::Arc<Context> {
+    let config = Flags::parse_from(["store", "--data-dir", dir.path().to_str().unwrap()]).config;
+    let (node, lock) = (Node::new(&config.node, Role::Store).unwrap(), File::open(dir.path()).unwrap());
+    // A node polls its own address, and nothing can listen at port zero.
+    Context::new(&config, &node, "127.0.0.1:0".into(), lock.into(), &Handle::current())
+}
+
 /// Builds a replica of the fleet's kind. A shard's has the same log, but the suite expects a snapshot to stand for all
 /// that is applied, and a shard's stands only for what has expired.
 struct Builder;
@@ -28,13 +35,25 @@ struct Builder;
 impl StoreBuilder<Types, Storage, Storage, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, Storage, Storage), StorageError<Types>> {
         let dir = tempfile::tempdir().unwrap();
-        let config = Flags::parse_from(["store", "--data-dir", dir.path().to_str().unwrap()]).config;
-        let (node, lock) = (Node::new(&config.node, Role::Store).unwrap(), File::open(dir.path()).unwrap());
-        // A node polls its own address, and nothing can listen at port zero.
-        let context = Context::new(&config, &node, "127.0.0.1:0".into(), lock.into(), &Handle::current());
-        let storage = Storage(Replica::open(context, 0).unwrap());
+        let storage = Storage(Replica::open(context(&dir), 0).unwrap());
         Ok((dir, storage.clone(), storage))
     }
+}
+
+/// Reads of the disk wait here for the only thread that may do them.
+#[test]
+fn a_replica_whose_disk_hangs_gives_no_status_and_holds_up_no_thread_of_the_runtime() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+    runtime.block_on(async {
+        let dir = tempfile::tempdir().unwrap();
+        let context = context(&dir);
+        context.view.offer(&crate::layout::Layout::founding(std::slice::from_ref(&context.address), 1));
+        let replica = Replica::open(context, 0).unwrap();
+        assert_eq!(replica.glances(vec![1.into()]).await, [Some(<_>::default())]);
+        let (_mend, hang) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hang.recv());
+        assert_eq!(replica.glances(vec![1.into()]).await, []);
+    });
 }
 
 #[tokio::test]

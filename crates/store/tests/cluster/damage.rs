@@ -268,3 +268,34 @@ async fn a_coordinator_is_told_that_a_trace_which_is_damaged_everywhere_cannot_b
     let reply = writer.ask(StoreRequest::Prior { trace, ticket: Ticket(7) }).await;
     assert!(matches!(reply, StoreReply::PriorLost(Ticket(7))), "{reply:?}");
 }
+
+#[tokio::test]
+async fn a_sole_survivor_keeps_its_traces_when_the_entry_that_made_it_the_only_voter_is_damaged() {
+    let (mut cluster, mut writer) = six_packs(3).await;
+    for node in 1..3 {
+        cluster.crash(node).await;
+    }
+    for node in 1..3 {
+        cluster.abandon(node).await;
+    }
+    writer.store(5).await;
+    until("the layout shows it", async || cluster.places().await[0].len() == 1).await;
+    cluster.stop(0).await;
+    // Of the entries that name this node, only that one names no other.
+    let names =
+        |page: &[u8], node| page.windows(cluster.address(node).len()).any(|it| it == cluster.address(node).as_bytes());
+    let mut damaged = 0;
+    for log in cluster.logs(0, 0) {
+        for (page, place) in std::fs::read(&log).unwrap().chunks(PAGE).zip(0..) {
+            if names(page, 0) && !names(page, 1) && !names(page, 2) {
+                zero(&log, place * PAGE as u64, PAGE);
+                std::fs::remove_file(log.with_extension("table")).ok();
+                damaged += 1;
+            }
+        }
+    }
+    assert_eq!(damaged, 1);
+    cluster.run(0);
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
+}

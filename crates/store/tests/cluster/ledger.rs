@@ -1,4 +1,6 @@
-//! Refusals that the shards keep for the ledger.
+//! What the shards keep and count for the ledger.
+
+use std::sync::Arc;
 
 use backtrail_model::{Class, Epoch, HostId, RefusalReason, Seal, StoredBy, TraceId, TriggerId};
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
@@ -41,4 +43,30 @@ async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored()
     let seal = Seal { trace, stored_by: Some(stored_by), ..writer.seal() };
     assert_eq!(writer.commit(seal).await, SealResult::Committed);
     until("the refusal is overturned", async || counts().await == [0, fired]).await;
+}
+
+#[tokio::test]
+async fn each_trace_is_counted_once_though_its_seals_are_repeated_and_nodes_crash() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, mut sequence) = (cluster.writer(), 0..);
+    for node in [0, 1, 2, 0] {
+        for _ in 0..50 {
+            let first = writer.seal();
+            for seal in [Seal { trace: first.trace, ..writer.seal() }, first] {
+                let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: sequence.next().unwrap() };
+                let seal = Arc::new(Seal { stored_by: Some(StoredBy { id, class: Class::Error }), ..seal });
+                (0..2).for_each(|_| writer.client.send(StoreRequest::Seal(seal.clone())));
+            }
+        }
+        writer.reply().await;
+        cluster.crash(node).await;
+        for _ in 1..200 {
+            writer.reply().await;
+        }
+        cluster.run(node);
+        cluster.settle().await;
+    }
+    let stored = async || cluster.answer(0, "/api/v1/ledger").await.1["error"]["stored"].as_u64().unwrap();
+    until("they are counted", async || stored().await >= 200).await;
+    assert_eq!(stored().await, 200);
 }

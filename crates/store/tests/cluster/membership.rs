@@ -361,11 +361,14 @@ async fn without_the_first_shards_nodes() -> (Cluster, Writer, Vec<usize>, Vec<u
     (cluster, writer, holders, others)
 }
 
-#[tokio::test]
-async fn abandoning_a_node_gives_up_no_shard_that_it_never_held() {
-    let (mut cluster, writer, holders, others) = without_the_first_shards_nodes().await;
+/// The first shard's nodes start without their disks, but for one if `was_holder`. A dead node is then abandoned.
+async fn check_unmounted_shard_waits(was_holder: bool) {
+    let (mut cluster, writer, mut holders, others) = without_the_first_shards_nodes().await;
     let unmounted = |cluster: &Cluster, node| cluster.dir.path().join(format!("unmounted-{node}"));
-    cluster.crash(others[0]).await;
+    let dead = if was_holder { holders.remove(0) } else { others[0] };
+    if !was_holder {
+        cluster.crash(dead).await;
+    }
     for &node in &holders {
         std::fs::rename(cluster.data(node), unmounted(&cluster, node)).unwrap();
         cluster.run(node);
@@ -373,11 +376,21 @@ async fn abandoning_a_node_gives_up_no_shard_that_it_never_held() {
     for &node in &holders {
         until("it serves its API", async || cluster.get(node, "/api/v1/cluster").await.0 == 200).await;
     }
-    cluster.abandon(others[0]).await;
+    cluster.abandon(dead).await;
     // A shard that is given up is founded within a few beats.
     sleep(Duration::from_secs(3)).await;
     let trace = writer.stored.keys().copied().find(|trace| trace.shard(SHARDS) == 0).unwrap();
     assert_eq!(cluster.try_read(others[1], trace).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
+async fn abandoning_a_node_gives_up_no_shard_that_it_never_held() {
+    check_unmounted_shard_waits(false).await;
+}
+
+#[tokio::test]
+async fn abandoning_a_dead_node_does_not_give_up_the_unmounted_disks_of_its_shards_other_nodes() {
+    check_unmounted_shard_waits(true).await;
 }
 
 #[tokio::test]

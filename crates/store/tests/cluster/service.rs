@@ -227,6 +227,21 @@ async fn retention_frees_the_disk_and_a_rebuilt_replica_starts_after_what_expire
 }
 
 #[tokio::test]
+async fn a_seal_whose_resources_are_too_large_for_a_message_is_refused() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    let group = |resource| {
+        let mut group = spans("span", 0).remove(0);
+        std::sync::Arc::make_mut(&mut group.source).resource = vec![0; resource];
+        group
+    };
+    let shared = Seal { spans: vec![group(1 << 20); 200], ..writer.seal() };
+    assert_eq!(writer.commit(shared).await, SealResult::Committed);
+    let distinct = Seal { spans: (0..200).map(|more| group((1 << 20) + more)).collect(), ..writer.seal() };
+    assert_eq!(writer.commit(distinct).await, SealResult::Refused(RefusalReason::TooLarge));
+}
+
+#[tokio::test]
 async fn a_filling_disk_refuses_related_traces_while_it_still_takes_slow_ones() {
     let cluster = Cluster::start(1, |config| config.max_disk = Some(16 << 20)).await;
     let mut writer = cluster.writer();
