@@ -29,3 +29,6 @@ steps (280,800 to 28,008,000). They count only the loops that call `step`, so a 
 **Cost, and what is left.** In the four scripts no small request missed 10 s afterwards. One verdict is still not divisible: beside
 a million messages that keep draining, the slowest small request took 5 s on a crowded machine, and each coordinator used about
 half a core.
+
+On a machine with three times as many runnable threads as cores, 2 and 5 of 80 small requests did miss 10 s beside that queue. Half of the coordinator's time was one search for each visit's call, which missed the cache.
+Visits are now matched in the order of their calls.

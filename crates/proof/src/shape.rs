@@ -146,23 +146,27 @@ impl<'a> Shape<'a> {
     fn match_trails(&mut self) -> Vec<(u64, HostId)> {
         let mut bare_parents = Vec::new();
         let late_visits = self.late_visits();
-        for visit in self.visits.iter() {
-            let Some(begin) = visit.begin.filter(|begin| !begin.is_receipt) else { continue };
+        // In the order of the edges. Searches in any other order miss the cache, which doubled the time of a giant's verdict.
+        let begun =
+            self.visits.iter().filter_map(|visit| Some((visit.begin.filter(|begin| !begin.is_receipt)?, visit.id)));
+        let mut begun: SmallVec<[_; 16]> = begun.collect();
+        begun.sort_by_key(|(begin, _)| begin.call);
+        for (begin, visit) in begun {
             if begin.parent_span == 0 {
                 self.has_root = true;
                 continue;
             }
-            if late_visits.contains(&visit.id) {
+            if late_visits.contains(&visit) {
                 continue;
             }
             let Some(place) = begin.call.and_then(|id| self.edges.binary_search_by_key(&id, Edge::id).ok()) else {
                 self.orphans.push(begin);
-                bare_parents.push((begin.parent_span, visit.id.host));
+                bare_parents.push((begin.parent_span, visit.host));
                 continue;
             };
             let edge = &mut self.edges[place];
             let is_adjacent = begin.parent_span == edge.sent.span;
-            let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.id.host);
+            let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.host);
             let is_direct = edge.call.reply.is_some_and(|reply| reply.is_direct);
             edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.is_message;
             (edge.is_matched, edge.has_trailed_receiver) = (true, true);
