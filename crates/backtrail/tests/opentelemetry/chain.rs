@@ -93,10 +93,6 @@ async fn with_the_plugins_a_failed_request_is_complete() {
 #[tokio::test]
 async fn without_the_plugins_a_failed_request_is_whole_but_unverified() {
     let chain = Chain::start(Sdk::Stock, &[]).await;
-    // No agent knows of a stock SDK before its first export, so the first request is whole only in a later revision.
-    let id = chain.request("fnr", "", &[]).await.trace["trace_id"].as_str().unwrap().to_owned();
-    let first = chain.cluster.latest_with(&id, 5).await;
-    chain.assert_all_spans("fnr", &first).await;
     join_all(ROUTES.map(async |route| {
         let Outcome { trace, .. } = chain.request(route, "", &[]).await;
         assert_eq!(gaps(&trace), ["unverified host-0", "unverified host-1"], "{route}: {}", trace["gaps"]);
@@ -163,8 +159,7 @@ async fn stock_exporters_deliver_five_mebibytes_by_grpc_and_json_with_gzip() {
     let node = Service::node(&cluster, Sdk::Stock, &[quick, json].concat());
     let url = format!("http://{}/{}?spans=40&bytes={}", flask.address, node.address, 128 << 10);
     let echo: Value = client().get(url).send().await.unwrap().json().await.unwrap();
-    // No agent knows of a stock SDK before its first export, so revision 1 need not wait for the slower one.
-    let trace = cluster.latest_with(&echo["traceparent"].as_str().unwrap()[3..35], 43).await;
+    let trace = cluster.stored(&echo["traceparent"].as_str().unwrap()[3..35]).await;
     let spans = spans(&trace);
     let work = spans.iter().filter(|span| span["name"] == "work");
     let padding = work.map(|span| span["attributes"][0]["value"]["stringValue"].as_str().unwrap().len());
