@@ -139,6 +139,11 @@ impl Host {
         }
     }
 
+    /// When it last lost or replaced its link, as a host does that goes to a relay or back.
+    pub(crate) fn link_changed_at(&self) -> Time {
+        self.link.as_ref().map_or(self.down_since, |link| link.opened_at)
+    }
+
     /// Until when the answer that it owes on an open link may only be stalled.
     pub(crate) fn stalled_until(&self) -> Option<Time> {
         Some(self.link.as_ref()?.pings.front()? + STALL)

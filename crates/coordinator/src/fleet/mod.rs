@@ -63,6 +63,8 @@ pub(crate) struct Fleet {
     pub stalled_at: Option<Time>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
     pub listening_since: Time,
+    /// When this process last went on after a pause. An answer that was sent before then may have been lost with its link.
+    pub resumed_at: Time,
     /// The hosts that began the fleet, each soon after the one before, were all known before then.
     pub founded_by: Time,
     /// How long the quickest quarter of the hosts take to answer.

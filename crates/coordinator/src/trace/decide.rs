@@ -191,7 +191,8 @@ impl Collection {
             return Next::Wait(look_at.min(answered_by(now, deadline, common)));
         }
         if is_pending && (has_time || (needs_roll && (is_asked || tally.is_none()))) {
-            let until = answered_by(self.last_round(common).map_or(now, |round| round.asked_at), deadline, common);
+            let until = self.last_round(common).map(|round| round_answered_by(round, deadline, common));
+            let until = until.unwrap_or_else(|| answered_by(now, deadline, common));
             return Next::Wait(if until > now { look_at.min(until) } else { look_at });
         }
         // A named host that has only just fallen silent gets all the time that there is.
@@ -348,7 +349,7 @@ impl Collection {
         }
         let pending = self.last_round(common).filter(|round| !round.is_settled);
         let is_stale = self.base.is_none() && tally.is_some_and(|tally| tally.asked_at() < self.changed_at);
-        let has_had_time = |round: &&Round| common.now >= answered_by(round.asked_at, deadline, common).max(deadline);
+        let has_had_time = |round: &&Round| common.now >= round_answered_by(round, deadline, common).max(deadline);
         match pending.filter(|round| is_stale && has_had_time(round)) {
             Some(round) => (round.tally.as_deref(), false),
             None => (tally, pending.is_some() || self.round == Some(common.rounds.next_number())),
@@ -467,6 +468,14 @@ impl Collection {
 /// already can afford as long again.
 fn answered_by(asked_at: Time, deadline: Time, common: &Common) -> Time {
     common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at - deadline).max(0)
+}
+
+/// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one.
+fn round_answered_by(round: &Round, deadline: Time, common: &Common) -> Time {
+    let usual = answered_by(round.asked_at, deadline, common);
+    // Before then most of the fleet may be awaited.
+    let late = round.tally.iter().filter(|_| common.now >= usual).flat_map(|tally| tally.awaited());
+    late.filter_map(|id| common.fleet.get(id)).map(|host| host.link_changed_at() + SILENCE / 2).fold(usual, Time::max)
 }
 
 /// A visit that has not ended: the entry, if that is one.

@@ -293,7 +293,7 @@ impl<'a> Reasons<'a> {
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
-            .then(|| unreachable(host.quiet_since().unwrap_or(*now) + LAST_CALL))
+            .then(|| unreachable(host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL))
     }
 
     /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.

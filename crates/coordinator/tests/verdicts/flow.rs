@@ -96,7 +96,7 @@ fn busy_hosts(rig: &Rig) -> usize {
     rig.hosts.iter().filter(|host| host.is_told_busy).count()
 }
 
-fn withdraw_crowd(rig: &mut Rig) {
+pub fn withdraw_crowd(rig: &mut Rig) {
     (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::Withdrawn { trace: trace.into() }));
 }
 

@@ -309,3 +309,46 @@ fn links_that_are_all_reset_at_the_last_call_are_not_blamed_on_their_hosts() {
         assert_eq!(rig.verdicts(), ["1 spans, host-0 running"], "at {reset_ms} ms");
     }
 }
+
+#[test]
+fn the_time_in_which_a_coordinator_was_paused_is_no_part_of_a_hosts_silence() {
+    let mut rig = Rig::new(8);
+    // It is sent another trace's roll call, and its answer is lost with its link during the pause.
+    rig.hosts[1].is_paused = true;
+    crate::flow::crowd(&mut rig, Class::Slow);
+    rig.run(900);
+    crate::flow::withdraw_crowd(&mut rig);
+    rig.run(5);
+    rig.now_ms += 8000;
+    rig.kill(1);
+    rig.hosts[1].is_paused = false;
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 3000), [""; 0]);
+    rig.start(1);
+    rig.run(500);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}
+
+#[test]
+fn a_host_that_changes_its_link_during_the_roll_call_at_the_deadline_is_waited_for() {
+    for unlinked_ms in [0, 300] {
+        let mut rig = Rig::new(4);
+        let (entry, fired_ms) = (rig.begin(0, 0, ""), rig.now_ms);
+        let trail = rig.send_call(entry, 1, Via::Direct);
+        rig.end(&[entry], 0);
+        // The callee's host stalls so late that it is waited for past the last call.
+        rig.run(1200);
+        rig.fire_late(0, Class::Error, 1200);
+        rig.hosts[1].stalled_until_ms = fired_ms + 6750;
+        rig.run(5545);
+        // Its agent wakes, and only now reads the callee's records.
+        rig.visit(1, entry, &trail);
+        rig.hosts[2].stalled_until_ms = fired_ms + 7250;
+        rig.run(50);
+        rig.kill(2);
+        rig.run(unlinked_ms);
+        rig.start(2);
+        rig.run(1500);
+        assert_eq!(rig.verdicts(), ["2 spans"], "{unlinked_ms}");
+    }
+}
