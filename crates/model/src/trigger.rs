@@ -118,6 +118,11 @@ pub struct Cause {
 }
 
 impl Cause {
+    /// That of a trigger with this cause.
+    pub fn rank(&self, class: Class) -> Rank {
+        Rank::of(class, self.related_to.is_some())
+    }
+
     /// The cause of a trigger from the query API.
     pub fn manual() -> Self {
         Self { rule: Text::const_new("manual"), ..Self::default() }

@@ -238,7 +238,7 @@ impl Pin {
     }
 
     pub fn raise_rank(&mut self, least: Rank) {
-        let pending = self.pending.iter().map(|pending| Rank::of(pending.class, pending.cause.related_to.is_some()));
+        let pending = self.pending.iter().map(|pending| pending.cause.rank(pending.class));
         self.rank = pending.chain(self.asked.map(|asked| asked.rank())).fold(self.rank.max(least), Rank::max);
     }
 

@@ -1,13 +1,13 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
-use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
+use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
 use super::pin::{Offered, Pending, Pin, Subscription};
 use super::watch::{Ending, LateLoss};
 
-/// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its class.
+/// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank.
 /// It is as many as a revision lists.
 const MOST_PENDING: usize = 32;
 /// The same for a related trigger, and while the host is short of room for pins.
@@ -33,15 +33,16 @@ impl Agent {
             self.totals.ledger[class as usize].merged += 1;
             return;
         }
+        let rank = cause.rank(class);
         let is_roomy = cause.related_to.is_none() && self.pins.has_spare_room();
         let most = if is_roomy { MOST_PENDING } else { MOST_PENDING_CROWDED };
         if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= most)
-            && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.class == class)
+            && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.cause.rank(pending.class) == rank)
         {
             earlier.repeats += 1;
             return self.pins.changed(hash);
         }
-        if !self.pin(trace, hash, Rank::of(class, cause.related_to.is_some()), Pin::trigger_charge(&cause)) {
+        if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause)) {
             return self.refuse(trace, class, RefusalReason::PinSpace, 1);
         }
         let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };

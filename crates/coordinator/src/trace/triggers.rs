@@ -115,7 +115,7 @@ impl Triggers {
         };
         let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
         let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));
-        let is_highest = self.notes.iter().all(|known| known.class < note.class);
+        let is_highest = self.notes.iter().all(|known| known.cause.rank(known.class) < note.cause.rank(note.class));
         let known = by_id.or_else(stored);
         self.class = self.class.max(note.class);
         if let Some(place) = known {

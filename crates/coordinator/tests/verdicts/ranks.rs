@@ -82,3 +82,16 @@ fn a_trace_that_was_refused_as_a_related_one_is_taken_as_a_slow_one() {
     rig.run(200);
     assert_eq!(rig.verdicts(), ["2 spans"]);
 }
+
+#[test]
+fn a_traces_own_slow_trigger_is_listed_however_many_related_ones_came_first() {
+    let mut rig = finished_request(Settings::default());
+    for sequence in 1..=40 {
+        let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence };
+        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: sequence };
+        rig.offer(2, OfferReason::Fired { trigger, cause: Cause::related_to(1.into()) });
+    }
+    rig.fire(0, Class::Slow);
+    rig.run(200);
+    assert!(rig.revisions[0].1.triggers.iter().any(|note| note.cause.related_to.is_none()));
+}

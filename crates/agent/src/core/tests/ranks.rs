@@ -57,3 +57,16 @@ fn the_work_to_give_up_a_pin_does_not_grow_with_the_table() {
         assert_eq!(rig.refused(Class::Error, RefusalReason::PinSpace), 1);
     }
 }
+
+#[test]
+fn a_traces_own_slow_trigger_is_not_merged_into_related_ones() {
+    let mut rig = Rig::new(1 << 20);
+    (0..10).for_each(|flagged| rig.agent.fire_related(id(100 + flagged), &[id(1)]));
+    let mut others = 1_000_000..;
+    while rig.agent.pins.has_spare_room() {
+        rig.fire(others.next().unwrap(), Class::Slow);
+    }
+    rig.fire(1, Class::Slow);
+    fill_pins(&mut rig, Class::Slow);
+    assert!(rig.is_pinned(1));
+}
