@@ -13,7 +13,7 @@ after that counts. A stock SDK exports within 5 s by default, so its host then h
 would miss the usual case, a service that gets its SDK and keeps its address.
 
 **What the fix broke.** A tester of these fixes found two things. Pins lasted 6 s, so a host with 2,000 such failures a second and a 16 MiB pool refused 23% of them. Where a host
-has over about 250 traces a second at one coordinator, the seal now does not wait, and has an `unverified` gap that says so. And the only roll call that counted was the last,
+has over about 250 traces a second at one coordinator, the seal then did not wait, and had an `unverified` gap that says so. And the only roll call that counted was the last,
 which cannot wait out a stall, so the wait now ends 0.4 s before it.
 
 **Cost.** A trace with a call to an outside API, or one that failed to connect, is sealed after 5.4 s instead of about 0.3 s, with three roll calls

@@ -9,3 +9,6 @@
 **Tests.** `a_pool_lost_during_the_watch_is_noticed_though_its_host_is_silent_when_the_trace_is_judged_again` and `a_host_that_leaves_during_the_watch_is_in_doubt_only_if_it_has_dropped_records`.
 
 **Cost.** Two more revisions where the loss was no news and an unrelated host is silent.
+
+**The same for an offer.** A tester of these fixes had a host offer late work while the store stalled, and lose it after the watch. The verdict was `crashed`, but with no new span that was no news either.
+A claim that is left unread now makes a revision (`late_work_that_was_offered_is_a_gap_if_its_host_is_lost_after_the_watch_and_before_it_is_read`).

@@ -23,6 +23,8 @@ A review tried removing it all, which cured the waits but took the seeds with an
 **Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. A stripped message beside a database call may belong to either, so the trace is `unverified`. Two bare links to one message
 pass for links to two. Doubting every such count would leave no batch `complete`, and the roll call still finds every visit that has begun.
 
+**The gap for a first export stays if its coordinator dies within 7 s.** Found by a tester of the fixes. An heir would have to judge each such trace of several minutes again, which after an overload would crowd out those that wait for a host.
+
 **Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have.
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.

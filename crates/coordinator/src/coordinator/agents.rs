@@ -79,7 +79,7 @@ impl Coordinator {
         let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
             ToCoordinator::RollAnswer(answer) => {
-                fleet[host].note_losses(answer.losses, *now);
+                fleet[host].note_answer(&answer, *now);
                 match answer.round >= RollCall::INHERITED {
                     true => self.inherited.take_answer(fleet, host, &answer, *now),
                     false => rounds.take_answer(fleet, host, &answer, *now),

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use backtrail_model::{Epoch, HostId, HostInfo, Text};
 use backtrail_proof::Answer;
-use backtrail_wire::link::{Losses, ToAgent};
+use backtrail_wire::link::{Losses, RollAnswer, ToAgent};
 use bytes::Bytes;
 
 use super::clock::RemoteClock;
@@ -14,8 +14,6 @@ use crate::ids::LinkId;
 use crate::time::{DELIVERY, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
-/// A link's [`Link::asks`] at about 250 traces a second. If those all waited 6 s, a few coordinators would fill a small pool's pins.
-const STORM_ASKS: usize = 100;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -31,8 +29,6 @@ pub(crate) struct Link {
     pub heard_at: Time,
     /// The messages that it has lately been sent, which is its share of this coordinator's work.
     pub traffic: usize,
-    /// The asks among them.
-    pub asks: usize,
     /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
     pub ponged_at: Time,
@@ -61,7 +57,6 @@ impl Link {
             opened_at: now,
             heard_at: now,
             traffic: 0,
-            asks: 0,
             round_trip: 0,
             ponged_at: now,
             rounds,
@@ -119,6 +114,8 @@ pub(crate) struct Host {
     pub(super) pool_made_at_ms: u64,
     /// No earlier than the last drop that any of its answers has told of.
     pub(super) dropped_at: Option<Time>,
+    /// By its last answer.
+    pub is_short_of_pins: bool,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
     pub(super) watching: Watching,
@@ -152,10 +149,6 @@ impl Host {
     /// Whether it may only be stalled, and was heard shortly before it was asked.
     pub(crate) fn has_just_stalled(&self, asked_at: Time, now: Time) -> bool {
         self.stalled_until() > Some(now) && self.link.as_ref().is_some_and(|link| link.heard_at > asked_at - STALL)
-    }
-
-    pub(crate) fn is_in_storm(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.asks > STORM_ASKS)
     }
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
@@ -220,8 +213,9 @@ impl Host {
         (!self.lost_epochs.is_empty()).then(|| self.clock.latest(self.pool_made_at_ms, now))
     }
 
-    pub(crate) fn note_losses(&mut self, losses: Losses, now: Time) {
-        self.dropped_at = losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
+    pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Time) {
+        self.is_short_of_pins = answer.is_short_of_pins;
+        self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
     }
 
     /// No earlier than it last lost records that name no trace: with its pool, by a drop, or by vanishing.

@@ -159,7 +159,6 @@ impl Links {
             messages.push(ToAgent::Ping);
             link.pings.push_back(now);
         }
-        link.asks += messages.iter().filter(|message| matches!(message, ToAgent::Ask { .. })).count();
         (link.is_urgent, link.traffic) = (false, link.traffic + messages.len());
         self.actions.push((link.id, LinkAction::Send(messages)));
     }

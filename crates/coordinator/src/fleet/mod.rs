@@ -274,7 +274,7 @@ impl Fleet {
         self.hosts
             .iter_mut()
             .filter_map(|host| host.link.as_mut())
-            .for_each(|link| (link.traffic, link.asks) = (link.traffic * 3 / 4, link.asks * 3 / 4));
+            .for_each(|link| link.traffic = link.traffic * 3 / 4);
         upper_quartile(&mut in_use)
     }
 }

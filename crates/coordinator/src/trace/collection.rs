@@ -91,7 +91,7 @@ pub(crate) struct Collection {
     pub next_revisit: Option<Revisit>,
     /// The search must be extended past this time, even if no record is that new.
     pub(super) search_until: Time,
-    /// A host would run out of pins if its traces waited for a new stock SDK, so this one takes a gap instead.
+    /// There was no room to wait for a new stock SDK, so the trace takes a gap instead.
     pub(super) skips_export_wait: bool,
     /// The hosts that have evicted work which no revision has.
     pub(super) lost_late_work: Vec<HostIndex>,

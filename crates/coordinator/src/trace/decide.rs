@@ -135,7 +135,7 @@ impl Collection {
         let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
         let exported_at = self.export_wait_ends(&verdict, last_call, common);
-        if now < exported_at && self.walk.iter().any(|stream| common.fleet[stream.host].is_in_storm()) {
+        if now < exported_at && tally.is_some() && !self.has_room_to_wait(shared) {
             self.skips_export_wait = true;
             return self.collect(shared);
         }

@@ -6,8 +6,9 @@
 use backtrail_model::{Gap, GapReason};
 use backtrail_proof::{FRESH, Obligation, Verdict};
 
-use super::Common;
 use super::collection::Collection;
+use super::{Common, Shared};
+use crate::ids::PARTS;
 use crate::time::{LONG_AGO, Time, millis};
 
 /// Stored gaps are known by this text, so it must not change.
@@ -15,6 +16,8 @@ pub(super) const FIRST_EXPORT: &str =
     "a stock SDK that has never exported may have had a part, and the seal could not wait for it";
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
+/// Traces wait only while less than one in this many parts of the memory, and of the room for traces, is in use.
+const WAITING_SHARE: usize = 4;
 
 pub(super) fn awaits_export(gap: &Gap) -> bool {
     gap.detail == FIRST_EXPORT
@@ -53,6 +56,14 @@ impl Collection {
         };
         let latest = (ended_by + least_delay(common)).clamp(last_call - MARGIN, last_call);
         (ended_by + common.settings.export_delay.as_micros() as Time).min(latest)
+    }
+
+    /// Traces that only wait must leave room for new ones: in their hosts' pins, and in this coordinator's memory and table.
+    pub(super) fn has_room_to_wait(&self, shared: &Shared) -> bool {
+        let (settings, stats, shares) = (&shared.settings, &shared.stats, (PARTS * WAITING_SHARE) as u64);
+        stats.held_bytes < settings.memory / shares
+            && stats.traces < settings.max_traces as u64 / shares
+            && !self.walk.iter().any(|stream| shared.fleet[stream.host].is_short_of_pins)
     }
 
     /// What the trace owes if its search ended too soon for that.

@@ -76,6 +76,16 @@ fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
     gaps.iter().filter_map(loss).any(|loss| !known.contains(&loss))
 }
 
+/// Whether a host has claimed records and is lost or silent before they were read, and no stored gap says so. Only a
+/// revision keeps that claim.
+fn has_new_unread(open: &[Obligation], gaps: &[Gap], stored: &[Gap]) -> bool {
+    let unread = open.iter().filter(|it| matches!(it, Obligation::Unread(_))).filter_map(Obligation::named_host);
+    let unread: HashSet<HostId> = unread.collect();
+    let is_unread = |gap: &&Gap| gap.host.as_deref().is_some_and(|name| unread.contains(&HostId::of(name)));
+    let of_unread = |gaps: &[Gap]| Vec::from_iter(gaps.iter().filter(is_unread).cloned());
+    !unread.is_empty() && has_new_doubt(&of_unread(gaps), &of_unread(stored))
+}
+
 fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     let silent = |reason| {
         let found = findings.iter().filter(|found| found.gap.reason == reason && may_close(&found.gap));
@@ -130,6 +140,7 @@ impl Collection {
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         let has_news = |base: &Base| {
             is_news(&gaps, &base.gaps)
+                || has_new_unread(&verdict.open, &gaps, &base.gaps)
                 || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
                 || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
         };

@@ -161,3 +161,18 @@ fn known_issue_a_manual_trigger_whose_hosts_are_all_silent_is_stored_in_time() {
     assert_eq!(rig.verdicts().pop().unwrap(), "1 spans");
     assert!(!in_time.is_empty(), "KNOWN ISSUE: a manual trigger is pending until a host that has the trace is back");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an heir")]
+fn known_issue_the_gap_for_a_first_export_closes_though_the_coordinator_was_replaced() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 70, "");
+    rig.collect(0, 3000);
+    rig.end(&[entry], 0);
+    rig.run(4000);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(60_000);
+    assert_eq!(rig.verdicts()[1..], ["1 spans"], "KNOWN ISSUE: an heir does not know which seals await an export");
+}

@@ -53,6 +53,7 @@ pub struct Host {
     /// It says that it has this many bytes left, as a large piece does.
     pub left: u64,
     pub has_full_watch_table: bool,
+    pub is_short_of_pins: bool,
     pub is_rejected: bool,
     pub has_evicted: bool,
     /// It was told that a revision has all its records.
@@ -456,6 +457,7 @@ impl Rig {
                 let evicted = place(is_hit && !is_stored && host.records.is_empty());
                 host.cursors.extend(call.cursor);
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
+                let is_short_of_pins = host.is_short_of_pins;
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
@@ -465,6 +467,7 @@ impl Rig {
                         losses,
                         watch_ms: if is_full { 0 } else { 60_000 },
                         has_kept_watches: !is_full,
+                        is_short_of_pins,
                         cursors,
                         evicted,
                         stored,

@@ -300,3 +300,23 @@ fn a_long_request_whose_calls_are_closed_is_complete_though_its_host_has_forgott
     rig.end(&[entry], 0);
     assert_eq!(rig.revise(0, 1000), "2 spans");
 }
+
+#[test]
+fn late_work_that_was_offered_is_a_gap_if_its_host_is_lost_after_the_watch_and_before_it_is_read() {
+    for (away_ms, host) in [(0, 3), (20_000, 3), (20_000, 1)] {
+        let mut rig = Rig::new(4);
+        let (entry, trail) = watched(&mut rig);
+        rig.run(50_000);
+        rig.is_store_down = true;
+        rig.visit(host, entry, &trail);
+        rig.revise(host, 25_000);
+        rig.kill(host);
+        rig.is_store_down = false;
+        rig.run(away_ms);
+        let lost = &mut rig.hosts[host];
+        (lost.records, lost.oldest_ms, lost.info.epoch.0, lost.pool_born_ms) = (Vec::new(), None, 2, rig.now_ms);
+        rig.start(host);
+        rig.run(20_000);
+        assert_eq!(rig.verdicts().pop().unwrap(), format!("2 spans, host-{host} crashed"), "after {away_ms} ms");
+    }
+}

@@ -1,5 +1,6 @@
 //! A host's "no" where the host cannot know, and gaps that must claim neither more nor less than is known.
 
+use backtrail_coordinator::Settings;
 use backtrail_model::trail::mark_span_id;
 use backtrail_model::{Class, Crumb, Doubt, Epoch, HostId, HostInfo, RefusalReason, Trigger, TriggerId};
 use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
@@ -207,7 +208,7 @@ fn calling_outside() -> Rig {
 }
 
 #[test]
-fn a_host_in_a_storm_keeps_no_pin_waiting_for_a_new_stock_sdk() {
+fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
     let mut rig = calling_outside();
     for sequence in 1..=400 {
         let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence };
@@ -218,6 +219,24 @@ fn a_host_in_a_storm_keeps_no_pin_waiting_for_a_new_stock_sdk() {
         let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: <_>::default() };
         rig.send(0, ToCoordinator::Offer(Box::new(offer)));
     }
+    assert_eq!(rig.collect(0, 7000), ["1 spans"]);
+}
+
+#[test]
+fn a_coordinator_that_is_short_of_room_keeps_no_trace_waiting_for_a_new_stock_sdk() {
+    for settings in
+        [Settings { memory: 128, ..Settings::default() }, Settings { max_traces: 16, ..Settings::default() }]
+    {
+        let mut rig = calling_outside();
+        rig.replace_coordinator_with(settings);
+        assert_eq!(rig.collect(0, 500), ["1 spans, ? unverified"]);
+    }
+}
+
+#[test]
+fn a_host_that_is_short_of_pins_keeps_none_waiting_for_a_new_stock_sdk() {
+    let mut rig = calling_outside();
+    rig.hosts[0].is_short_of_pins = true;
     assert_eq!(rig.collect(0, 500), ["1 spans, ? unverified"]);
     rig.visit(2, 0, "");
     rig.revise(2, 4000);

@@ -2,7 +2,7 @@
 
 use backtrail_model::{Doubt, Gap, GapReason};
 
-use super::{Asks, Check, Revision, Violation};
+use super::{Check, Revision, Violation};
 use crate::agenda::{NEVER, SECOND, Time};
 use crate::application::EXPORT_DELAY;
 use crate::truth::{Call, Trace, Truth, Visit};
@@ -19,7 +19,6 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     /// Every revision so far. The last is on trial.
     pub revisions: &'a [Revision],
-    pub asks: &'a Asks,
 }
 
 impl Case<'_> {

@@ -103,12 +103,8 @@ pub struct Aftermath<'a> {
     pub open_collections: u64,
 }
 
-/// By host and coordinator: when each ask for a piece was sent, in order.
-type Asks = BTreeMap<(usize, usize), Vec<Time>>;
-
 #[derive(Default)]
 pub struct Oracle {
-    asks: Asks,
     pub revisions: BTreeMap<TraceId, Vec<Revision>>,
     /// When each host first had each trace pinned.
     pub pinned: BTreeMap<(TraceId, usize), Time>,
@@ -155,9 +151,8 @@ impl Oracle {
         }
     }
 
-    pub fn sent_down(&mut self, message: &ToAgent, host: usize, coordinator: usize, now: Time) {
+    pub fn sent_down(&mut self, message: &ToAgent) {
         match *message {
-            ToAgent::Ask { .. } => self.asks.entry((host, coordinator)).or_default().push(now),
             ToAgent::Release { trace, outcome: Outcome::Refused { reason, .. }, .. } => {
                 self.refused.insert(trace);
                 self.store_was_full.extend((reason == RefusalReason::StoreFull).then_some(trace));
@@ -193,7 +188,7 @@ impl Oracle {
             spans,
             gaps: seal.gaps.clone(),
         });
-        let case = Case { truth, trace, revisions, asks: &self.asks };
+        let case = Case { truth, trace, revisions };
         match case.check_contents() {
             Ok(()) => {
                 let findings =
@@ -213,7 +208,7 @@ impl Oracle {
             // A full store refuses a later revision as it does a first one, and counts that.
             if let Some(revisions) = self.revisions.get(&trace.id).filter(|_| !self.store_was_full.contains(&trace.id))
             {
-                let case = Case { truth: end.truth, trace, revisions, asks: &self.asks };
+                let case = Case { truth: end.truth, trace, revisions };
                 let late_work = case.check_late_work(end.now, is_up).and(case.check_running(end.now, is_up));
                 let late_work = late_work.and(case.check_late_losses(end.now, is_up));
                 let class = if self.refused.contains(&trace.id) { Ok(()) } else { case.check_class(is_up) };

@@ -9,7 +9,7 @@ use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::application::{ANNOUNCED_EXPORT_DELAY, EXPORT_DELAY};
 use crate::host_place;
 use crate::scenario::HORIZON;
-use crate::truth::{Call, Visit};
+use crate::truth::{Call, HostHistory, Visit};
 
 /// A live link can stall for this long, so a first revision waits that out for a host that the evidence names.
 const STALL: Time = 2 * SECOND;
@@ -17,8 +17,6 @@ const STALL: Time = 2 * SECOND;
 const TIME_TO_WAIT: Time = 6 * SECOND;
 /// Hosts share no clock, so on healthy links a loss this shortly before a request may seem to be during it.
 const DATING_ERROR: Time = 500 * MS;
-/// The fewest asks in one second that can pass for a host's storm of 250 traces a second, which is measured over less.
-const STORM_ASKS: usize = 90;
 /// The hosts that began the fleet joined within this time of the first.
 const FOUNDING: Time = SECOND;
 
@@ -99,17 +97,16 @@ impl Case<'_> {
         let stored = self.revisions.iter().rev().nth(1).filter(|base| !base.gaps.is_empty()).map(|base| base.sealed);
         let exported = read.chain(stored).map(|at| at.saturating_add(ANNOUNCED_EXPORT_DELAY)).fold(due, Time::max);
         exported.saturating_add(DATING_ERROR) > self.revision().as_of
-            && (exported > self.trace.flagged + LONGEST_EXPORT_WAIT || self.is_amid_storm())
+            && (exported > self.trace.flagged + LONGEST_EXPORT_WAIT || self.lacked_room())
     }
 
-    /// Whether a coordinator that sealed the trace had a storm of asks for one of its hosts meanwhile.
-    fn is_amid_storm(&self) -> bool {
-        let during = self.trace.flagged.saturating_sub(2 * SECOND)..=self.revision().sealed;
-        let is_storm =
-            |asks: &[Time]| during.contains(&asks[STORM_ASKS - 1]) && asks[STORM_ASKS - 1] - asks[0] <= SECOND;
-        let sealers = self.revisions.iter().map(|revision| revision.sealer);
-        let links = sealers.flat_map(|sealer| self.trace.visits.iter().map(move |visit| (visit.host, sealer)));
-        links.filter_map(|link| self.asks.get(&link)).any(|asks| asks.windows(STORM_ASKS).any(is_storm))
+    /// Whether the coordinators, or a host that was asked for the trace, had no room for it to wait.
+    fn lacked_room(&self) -> bool {
+        let (trace, sealed) = (self.trace, self.revision().sealed);
+        let is_short = |host: &HostHistory| host.short_of_pins.touch(trace.flagged.saturating_sub(SECOND), sealed);
+        let served = trace.visits.iter().map(|visit| visit.host).chain(trace.forged.iter().copied());
+        let asked = served.chain(trace.calls.iter().filter_map(|call| call.dialled));
+        self.truth.is_overloaded || asked.filter_map(|host| self.truth.hosts.get(host)).any(is_short)
     }
 
     /// Whether the revision lacks a visit that called another.

@@ -77,6 +77,9 @@ impl World<'_> {
     fn send_messages_up(&mut self, link: usize, mut messages: Vec<ToCoordinator>) {
         for message in &messages {
             self.oracle.sent_up(message, &self.truth, self.now);
+            if matches!(message, ToCoordinator::RollAnswer(answer) if answer.is_short_of_pins) {
+                self.truth.hosts[self.links[link].host].short_of_pins.add(self.now, self.now);
+            }
             self.log_up(link, message);
         }
         if let Some(bug) = self.bug {

@@ -161,7 +161,11 @@ impl<'a> World<'a> {
             links: Vec::new(),
             store: Store::default(),
             store_drag: Drag::default(),
-            truth: Truth { all_calls_direct: scenario.all_calls_direct, ..Truth::default() },
+            truth: Truth {
+                all_calls_direct: scenario.all_calls_direct,
+                is_overloaded: scenario.overloaded,
+                ..Truth::default()
+            },
             oracle: Oracle::default(),
             meter: None,
         };
