@@ -30,5 +30,7 @@ With redaction on, each request's attributes are searched once more; that was no
 A tester of the fix found the path again in ASGI's `GET /users/ada http send`, and in the span that fails a request late. Neither has the request's attributes. A path in an internal span's name is now an alias,
 and the late span has those attributes: `a_hidden_path_does_not_leave_in_the_name_of_an_internal_span_that_lacks_it`.
 
+That tester also showed that an alias inside a visible route gave its value away, and that a path leaked from its first space on: `a_visible_route_stays_whole_and_a_hidden_path_goes_with_its_spaces`.
+
 **Still open.** A span's name that repeats another span's value is not searched for it. A visit that is running or has crashed has a name and no attributes, so only a path or a URL can be told in it. Making an alias of every such name would hide the operation
 of every crash and hang on a host with any rule, which changes the cause. See `known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`.

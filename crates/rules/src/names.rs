@@ -18,6 +18,8 @@ const METHODS: [&str; 9] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "
 /// The hidden values of one span.
 pub struct Secrets<'a> {
     values: Vec<Cow<'a, [u8]>>,
+    /// A repeat that lies within it stays, since an alias there would show what the value is.
+    route: Option<Cow<'a, [u8]>>,
     /// Without one, a repeat is left out, so that no name grows.
     key: Option<ClusterKey>,
     /// The bytes that were searched so far.
@@ -25,14 +27,18 @@ pub struct Secrets<'a> {
 }
 
 impl<'a> Secrets<'a> {
-    pub fn new(values: Vec<Cow<'a, [u8]>>, key: Option<ClusterKey>) -> Self {
-        Self { values, key, compared: 0 }
+    pub fn new(values: Vec<Cow<'a, [u8]>>, route: Option<Cow<'a, [u8]>>, key: Option<ClusterKey>) -> Self {
+        Self { values, route, key, compared: 0 }
     }
 
     pub fn conceal<'n>(&mut self, name: &'n [u8]) -> Cow<'n, [u8]> {
         let alias = |part: &[u8]| self.key.map(|key| key.conceal(part).as_bytes().to_vec()).unwrap_or_default();
         self.compared = self.compared.saturating_add(self.values.len().saturating_mul(name.len()));
-        if self.compared > MOST_COMPARED { alias(name).into() } else { without(name, &self.values, alias) }
+        if self.compared > MOST_COMPARED {
+            alias(name).into()
+        } else {
+            without(name, &self.values, self.route.as_deref(), alias)
+        }
     }
 
     /// The span with its own name and its events' names concealed. `None` where nothing changes.
@@ -74,11 +80,20 @@ fn owned(bytes: Cow<'_, [u8]>) -> Option<Vec<u8>> {
 }
 
 /// `name` with `alias` in the place of each run of bytes that repeats one of `values`.
-fn without<'a>(name: &'a [u8], values: &[Cow<'_, [u8]>], alias: impl Fn(&[u8]) -> Vec<u8>) -> Cow<'a, [u8]> {
+fn without<'a>(
+    name: &'a [u8],
+    values: &[Cow<'_, [u8]>],
+    route: Option<&[u8]>,
+    alias: impl Fn(&[u8]) -> Vec<u8>,
+) -> Cow<'a, [u8]> {
+    let route = route.and_then(|route| memchr::memmem::find(name, route).map(|start| start..start + route.len()));
     let mut is_hidden = Vec::new();
     for value in values.iter().filter(|value| !METHODS.iter().any(|method| method.as_bytes() == value.as_ref())) {
         for start in memchr::memmem::find_iter(name, value) {
             let end = start + value.len();
+            if route.as_ref().is_some_and(|route| route.start <= start && end <= route.end) {
+                continue;
+            }
             if value.len() >= SHORTEST_INSIDE_A_WORD || is_boundary(name, start) && is_boundary(name, end) {
                 is_hidden.resize(name.len(), false);
                 is_hidden[start..end].fill(true);
@@ -112,7 +127,7 @@ fn only_real_repeats_are_replaced_and_overlapping_ones_together() {
     let hidden = |name: &str, values: &[&str]| {
         let values: Vec<_> = values.iter().map(|value| value.as_bytes().into()).collect();
         let alias = |part: &[u8]| format!("<{}>", part.len()).into_bytes();
-        String::from_utf8(without(name.as_bytes(), &values, alias).into()).unwrap()
+        String::from_utf8(without(name.as_bytes(), &values, None, alias).into()).unwrap()
     };
     assert_eq!(hidden("GET /rates/404", &["ate", "GET", "40"]), "GET /rates/404");
     assert_eq!(hidden("loadAda order123 Ada", &["Ada", "123"]), "load<3> order<3> <3>");

@@ -29,6 +29,8 @@ const STATUS_KEYS: [&str; 2] = ["otel.status_description", "exception.message"];
 /// The attributes from which instrumentations take the path in a span's name.
 const PATH_KEYS: [&str; 3] = ["url.path", "http.target", ROUTE];
 const ROUTE: &str = "http.route";
+/// What ASGI's instrumentation adds to a request's name for its inner spans.
+const ASGI_ENDINGS: [&str; 4] = [" http send", " http receive", " websocket send", " websocket receive"];
 const SERVICE_NAME: &str = "service.name";
 
 /// Hides attributes by key, in any letter case, wherever they occur. A member of a map is also known by its dotted
@@ -117,14 +119,25 @@ impl Redactor {
 
     /// A name as it may leave the host without its span, whose values are not known. Only a path or a URL can be told in it.
     pub fn bare_name<'a>(&self, name: &'a [u8]) -> Cow<'a, [u8]> {
-        Secrets::new(self.hidden_words(name).map(Cow::Borrowed).collect(), Some(self.cluster_key)).conceal(name)
+        Secrets::new(Vec::from_iter(self.hidden_path(name).map(Cow::Borrowed)), None, Some(self.cluster_key))
+            .conceal(name)
     }
 
-    fn hidden_words<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        name.split(|&byte| byte == b' ').filter(|word| match word {
-            [b'/', _, ..] => self.hides_any(&PATH_KEYS),
-            _ => memchr::memmem::find(word, b"://").is_some() && self.hides_any(&URL_KEYS),
-        })
+    /// A decoded path may have spaces, so it runs to the end of the name.
+    fn hidden_path<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
+        let mut start = 0;
+        for word in name.split(|&byte| byte == b' ') {
+            let is_hidden = match word {
+                [b'/', _, ..] => self.hides_any(&PATH_KEYS),
+                _ => memchr::memmem::find(word, b"://").is_some() && self.hides_any(&URL_KEYS),
+            };
+            if is_hidden {
+                let rest = &name[start..];
+                return ASGI_ENDINGS.iter().find_map(|ending| rest.strip_suffix(ending.as_bytes())).or(Some(rest));
+            }
+            start += word.len() + 1;
+        }
+        None
     }
 
     /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
@@ -295,17 +308,16 @@ impl<'a> Search<'a> {
             || texts.iter().any(|text| memchr::memmem::find(message, text).is_some())
     }
 
-    /// What the names in `span` must not repeat. A path that equals a route which leaves anyway is no secret.
+    /// What the names in `span` must not repeat. A route that leaves anyway is no secret.
     ///
     /// An internal span is often named after its request, as ASGI's `http send` is, and lacks that one's attributes.
     fn secrets(&self, span: &'a [u8]) -> Secrets<'a> {
         let (mut values, head) = (self.hidden_texts(), SpanHead::scan(span));
         if head.kind <= KIND_INTERNAL {
-            values.extend(self.redactor.hidden_words(head.name).map(Cow::Borrowed));
+            values.extend(self.redactor.hidden_path(head.name).map(Cow::Borrowed));
         }
         let route = (!values.is_empty() && !self.redactor.hides(ROUTE.as_bytes()))
             .then(|| attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).map(attribute::text));
-        values.retain(|value| Some(value.as_ref()) != route.as_ref().and_then(Option::as_deref));
-        Secrets::new(values, (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
+        Secrets::new(values, route.flatten(), (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
     }
 }

@@ -96,7 +96,11 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
   };
   // The stock instrumentation records a handler's error itself, unless the span was ended here.
   /** @type {(error: unknown) => void} */
-  const noteError = (error) => void (isLeft && fail(error, Object(error).code));
+  const noteError = (error) => {
+    const { code, name } = Object(error);
+    // A handler that aborts its work because its client has left has not failed.
+    if (isLeft && name !== "AbortError") fail(error, Number.isInteger(code) ? code : UNKNOWN);
+  };
   if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
   watchEncoding(call, () => fail(undefined, INTERNAL));
   call.on(errorMonitor, noteError).once("cancelled", () => {

@@ -441,7 +441,7 @@ async function leftCall(responseStream) {
 
 for (const [kind, fail] of [
   ["unary call", (_, answer) => answer({ code: 13 })],
-  ["stream", (call) => call.emit("error", { code: 13 })],
+  ["stream", (call) => call.emit("error", { code: "ETIMEDOUT" })],
 ]) {
   test(`a gRPC ${kind} that its client leaves ends, and still fails if its handler does`, async () => {
     const given = await leftCall(kind === "stream");

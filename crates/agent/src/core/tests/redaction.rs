@@ -179,3 +179,13 @@ fn a_hidden_path_does_not_leave_in_the_name_of_an_internal_span_that_lacks_it() 
     });
     assert_eq!(leaves, [true, false]);
 }
+
+#[test]
+fn a_visible_route_stays_whole_and_a_hidden_path_goes_with_its_spaces() {
+    let redactor = backtrail_rules::Redactor::from(vec!["role".into(), "url.path".into()]);
+    let attributes = [("role", "admin"), ("http.route", "/admin/users")];
+    let span = attributes.map(|(key, value)| pair(&[9], key, &wrap(&[1], value.as_bytes()))).concat();
+    assert_eq!(*redactor.name(b"GET /admin/users", &span), *b"GET /admin/users");
+    let name = String::from_utf8(redactor.bare_name(b"GET /users/Ada Lovelace http send").into()).unwrap();
+    assert!(name.ends_with(" http send") && name.split(' ').count() == 4, "{name}");
+}
