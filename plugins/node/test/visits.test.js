@@ -461,6 +461,11 @@ test("a gRPC stream is marked once it has sent a message", async () => {
   assert.deepEqual([await callGrpc(handler, true), isMarked()], [0, true]);
 });
 
+knownIssue("a_node_response_that_ends_before_its_length_fails_its_request", "its bytes are not counted", async (_, issue) => {
+  assert.match(await exchange((_, response) => response.writeHead(200, { "content-length": 3 }).end("xx")), /\nxx$/);
+  if (spooled().at(-1).status?.code !== 2) throw issue;
+});
+
 knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no file of its own is loaded", async (_, issue) => {
   const path = Object.keys(require.cache).find((path) => /W3CTraceContextPropagator\.c?js$/.test(path));
   const [bundled, headers] = [{}, {}];

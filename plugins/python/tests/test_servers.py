@@ -444,3 +444,16 @@ def test_a_celery_publish_that_raises_ends_its_span(sdk):
     with sdk.tracer.start_as_current_span("POST", kind=trace.SpanKind.SERVER), pytest.raises(TypeError):
         (app := Celery()).send_task()
     assert (outlines(sdk)[-1], app.publish.status.is_ok) == (["entry", "end 2"], False)
+
+
+@pytest.mark.parametrize(("body", "status"), [(b"xx", 2), (b"xxx", 0), (b"", 0)])
+@pytest.mark.parametrize("is_django", [False, True])
+def test_a_wsgi_body_that_ends_before_its_length_fails_its_request(sdk, is_django, body, status):
+    headers = {"Content-Length": "3"}
+    if is_django:
+        start_django(sdk)
+        middleware = _DjangoMiddleware(lambda _: StreamingHttpResponse(iter([body]), headers=headers))
+        sent = b"".join(middleware(RequestFactory().get("/")))
+    else:
+        sent = flask_client(sdk, lambda: flask.Response(iter([body]), headers=headers)).get("/").get_data()
+    assert (sent, sdk.spooled()[-1]["status"]["code"]) == (body, status)

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import os
 import stat
+import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Sized
 from contextvars import ContextVar
 from types import ModuleType
@@ -36,6 +37,17 @@ def _is_on_disk(source: Any) -> bool:
         return False
 
 
+def _content_length(headers: Iterable[Any]) -> int:
+    with contextlib.suppress(Exception):
+        return next(int(value) for name, value in headers if name.lower() == "content-length")
+    return 0
+
+
+def _size(chunk: object) -> int:
+    """What a part that is no `bytes` adds is not known, so it makes up for any length."""
+    return len(chunk) if isinstance(chunk, bytes) else sys.maxsize
+
+
 class _Body:
     """A WSGI server closes a body even if it has read none of it."""
 
@@ -64,25 +76,37 @@ class _Watcher:
             self._processor.fail_late(span, error)
             raise
 
-    def _watch(self, chunks: Iterable[bytes], span: Span) -> Iterator[bytes]:
+    def _watch(self, chunks: Iterable[bytes], span: Span, promised: Callable[[], int]) -> Iterator[bytes]:
+        sent = 0
         with self._failing(span):
             # Not `yield from`, which would close the body a second time.
-            for chunk in chunks:  # noqa: UP028
+            for chunk in chunks:
+                sent += _size(chunk)
                 yield chunk
+        # With no byte at all, it answers a HEAD, or leaves its file to a proxy.
+        if 0 < sent < promised():
+            self._processor.fail_late(span, EOFError("the body is shorter than its Content-Length"))
 
     async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span) -> AsyncIterator[bytes]:
         with self._failing(span):
             async for chunk in chunks:
                 yield chunk
 
-    def _watch_wsgi(self, body: Any, environ: dict[str, Any], span_key: str) -> Any:
+    def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
+        headers: list[Any] = []
+
+        def start(status: str, response_headers: Any, *args: Any, **kwargs: Any) -> Any:
+            headers[:] = response_headers if isinstance(response_headers, list) else ()
+            return start_response(status, response_headers, *args, **kwargs)
+
+        body = app(environ, start)
         span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
         is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
         is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
         if span is None or is_file or isinstance(body, Sized):
             return body
-        return _Body(self._watch(body, span), getattr(body, "close", lambda: None))
+        return _Body(self._watch(body, span, lambda: _content_length(headers)), getattr(body, "close", lambda: None))
 
     def patch_asgi(self, asgi: ModuleType) -> None:
         """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
@@ -129,7 +153,7 @@ class _Watcher:
             stock_app: _Wsgi = stock_wrap(*args, **kwargs)
 
             def app(environ: dict[str, Any], start_response: object) -> Any:
-                return self._watch_wsgi(stock_app(environ, start_response), environ, span_key)
+                return self._watch_wsgi(stock_app, environ, start_response, span_key)
 
             return app
 
@@ -141,7 +165,7 @@ class _Watcher:
 
         @functools.wraps(stock_call)
         def call(app: object, environ: dict[str, Any], start_response: object) -> Any:
-            return self._watch_wsgi(stock_call(app, environ, start_response), environ, span_key)
+            return self._watch_wsgi(functools.partial(stock_call, app), environ, start_response, span_key)
 
         kind.__call__ = call
 
@@ -156,8 +180,12 @@ class _Watcher:
                 and getattr(response, "streaming", False)
                 and not _is_on_disk(getattr(response, "file_to_stream", None))
             ):
-                watch = self._watch_async if getattr(response, "is_async", False) else self._watch
-                response.streaming_content = watch(response.streaming_content, span)
+                chunks, headers = response.streaming_content, response.headers
+                if getattr(response, "is_async", False):
+                    response.streaming_content = self._watch_async(chunks, span)
+                else:
+                    promised = _content_length(headers.items())
+                    response.streaming_content = self._watch(chunks, span, lambda: promised)
             return stock_process(middleware, request, response)
 
         kind.process_response = process_response
