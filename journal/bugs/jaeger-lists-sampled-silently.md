@@ -15,3 +15,6 @@ no graph if it is set, and a fleet of any size always meets the bound. So the bo
 **Test.** `lists_that_come_from_only_some_traces_say_so`, seen to fail first. It also checks that exactly 200 and 1,000 traces get no warning.
 
 **Cost.** None. Whole lists would need span names in the index.
+
+**The same mistake, by another road.** The fix that [tells of an abandon's losses](abandon-hid-its-loss.md) put them under `errors`, for a whole retention. A tester of that fix saw it. They are now warnings too, and
+that fix's test checks the list of services. Trace summaries now also say when they stopped at their limit.

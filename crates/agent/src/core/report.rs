@@ -6,6 +6,8 @@ use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger,
 use backtrail_wire::link::{Hello, ToCoordinator};
 
 use super::pin::Pending;
+use super::pin::Pin;
+use super::watch::Ending;
 use super::{Agent, Now};
 
 const CHANGED_STATUS_MS: u64 = 1_000;
@@ -121,13 +123,25 @@ impl Agent {
         self.reports.sent_bytes
     }
 
-    /// Sends a last status and deregisters the host. Call it only when no trigger is pending.
+    /// Whether a goodbye would lose nothing unseen: no trigger is pending, and no watched trace lacks work that has ended here.
+    pub fn may_say_goodbye(&self) -> bool {
+        let is_watched = |hash| self.ending(hash).is_some() || self.was_called(hash);
+        let is_late = |hash, pin: &Pin| pin.unstored && is_watched(hash) && !self.visits.is_running(pin.trace);
+        let has_late_work = !self.unpinned.is_empty() || self.pins.all.iter().any(|(&hash, pin)| is_late(hash, pin));
+        !has_late_work && self.totals.ledger.iter().all(|counts| counts.pending() == 0)
+    }
+
+    /// Sends a last status and deregisters the host. Call it only if [`Self::may_say_goodbye`].
     pub fn goodbye(&mut self, now: Now) {
         self.now = now;
         if let Some(link) = self.status_link() {
             self.send_status(link);
         }
-        let goodbye = ToCoordinator::Goodbye { fingerprints: self.pool.fingerprints().into(), losses: self.losses() };
+        let is_stored = |hash| self.pins.get(hash).is_none() && matches!(self.ending(hash), Some(Ending::Stored(_)));
+        let goodbye = ToCoordinator::Goodbye {
+            fingerprints: self.pool.fingerprints(|hash| !is_stored(hash)).into(),
+            losses: self.losses(),
+        };
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();
     }

@@ -143,12 +143,13 @@ impl Pool {
         Self { memory, epoch, created_ms, journal, log, evicted, stored, called, sieve: Sieve::default() }
     }
 
-    /// Those of every trace that it holds or remembers evicting, as a sorted batch.
-    pub fn fingerprints(&self) -> Vec<u8> {
+    /// Those of the wanted traces that it holds or remembers evicting, as a sorted batch.
+    pub fn fingerprints(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<u8> {
         let index = self.log.index();
         let held = index.numbers().map(|number| index.get(number).hash);
         let evicted = self.evicted.numbers().map(|number| self.evicted.get(&self.memory, number));
-        let (mut all, mut batch): (Vec<_>, _) = (held.chain(evicted).map(chains::fingerprint).collect(), Vec::new());
+        let wanted = held.chain(evicted).filter(|&hash| is_wanted(hash));
+        let (mut all, mut batch): (Vec<_>, _) = (wanted.map(chains::fingerprint).collect(), Vec::new());
         all.sort_unstable();
         all.dedup();
         all.into_iter().for_each(|fingerprint| fingerprint.append_to(&mut batch));

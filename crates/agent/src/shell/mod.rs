@@ -306,9 +306,8 @@ impl Turns<'_> {
         if !stop.may_leave(&host) {
             return tracing::info!("applications use this agent, so the host stays registered");
         }
-        let pending: u64 = host.agent.counts().ledger.iter().map(|counts| counts.pending()).sum();
-        if pending > 0 {
-            return tracing::warn!(pending, "triggers are still pending, so the host stays registered");
+        if !host.agent.may_say_goodbye() {
+            return tracing::warn!("triggers or late work have yet to be stored, so the host stays registered");
         }
         host.agent.goodbye(now());
         host.send(now());

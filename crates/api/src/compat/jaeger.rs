@@ -114,7 +114,7 @@ async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> 
             errors
                 .extend(revisions?.is_empty().then(|| json!({"msg": "trace not found", "traceID": trace.to_string()})));
         }
-        Found { traces, caveat: None, has_more: false }
+        Found { traces, caveat: None, has_more: false, is_lasting: false }
     };
     errors.extend(caveat.as_ref().map(caveat_as_error));
     let errors = if errors.is_empty() { Value::Null } else { errors.into() };

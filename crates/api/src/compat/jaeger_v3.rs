@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::census::{Census, Service};
 use super::jaeger::operations_asked;
-use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, Shortfall, durations, take_attributes};
+use super::survey::{Found, Listed, Query, SPANS_IN_SEARCH, durations, take_attributes};
 use super::viewable::{NeverEmpty, Strict};
 use super::warned::Warned;
 use crate::Api;
@@ -86,9 +86,8 @@ async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {
 
 async fn summaries(api: State<Api>, params: Params) -> Result<Json<Value>, Error> {
     let mut items = Vec::new();
-    let caveat = api.survey(query(params)?, |opened, census| items.push(summary(opened, census))).await?.caveat;
-    // The caller set the limit, so reaching it needs no warning.
-    Ok(listed("summaries", Listed { items, shortfall: Shortfall { caveat, ..Shortfall::default() } }))
+    let shortfall = api.survey(query(params)?, |opened, census| items.push(summary(opened, census))).await?;
+    Ok(listed("summaries", Listed { items, shortfall }))
 }
 
 fn listed<T: serde::Serialize>(name: &str, Listed { items, shortfall }: Listed<T>) -> Json<Value> {

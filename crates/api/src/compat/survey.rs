@@ -41,6 +41,8 @@ pub(super) struct Found {
     pub caveat: Option<String>,
     /// The limit was reached, and older traces may match too.
     pub has_more: bool,
+    /// The caveat is only a loss, which lasts for a retention.
+    pub is_lasting: bool,
 }
 
 pub(super) struct Listed<T> {
@@ -53,14 +55,16 @@ pub(super) struct Listed<T> {
 pub(super) struct Shortfall {
     /// As [`Found::caveat`].
     pub caveat: Option<String>,
-    /// What was left unread on purpose.
+    /// What asking again would not mend.
     pub bounds: Vec<String>,
 }
 
 impl Found {
     fn shortfall(&self) -> Shortfall {
         let bound = self.has_more.then(|| format!("only the newest {} traces were read", self.traces.len()));
-        Shortfall { caveat: self.caveat.clone(), bounds: bound.into_iter().collect() }
+        let mut caveat = self.caveat.clone();
+        let loss = caveat.take_if(|_| self.is_lasting);
+        Shortfall { caveat, bounds: loss.into_iter().chain(bound).collect() }
     }
 }
 
@@ -114,12 +118,13 @@ impl Api {
         });
         let (missed, shards) = (results.unreachable.0.len(), self.store.shards());
         let out_of_reach = (missed > 0).then(|| format!("the search could not reach {missed} of {shards} shards"));
-        let has_failed = results.found.is_empty() && (out_of_time.is_some() || out_of_reach.is_some());
+        let is_lasting = out_of_time.is_none() && out_of_reach.is_none();
+        let has_failed = results.found.is_empty() && !is_lasting;
         let lossy = results.maybe_lost.len();
         let lost = (lossy > 0).then(|| format!("{lossy} of {shards} shards may have lost traces of this time"));
         match [out_of_time, out_of_reach, lost].into_iter().flatten().reduce(|one, other| format!("{one}; {other}")) {
             Some(caveat) if has_failed => Err(Unavailable(caveat)),
-            caveat => Ok(Found { traces: results.found, caveat, has_more }),
+            caveat => Ok(Found { traces: results.found, caveat, has_more, is_lasting }),
         }
     }
 

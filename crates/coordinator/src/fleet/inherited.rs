@@ -212,6 +212,11 @@ impl Inherited {
     fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, now: Time) {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
+        if let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) {
+            // It will answer no last look, so what it had lost before its goodbye counts now.
+            let dropped_at_ms = departure.farewell.as_ref().and_then(|(_, losses)| losses.dropped_at_ms);
+            return self.doubt(looks.next..self.batches.len(), host, dropped_at_ms, now);
+        }
         let is_asked = looks.asked.is_some_and(|(generation, ..)| generation == host.generation);
         if looks.next >= ended || is_asked || (host.link.is_none() && host.vanished_at().is_none()) {
             return;

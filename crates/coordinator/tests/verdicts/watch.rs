@@ -320,3 +320,29 @@ fn late_work_that_was_offered_is_a_gap_if_its_host_is_lost_after_the_watch_and_b
         assert_eq!(rig.verdicts().pop().unwrap(), format!("2 spans, host-{host} crashed"), "after {away_ms} ms");
     }
 }
+
+#[test]
+fn an_heir_doubts_a_host_that_loses_late_work_and_then_leaves() {
+    for (has_crashed, has_dropped, revisions) in [(true, false, 2), (false, true, 2), (false, false, 1)] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        rig.replace_coordinator();
+        rig.inherit(&[]);
+        rig.run(10_000);
+        if has_crashed {
+            rig.lose_pool(3);
+        }
+        let losses = Losses { dropped_at_ms: has_dropped.then_some(rig.now_ms), forgot_at_ms: None };
+        rig.run(5000);
+        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses });
+        rig.kill(3);
+        rig.roster[3].departed = true;
+        rig.roster_version += 1;
+        rig.run(100_000);
+        assert_eq!(
+            rig.verdicts(),
+            ["2 spans", "2 spans, host-3 unverified"][..revisions],
+            "{has_crashed} {has_dropped}"
+        );
+    }
+}

@@ -22,8 +22,8 @@ impl World<'_> {
         if now < by && agent.as_ref().is_none_or(|agent| agent.status().pins > 0) {
             return self.agenda.add(now + 100 * MS, Event::Leave { host, by });
         }
-        // With a trigger pending the host stays in the roster, as one that has died.
-        if let Some(agent) = agent.filter(|agent| agent.status().ledger.iter().all(|counts| counts.pending() == 0)) {
+        // With a trigger or late work pending the host stays in the roster, as one that has died.
+        if let Some(agent) = agent.filter(|agent| agent.may_say_goodbye()) {
             agent.goodbye(clocks(&self.applications.hosts[host], now));
             self.advance_agent(host);
             self.truth.hosts[host].left.get_or_insert(now);

@@ -149,6 +149,9 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
         assert!(get(&cluster, &path).await.to_string().contains("may have lost a later revision"), "{path}");
     }
     assert!(get(&cluster, "/jaeger/api/traces").await["errors"].to_string().contains("may have lost traces"));
+    // Grafana shows nothing of a list that has errors, and this lasts for a retention.
+    let services = get(&cluster, "/jaeger/api/services").await;
+    assert!(services["errors"].is_null() && services["warnings"].to_string().contains("may have lost"), "{services}");
 
     // A revision from after the abandon is the latest for certain.
     assert_eq!(writer.commit(second).await, SealResult::Committed);

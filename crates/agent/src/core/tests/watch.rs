@@ -107,3 +107,30 @@ fn a_host_says_that_it_has_evicted_what_it_was_told_is_stored() {
         matches!(&rig.pieces()[..], [Piece { evicted: false, evicted_as_stored: true, records, .. }] if records.is_empty())
     );
 }
+
+#[test]
+fn a_host_with_late_work_that_no_revision_has_does_not_say_goodbye() {
+    let mut rig = Rig::new(1 << 20);
+    rig.call_roll(0, &[1]);
+    assert!(rig.agent.may_say_goodbye());
+    rig.record(&[span(1, 0, 50)]);
+    assert!(!rig.agent.may_say_goodbye());
+    rig.store(1, Class::Error, None);
+    assert!(rig.agent.may_say_goodbye());
+}
+
+#[test]
+fn a_goodbye_leaves_out_the_traces_whose_records_are_all_stored() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50), span(2, 0, 50)]);
+    rig.store(1, Class::Error, None);
+    rig.agent.goodbye(rig.now);
+    rig.advance();
+    let held = |_, sent: &_| match sent {
+        ToCoordinator::Goodbye { fingerprints, .. } => Some(fingerprints.to_vec()),
+        _ => None,
+    };
+    let mut unstored = Vec::new();
+    settings(0).key.fingerprint(id(2)).append_to(&mut unstored);
+    assert_eq!(rig.take(held)[0], unstored);
+}
