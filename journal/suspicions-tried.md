@@ -18,7 +18,7 @@ I did not confirm that this was the cause. `cuts` 20, which was once late, passe
 Two more turned up on the way:
 
 - Search put a trace 10 s or more too early if its first revision had no span (`everything` 423 and `eviction-faults` 901, on 50b87a9 and 6bd5f61). `as_stored` took a start after the first commit for a wrong clock.
-- Beside one agent with a narrow link, 40 and 51 traces got a late visit after more than 10 s, about 12 s in those that I read (`agent-slow-dead` 901, on 50b87a9 and 894a866, quiet). Version 0.4.0 had 45 (busy). The cause is not known.
+- Beside one agent with a narrow link, 40 and 51 traces got a late visit after more than 10 s, about 12 s in those that I read (`agent-slow-dead` 901, on 50b87a9 and 894a866, quiet). Version 0.4.0 had 45 (busy). [The cause](bugs/late-work-waited-for-a-narrow-link.md) was found afterwards.
 
 ## What did not show
 
@@ -34,7 +34,7 @@ Two more turned up on the way:
 | A run exhausted the machine's memory. | The peak of each process in the lab's runs here, and `soak --hosts 10 --seconds 900` (8bd6e36, busy) | At most 3.4 GiB for the lab, 2.7 for a coordinator with 2 GiB of warm memory, 0.8 for a store node and 0.25 for an agent. A giant took a coordinator to 289 MiB. |
 
 Memory was not flat, though. That short soak failed its own limit, since the three store nodes grew from 379 to 508 MiB. One of the two giant runs failed its limit for the store too, as did 0.4.0 at that rate.
-I did not find out whether the growth ends. The full soak was not run.
+[Later soaks](store-memory-in-a-soak.md) show where the growth goes.
 
 ### Cutting the power
 
@@ -76,5 +76,5 @@ Each row is one run with `--hosts 40` on the quiet machine. The scenarios ask fo
 So a saturated tier stores 10 to 30% less than in 0.4.0. The 94% comes from a lower best, in a run that waited for its CPUs.
 
 The run of `overload` on 50b87a9 collapsed. It stored nothing in its last 5 s, and 10,187 traces were neither stored nor refused when the lab stopped looking. Reads said that a coordinator did not answer.
-The two later runs did not repeat that, and the cause is not known. They refused 8 and 11 errors for want of room for pins, and one had 10 pins missing at 2 s, where 0.4.0 had 829.
+The two later runs did not repeat that; [its cause](bugs/coordinators-passed-their-backlog-back-and-forth.md) was found afterwards. They [refused 8 and 11 errors](bugs/errors-refused-as-slow.md) for want of room for pins, and one had 10 pins missing at 2 s, where 0.4.0 had 829.
 In one run of `overload-small-tier` the ledger's count of stored traces was 2 above the lab's.

@@ -40,8 +40,9 @@ def owes_nothing(facts: Facts, case: Case, body: Body) -> bool:
 
 def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     if gap.reason == "unverified":
-        is_listed = bool(gap.host) or len(gap.hosts) > MOST_HOSTS_LISTED
-        return is_listed and all(_is_cause(facts, case, body, gap.cause, host) for host in gap.hosts)
+        if not gap.host and len(gap.hosts) <= MOST_HOSTS_LISTED:
+            return _is_doubt_of_the_fleet(case, body, gap)
+        return all(_is_cause(facts, case, body, gap.cause, host) for host in gap.hosts)
     if gap.cause:
         return False
     if gap.host:
@@ -53,6 +54,13 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     lost = {other.host for other in body.gaps if other.reason == "evicted"}
     lost |= {host for host in receivers if facts.timeline.wiped(host, case.began, body.stored_at)}
     return bool(case.lacking(body) or lost & receivers)
+
+
+def _is_doubt_of_the_fleet(case: Case, body: Body, gap: Gap) -> bool:
+    """Any host may have an unknown stock SDK that served the request, or have lost the entry before it joined."""
+    if gap.cause == "no_counts":
+        return case.request.via == "otlp" and not gap.hosts
+    return gap.cause == "crashed" and bool(body.spans) and 0 in case.lacking(body)
 
 
 def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> bool:

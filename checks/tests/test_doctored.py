@@ -21,6 +21,7 @@ from checks.events import (
     Request,
     Search,
     Setup,
+    Span,
     Trigger,
     View,
     Visit,
@@ -113,6 +114,15 @@ class Doctored(unittest.TestCase):
         self.shows(crowd(65, 65))
         for silent, named in ((64, 64), (65, 0), (65, 66)):
             self.shows(crowd(silent, named), "untrue gap: unverified")
+
+    def test_a_doubt_of_the_whole_fleet_needs_a_stock_sdk_or_a_missing_entry(self) -> None:
+        def is_untrue(cause: str, spans: list[Span], via: str = "direct") -> bool:
+            sample = Sample().change(Request, via=via).holding(spans, (None, f"unverified:{cause}"))
+            return "untrue gap: unverified" in sample.findings()
+
+        self.assertEqual([is_untrue("no_counts", SPANS), is_untrue("no_counts", SPANS, "otlp")], [True, False])
+        self.assertEqual([is_untrue("crashed", spans) for spans in (SPANS, SPANS[:4], SPANS[2:])], [True, True, False])
+        self.assertTrue(is_untrue("unreachable", SPANS[2:], "otlp"))
 
     def test_a_trace_whose_edges_are_closed_owes_nothing_to_another_host(self) -> None:
         sample = Sample().add(Fault("host-9", "kill", 100, 130)).holding(SPANS, ("host-9", "unverified:unreachable"))

@@ -102,15 +102,30 @@ impl Case<'_> {
         }
     }
 
+    /// Any host may have an unknown stock SDK that sent a reply with no trail, or have lost the entry before it joined.
+    fn is_doubt_of_the_fleet(&self, revision: &Revision<'_>, gap: &Gap, cause: &str) -> bool {
+        let has_plain_reply = self.request.visits.iter().any(|plan| plan.calls_outside || plan.stripped);
+        match cause {
+            "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
+            "crashed" => {
+                !self.has_all_of(revision, 0) && self.places().any(|place| revision.tally.visits[place].spans > 0)
+            }
+            _ => false,
+        }
+    }
+
     fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
         let host = gap.host.as_deref().and_then(host_number);
         let harm = host.map_or(Harm::NONE, |host| self.circumstances.harm(host));
         let mut on_host = self.places().filter(|&place| Some(self.process(place).host) == host);
         match (gap.reason.as_str(), gap.cause.as_deref()) {
+            ("unverified", Some(cause)) if host.is_none() && gap.hosts().count() <= MOST_HOSTS_LISTED => {
+                self.is_doubt_of_the_fleet(revision, gap, cause)
+            }
             ("unverified", Some(cause)) => {
                 let is_so =
                     |name| host_number(name).is_some_and(|host| self.befell(self.circumstances.harm(host), cause));
-                (host.is_some() || gap.hosts().count() > MOST_HOSTS_LISTED) && gap.hosts().all(is_so)
+                gap.hosts().all(is_so)
             }
             ("running", None) => on_host.any(|place| self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)),
             ("unanswered", None) => {

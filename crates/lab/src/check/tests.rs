@@ -318,3 +318,15 @@ fn a_visit_does_not_run_on_in_a_dead_process() {
     let killed = killed.edit(|world| world.facts[3].ended_ms = NEVER).gap(3, "running");
     assert_eq!(killed.judged(), [vec![], vec!["running for ever"]]);
 }
+
+#[test]
+fn a_doubt_of_the_whole_fleet_needs_a_reply_with_no_trail_or_a_missing_entry() {
+    let is_untrue = |mut world: World, cause: &str| {
+        world.gaps.push(Gap { reason: "unverified".into(), cause: Some(cause.into()), ..Gap::default() });
+        world.judged()[0].contains(&"untrue gap")
+    };
+    let calling_outside = || World::new().edit(|world| world.request.visits[1].calls_outside = true);
+    assert!(is_untrue(World::new(), "no_counts") && !is_untrue(calling_outside(), "no_counts"));
+    assert!(is_untrue(World::new().without(2), "crashed") && !is_untrue(World::new().without(0), "crashed"));
+    assert!(is_untrue(calling_outside().without(0), "unreachable"));
+}

@@ -1,0 +1,18 @@
+# A store node's memory in a soak
+
+A soak of 15 minutes failed `FlatMemory`: three store nodes grew from 379 to 508 MiB in all. The question was whether anything grows without bound.
+
+Each row is one run of `backtrail-lab run soak --hosts 10` with the store on tmpfs. The figures are one node's anonymous memory, read every 30 s. The first three ran on a shared machine.
+
+| Traces a second | Length, s | Traces | At a quarter, MiB | At half | At the end | `FlatMemory` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 | 3,000 | 33,000 | 180 | 190 | 240 | fails |
+| 150 | 1,200 | 180,000 | 210 | 300 | 300 | fails |
+| 400 | 1,300 | 520,000 | 270 | 420 | 450 | stopped early |
+| 2,500 | 600 | 1,500,000 | 530 | 600 | 710 | holds |
+
+Growth falls from about 3 kB for each trace in the first run to about 100 bytes in the second half of the last, where readings 30 s apart differ by up to 90 MiB.
+That fits buffers that have a bound and take long to reach it. A node with 12 shards has 96 MiB for new index keys, 48 MiB for new search rows and 64 MiB of index cache,
+and at 11 traces a second those take many hours to fill. So the soak at its default size fails while they fill.
+
+I took no heap profile, and the last 100 bytes a trace are not explained. By reading, what stays in memory for stored data is 4 bytes a pack and a small table for each search segment.
