@@ -31,4 +31,5 @@ a million messages that keep draining, the slowest small request took 5 s on a c
 half a core.
 
 On a machine with three times as many runnable threads as cores, 2 and 5 of 80 small requests did miss 10 s beside that queue. Half of the coordinator's time was one search for each visit's call, which missed the cache.
-Visits are now matched in the order of their calls.
+Visits are now matched in the order of their calls, and matching fell from 54% of the profile to 8%, with 7% for the sort. The script passed twice since, but its slowest small request still took 6 s.
+A verdict that can be divided was not tried.
