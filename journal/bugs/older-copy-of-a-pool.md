@@ -12,7 +12,8 @@ That missed a copy of the whole folder, which takes the file back too, and a poo
 no copy can set. A pool keeps its epoch only if the original file vouches for it.
 
 A tester of the core then found that visits which were open in the copy fired `still_open` and `crash`, though they had ended well. The pool now notes when it was found to be a copy, and no earlier visit fires. One that was really open then stayed `running` after its process died, and is now `crashed`:
-`a_visit_that_is_open_in_an_older_copy_ends_with_its_process_and_fires_nothing`.
+`a_visit_that_is_open_in_an_older_copy_ends_with_its_process`. It still fires nothing, since the copy looks the same if the visit ended well:
+`known_issue_a_death_fires_for_a_visit_that_was_really_open_in_an_older_copy`.
 
 A tester of the fixes then showed that about one `kill -9` in 1,000 made a false copy: the kernel had dated a write, and copied nothing. The file is now kept twice, and a kill can spoil only one.
 

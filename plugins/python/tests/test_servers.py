@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import threading
 import wsgiref.util
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -17,7 +18,7 @@ import pytest
 import tornado.web
 import wrapt
 from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, outlines
+from conftest import INBOUND, KnownIssue, outlines
 from django.http import FileResponse, StreamingHttpResponse
 from django.test import RequestFactory
 from opentelemetry import context as contexts
@@ -457,3 +458,38 @@ def test_a_wsgi_body_that_ends_before_its_length_fails_its_request(sdk, is_djang
     else:
         sent = flask_client(sdk, lambda: flask.Response(iter([body]), headers=headers)).get("/").get_data()
     assert (sent, sdk.spooled()[-1]["status"]["code"]) == (body, status)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the stock span has no status for a WebSocket's close")
+def test_known_issue_a_websocket_that_is_closed_with_an_internal_error_has_failed(sdk):
+    async def app(_scope, _receive, send):
+        await send({"type": "websocket.accept"})
+        await send({"type": "websocket.close", "code": 1011})
+
+    scope = {"type": "websocket", "path": "/", "scheme": "ws", "server": ("rates", 80), "headers": []}
+    asyncio.run(traced(sdk, app)(scope, AsyncMock(), AsyncMock()))
+    assert outlines(sdk)[-1][0] == "entry"
+    if sdk.spooled()[-1]["status"]["code"] != 2:
+        raise KnownIssue
+
+
+def test_a_grpc_handler_that_returns_nothing_since_its_client_has_left_has_not_failed(sdk):
+    began = threading.Event()
+
+    def handler(_, context):
+        left = threading.Event()
+        context.add_callback(left.set)
+        began.set()
+        assert left.wait(30)
+
+    handlers = grpc.method_handlers_generic_handler("a.B", {"C": grpc.unary_unary_rpc_method_handler(handler)})
+    with ThreadPoolExecutor(1) as pool:
+        server = grpc.server(pool, [handlers], [server_interceptor(sdk.provider)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        with grpc.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) as channel:
+            call = channel.unary_unary("/a.B/C").future(b"")
+            assert began.wait(30)
+            call.cancel()
+        server.stop(None).wait()
+    assert [span["status"]["code"] for span in sdk.spooled() if "status" in span] == [0]

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import importlib
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextvars import ContextVar
 from types import ModuleType
 from typing import Any
 
@@ -24,9 +25,11 @@ def install(processor: Processor) -> None:
 def _watch_grpc_encoding(processor: Processor, grpc: ModuleType) -> None:
     """gRPC encodes a response outside its handler's span, in the same context, and answers a failure by itself."""
 
+    is_active = ContextVar[Callable[[], bool]]("backtrail-grpc-is-active")
+
     def fail(error: Exception) -> None:
-        # A handler that has set a code need not give a response.
-        if (span := LAST_REQUEST.get()) and outcome.has_grpc_code_ok(span):
+        # A handler need not give a response if it has set a code, or its client has left.
+        if (span := LAST_REQUEST.get()) and outcome.has_grpc_code_ok(span) and is_active.get(lambda: True)():
             processor.fail_late(span, error)
 
     def watched(serialize: Callable[[Any], Any] | None, response: object) -> object:
@@ -44,8 +47,14 @@ def _watch_grpc_encoding(processor: Processor, grpc: ModuleType) -> None:
             return None
         return handler._replace(response_serializer=functools.partial(watched, handler.response_serializer))
 
+    def make_context(self: object, context: Any, *args: Any) -> None:
+        is_active.set(context.is_active)
+        stock_make(self, context, *args)
+
     modules: list[Any] = [importlib.import_module(f"{grpc.__name__}.{name}") for name in ("_server", "_aio_server")]
-    stock_wrap = modules[0]._wrap_rpc_behavior
+    plain_context = modules[0]._OpenTelemetryServicerContext
+    stock_wrap, stock_make = modules[0]._wrap_rpc_behavior, plain_context.__init__
+    plain_context.__init__ = make_context
     for module in modules:
         module._wrap_rpc_behavior = wrap
 
