@@ -30,3 +30,6 @@ revisions in both was counted as expired and also sent. The range now ends at th
 expired commits as the real one does, where it had deleted them.
 
 **Cost.** While a backlog expires, its segments are deleted a second or two later, or up to five minutes later if the nodes' settings differ.
+
+**What is left.** What is deleted when the hold ends in either of those ways is counted nowhere: `known_issue_a_revision_that_is_deleted_while_no_node_forwards_is_counted`.
+A review pointed out that the first version of this fix had dropped that test.

@@ -176,3 +176,15 @@ fn known_issue_the_gap_for_a_first_export_closes_though_the_coordinator_was_repl
     rig.run(60_000);
     assert_eq!(rig.verdicts()[1..], ["1 spans"], "KNOWN ISSUE: an heir does not know which seals await an export");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a bystander")]
+fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
+    let mut rig = Rig::new(4);
+    rig.hosts[2].forgot_ms = Some(rig.now_ms);
+    rig.run(120_000);
+    rig.pair(Via::Direct);
+    let verdicts = rig.collect(2, 7100);
+    assert!(verdicts != ["2 spans, host-2 evicted"], "KNOWN ISSUE: a bystander is taken to have served the request");
+    assert_eq!(verdicts, ["2 spans"]);
+}
