@@ -15,4 +15,7 @@ Growth falls from about 3 kB for each trace in the first run to about 100 bytes 
 That fits buffers that have a bound and take long to reach it. A node with 12 shards has 96 MiB for new index keys, 48 MiB for new search rows and 64 MiB of index cache,
 and at 11 traces a second those take many hours to fill. So the soak at its default size fails while they fill.
 
-I took no heap profile, and the last 100 bytes a trace are not explained. By reading, what stays in memory for stored data is 4 bytes a pack and a small table for each search segment.
+To see whether those 100 bytes go on, I played `walk --hosts 12 --rps 12000`, whose traces are small. The three nodes had 380 to 460 MiB after 2.9 million planned traces, and 390 to 500 after 5.8 million.
+Another 100 bytes each would have added 280 MiB. So I found nothing unbounded, though I took no heap profile and no run was as long as a retention.
+
+By reading, what stays in memory for stored data is 4 bytes a pack and a small table for each search segment.
