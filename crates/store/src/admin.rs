@@ -146,8 +146,10 @@ async fn remove(view: &View, address: String) -> anyhow::Result<String> {
 /// The members that do not answer and have not been abandoned, as a list for people.
 fn silent_members(view: &View, but: Option<&String>) -> String {
     let Some(layout) = view.layout() else { return String::new() };
+    let declared: Vec<_> = view.live().iter().flat_map(|(_, status)| status.declared.clone()).collect();
+    let but: Vec<_> = declared.iter().map(|(node, _)| node).chain(but).collect();
     let is_silent =
-        |node: &&String| Some(*node) != but && !layout.is_abandoned(node) && view.peer(node).fresh().is_none();
+        |node: &&String| !but.contains(node) && !layout.is_abandoned(node) && view.peer(node).fresh().is_none();
     layout.members.keys().filter(is_silent).cloned().collect::<Vec<_>>().join(", ")
 }
 

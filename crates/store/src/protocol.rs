@@ -120,6 +120,8 @@ pub enum Inner {
     Holds(Group, LogId, Generation),
     /// Whether the body's shard went on without it.
     HasLostBody(Body),
+    /// Whether this part of it is damaged on every replica.
+    HasDamagedBody(Body, Extent),
     Void {
         shard: Group,
         position: u64,

@@ -151,6 +151,9 @@ impl Context {
             Inner::Abandon(address) => plain(Box::pin(self.abandon(address)).await?),
             Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),
             Inner::HasLostBody(body) => plain(self.replica(body.shard)?.has_lost_body(body).await?),
+            Inner::HasDamagedBody(body, extent) => {
+                plain(Box::pin(self.replica(body.shard)?.has_damaged_body(body, extent)).await)
+            }
             Inner::Void { shard, position } => plain(self.replica(shard)?.propose(&Note::Void(position)).await?),
             Inner::Holds(group, id, generation) => plain(self.replica(group)?.holds(id, generation)?),
         }

@@ -291,11 +291,11 @@ impl Context {
         });
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
-        // A group with no log has nothing to copy, and its places show whose abandon would give it up.
-        for (nodes, group) in layout.places.iter().zip(0..).filter(|(_, group)| !self.has_log(*group)) {
-            if nodes.iter().all(|node| next.members.contains_key(node) && !next.is_abandoned(node))
-                && nodes.len() == REPLICAS
-            {
+        // A group with no leader can copy nothing, and its places show whose abandon would give it up.
+        // The cluster's ID closes only once a member that is away has lost its places.
+        let is_kept = |group| !self.has_log(group) || (layout.cluster.is_closed() && self.view.leader(group).is_none());
+        for (nodes, group) in layout.places.iter().zip(0..).filter(|(_, group)| is_kept(*group)) {
+            if nodes.len() == REPLICAS && nodes.iter().all(|node| next.members.contains_key(node)) {
                 next.places[group as usize] = nodes.clone();
             }
         }

@@ -89,10 +89,23 @@ impl Replica {
         found.ok_or_else(|| self.problem(format!("has no intact copy of the pack at position {position}")))
     }
 
-    /// Whether the part is damaged on every replica. Only then is an entry given without it.
+    /// Whether the part is damaged on every replica, of this shard or of the one that keeps its body.
     pub async fn has_lost(self: &Arc<Self>, position: u64, extent: Extent) -> bool {
-        let entries = timeout(LOST_PATIENCE, self.entries(position..position + 1)).await;
-        entries.ok().and_then(Result::ok).is_some_and(|all| all.first().is_some_and(|it| find_in(it, extent).is_none()))
+        match self.repaired(position).await.map(|entry| find_in(&entry, extent)) {
+            Some(Some(Found::Elsewhere(body))) => {
+                self.context.at_leader(body.shard, Inner::HasDamagedBody(body, extent)).await == Ok(true)
+            }
+            found => matches!(found, Some(None)),
+        }
+    }
+
+    pub async fn has_damaged_body(self: &Arc<Self>, body: Body, extent: Extent) -> bool {
+        self.repaired(body.id.index).await.is_some_and(|it| it.log_id == body.id && find_in(&it, extent).is_none())
+    }
+
+    /// The entry, which lacks a part only if every replica does.
+    async fn repaired(self: &Arc<Self>, position: u64) -> Option<Entry> {
+        timeout(LOST_PATIENCE, self.entries(position..position + 1)).await.ok()?.ok()?.into_iter().next()
     }
 }
 

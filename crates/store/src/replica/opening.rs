@@ -1,5 +1,6 @@
 //! Opening a replica's files, and making sure that its index belongs to its log.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,13 +13,15 @@ use super::Replica;
 use crate::beat::{self, BEAT};
 use crate::disk::index::{self, Index, Progress};
 use crate::disk::log::{Holder, Limits, Log};
+use crate::hearing::Testimony;
 use crate::node::Context;
-use crate::raft::{Command, Group};
+use crate::protocol::Status;
+use crate::raft::{Command, Group, node_id};
 use crate::{blocking, disk};
 
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
 const FLEET_SEGMENT_BYTES: u64 = 2 << 20;
-/// Files that have been damaged or unreadable for this long are given up, if two other replicas are current.
+/// Files that have been damaged or unreadable for this long are given up, if other replicas have all that is committed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 /// Tries until the replica opens. Meanwhile the node reports no capacity, and answers from the other replicas.
@@ -48,7 +51,7 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
         }
         context.set_writable(group, false);
         throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without this one");
-        if is_damage && began.elapsed() > GIVE_UP_AFTER && context.view.lead(group).is_some_and(|it| it.current >= 2) {
+        if is_damage && began.elapsed() > GIVE_UP_AFTER && is_held_elsewhere(context, group) {
             let dir = context.group_dir(group);
             if blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.is_ok() {
                 tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
@@ -57,6 +60,18 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
         }
         beat::next(BEAT * 4).await;
     }
+}
+
+/// Whether two other replicas are current, or the only other voter is there, without which nothing was committed.
+fn is_held_elsewhere(context: &Context, group: Group) -> bool {
+    let is_partner = |status: &Status| {
+        let pair = BTreeSet::from([context.id, node_id(&status.address)]);
+        status.replica(group).map(|replica| &replica.testimony).is_some_and(|Testimony { last, membership, .. }| {
+            pair.len() == 2 && last >= membership.log_id() && *membership.get_joint_config() == [pair]
+        })
+    };
+    context.view.lead(group).is_some_and(|lead| lead.current >= 2)
+        || context.view.live().iter().any(|(_, status)| is_partner(status))
 }
 
 impl Replica {

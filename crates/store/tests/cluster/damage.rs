@@ -155,6 +155,18 @@ async fn a_node_answers_while_a_replica_cannot_open_and_rebuilds_one_whose_base_
 }
 
 #[tokio::test]
+async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    cluster.stop(1).await;
+    std::fs::write(cluster.data(1).join("group-0/base"), [0; 512]).unwrap();
+    cluster.run(1);
+    writer.store(3).await;
+    cluster.settle().await;
+    cluster.crash(0).await;
+    cluster.check(&[1], &writer.stored).await;
+}
+
+#[tokio::test]
 async fn a_folder_that_was_open_to_other_users_is_closed_to_them() {
     let (mut cluster, mut writer) = six_packs(1).await;
     cluster.stop(0).await;

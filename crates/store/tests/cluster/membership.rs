@@ -394,12 +394,51 @@ async fn abandoning_a_dead_node_does_not_give_up_the_unmounted_disks_of_its_shar
 }
 
 #[tokio::test]
-async fn a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them() {
-    let (cluster, mut writer, holders, _) = without_the_first_shards_nodes().await;
+async fn a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them_across_a_restart() {
+    let (mut cluster, mut writer, holders, others) = without_the_first_shards_nodes().await;
     // Unless they took the fleet's quorum with them, they are soon lost, and their other replicas move.
     sleep(Duration::from_secs(7)).await;
-    for node in holders {
+    cluster.abandon(holders[0]).await;
+    // The layout shows that within a beat, if it can. The nodes then forget what is only in their memory.
+    sleep(Duration::from_secs(1)).await;
+    for &node in &others {
+        cluster.crash(node).await;
+    }
+    others.iter().for_each(|&node| cluster.run(node));
+    for &node in &holders[1..] {
         cluster.abandon(node).await;
     }
     writer.store(20).await;
+}
+
+/// An heir that got no copy would pass for one of its holders, and the holders would be forgotten.
+#[tokio::test]
+async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned() {
+    let mut cluster = Cluster::start(5, |config| config.rebuild_after = Duration::from_secs(3)).await;
+    // Until the cluster's ID is closed, places do move. After its checksum and version, the file has the node's address,
+    // the version at which it joined, and the ID.
+    let is_closed = async || {
+        let file = std::fs::read(cluster.data(0).join("cluster")).unwrap();
+        postcard::from_bytes::<(String, u64, u64, Option<u64>, bool)>(&file[9..]).unwrap().4
+    };
+    until("the ID is closed", is_closed).await;
+    let places = cluster.places().await;
+    let (fleet, addresses) = (&places[SHARDS as usize], cluster.addresses());
+    let is_in = |nodes: &[serde_json::Value], node: usize| nodes.contains(&addresses[node].clone().into());
+    let pairs = (0..5).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let mut cases = pairs.flat_map(|pair| (0..SHARDS as usize).map(move |shard| (pair, shard)));
+    let stalls_only = |(pair, shard): &([usize; 2], usize)| {
+        pair.iter().all(|&node| is_in(&places[*shard], node)) && !pair.iter().all(|&node| is_in(fleet, node))
+    };
+    let (pair, shard) = cases.find(stalls_only).unwrap();
+    for node in pair {
+        cluster.crash(node).await;
+    }
+    for node in pair {
+        until("it is lost", async || cluster.describe(node).await["standing"] == "lost").await;
+    }
+    cluster.abandon(pair[0]).await;
+    until("the layout shows it", async || cluster.describe(pair[0]).await["abandoned"] == true).await;
+    let now = cluster.places().await.remove(shard);
+    assert!(pair.iter().all(|&node| is_in(&now, node)), "{now:?}");
 }

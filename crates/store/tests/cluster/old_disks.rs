@@ -124,8 +124,8 @@ async fn a_cluster_of_one_takes_in_no_node_that_a_copy_of_its_disk_would_not_wai
     assert_eq!(stores(&cluster).await, Some(2));
 }
 
-#[tokio::test]
-async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_are_abandoned_again() {
+/// Three stopped nodes that have stored traces, and the first one's very files from when the others were abandoned.
+async fn regrown_after_an_abandon() -> (Cluster, Writer, std::path::PathBuf) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let old = cluster.dir.path().join("old");
     for node in 1..3 {
@@ -136,15 +136,34 @@ async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_ar
     cluster.await_voters(1).await;
     until("the layout shows it", async || cluster.places().await.iter().all(|nodes| nodes.len() == 1)).await;
     cluster.stop(0).await;
-    copy(&cluster.data(0), &old);
+    std::fs::rename(cluster.data(0), &old).unwrap();
+    copy(&old, &cluster.data(0));
     (0..3).for_each(|node| cluster.run(node));
     cluster.await_voters(3).await;
     let mut writer = cluster.writer();
     writer.store(5).await;
-    let (trace, stored) = (*writer.stored.keys().next().unwrap(), std::mem::take(&mut writer.stored));
     for node in 0..3 {
         cluster.stop(node).await;
     }
+    (cluster, writer, old)
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a rolled-back survivor runs alone")]
+async fn known_issue_a_volume_that_is_rolled_back_to_when_the_others_were_abandoned_waits_for_them() {
+    let (mut cluster, writer, old) = regrown_after_an_abandon().await;
+    cluster.wipe(0);
+    std::fs::rename(old, cluster.data(0)).unwrap();
+    let mut writer = writer.restarted(&cluster);
+    cluster.run(0);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(60), writer.store(1)).await;
+    assert!(stored.is_err(), "KNOWN ISSUE: a rolled-back survivor runs alone, and acknowledges traces");
+}
+
+#[tokio::test]
+async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_are_abandoned_again() {
+    let (mut cluster, mut writer, old) = regrown_after_an_abandon().await;
+    let (trace, stored) = (*writer.stored.keys().next().unwrap(), std::mem::take(&mut writer.stored));
     copy(&old, &cluster.data(0));
     let mut writer = writer.restarted(&cluster);
     // A restart does not make it forget that it is a copy.

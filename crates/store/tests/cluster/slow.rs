@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use backtrail_model::Ticket;
+use backtrail_wire::store::{StoreReply, StoreRequest};
 use futures::future::join_all;
 
 use crate::harness::{Cluster, copy, until};
@@ -215,7 +217,40 @@ async fn packs_go_round_a_path_that_is_slow_only_from_the_coordinator_to_their_l
         let set_relays = |relays| *cluster.stores[leader].faults.takes_packs_only_from.lock().unwrap() = relays;
         set_relays(others);
         let seal = writer.seal();
-        assert_eq!(writer.commit(seal).await, backtrail_wire::store::SealResult::Committed);
+        let in_time = tokio::time::timeout(std::time::Duration::from_secs(10), writer.commit(seal)).await;
+        assert_eq!(in_time, Ok(backtrail_wire::store::SealResult::Committed));
         set_relays(Vec::new());
     }
+}
+
+#[tokio::test]
+async fn a_coordinator_is_told_that_a_trace_whose_body_is_damaged_everywhere_cannot_be_revised() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let shard = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
+    let mut writer = cluster.writer();
+    store_apart(&cluster, &mut writer).await;
+    cluster.settle().await;
+    for node in 0..4 {
+        cluster.stop(node).await;
+    }
+    // A record has its pack's length in its header, and the pack after both copies of that. A pack ends with a block.
+    for log in (1..4).flat_map(|node| cluster.logs(node, shard as u32)) {
+        let mut bytes = std::fs::read(&log).unwrap();
+        for start in (0..bytes.len()).step_by(4096) {
+            if bytes[start + 128..].starts_with(b"BTP") {
+                let len = u32::from_le_bytes(*bytes[start + 48..].first_chunk().unwrap());
+                bytes[start + 127 + len as usize] ^= 1;
+            }
+        }
+        std::fs::write(log, bytes).unwrap();
+    }
+    (0..4).for_each(|node| cluster.run(node));
+    let traces: Vec<_> = writer.stored.keys().copied().filter(|trace| trace.shard(4) as usize != shard).collect();
+    traces.iter().for_each(|&trace| writer.client.send(StoreRequest::Prior { trace, ticket: Ticket(7) }));
+    let mut lost = 0;
+    for _ in traces {
+        lost += usize::from(matches!(writer.reply().await, StoreReply::PriorLost(_)));
+    }
+    assert!(lost > 0);
 }
