@@ -16,6 +16,8 @@ a gap that says so, and the trace is judged again 7 s later, in the room that no
 **What the fix broke.** The wait gave way at 250 traces a second from one host. A tester of the fix found that too many for a small pool, which refused errors, and needlessly few for a large one.
 A host now says in each answer whether half its room for pins is taken, and a coordinator also stops waiting once a quarter of its memory is in use.
 
+The same tester found that a later revision did not wait for a new caller whose callee's host already had a stored part. It now goes by the visit.
+
 **Tests.** `exports.rs`, among the coordinator's tests. The simulator's oracle owes such a caller, and accepts the gap only for a late reply or a lack of room, where 50 traces in a whole run had excused it.
 
 **Cost.** A trace with a parent from outside is sealed after 5.4 s instead of 0.3 s. Its revision 1 is `unverified` if it ends over 0.8 s after its trigger, or there is no room to wait.

@@ -25,6 +25,8 @@ pass for links to two. Doubting every such count would leave no batch `complete`
 
 **The gap for a first export stays if its coordinator dies within 7 s.** Found by a tester of the fixes. An heir would have to judge each such trace of several minutes again, which after an overload would crowd out those that wait for a host.
 
+**An heir can doubt a trace for a pool that was lost after its watch.** Found by a tester of the fixes. Only a later seal shows that the dead coordinator saw the watch end, and a host tells only of its latest loss, which may hide one from within the watch.
+
 **Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have.
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.

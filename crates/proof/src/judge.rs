@@ -52,8 +52,8 @@ pub struct Verdict {
     /// The highest layer of a call that got a reply with no trail, and whose replier is not here. That may be an outside API, or
     /// a stock SDK that its host will not know of until its first export.
     pub plain_reply_layer: Option<u32>,
-    /// The hosts of the visits whose missing parent has no mark, and so may likewise be from such an SDK.
-    pub called_by_strangers: Vec<HostId>,
+    /// The host and layer of each visit whose missing parent has no mark, and so may likewise be from such an SDK.
+    pub called_by_strangers: Vec<(HostId, u32)>,
 }
 
 impl Case<'_> {

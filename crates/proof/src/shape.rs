@@ -81,8 +81,8 @@ impl<'a> Shape<'a> {
         })
     }
 
-    /// The hosts of the visits whose parent is missing, and may be a stock SDK's span.
-    pub(crate) fn called_by_strangers(&self) -> Vec<HostId> {
+    /// The host and layer of each visit whose parent is missing, and may be a stock SDK's span.
+    pub(crate) fn called_by_strangers(&self) -> Vec<(HostId, u32)> {
         if self.outside_parents.is_empty() && self.missing_hops.is_empty() {
             return Vec::new();
         }
@@ -92,7 +92,11 @@ impl<'a> Shape<'a> {
         let has_stranger = |Begin { parent_span, call, is_receipt, .. }| {
             !is_receipt && is_stranger(parent_span) && call.is_none_or(|call| call.span != parent_span)
         };
-        self.visits.iter().filter(|visit| visit.begin.is_some_and(has_stranger)).map(|visit| visit.id.host).collect()
+        self.visits
+            .iter()
+            .filter(|visit| visit.begin.is_some_and(has_stranger))
+            .map(|visit| (visit.id.host, visit.layer))
+            .collect()
     }
 
     /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.

@@ -40,9 +40,9 @@ impl Collection {
             _ => stored_at,
         });
         // A caller's span ends just after the visit that it called.
-        let returned_at = |&id| {
+        let returned_at = |&(id, layer)| {
             let stream = common.fleet.find(id).and_then(|index| self.walk.get(index));
-            let may_be_new = was_partial || !self.has_stored_piece_of(id);
+            let may_be_new = was_partial || layer == FRESH;
             stream.filter(|_| may_be_new).and_then(|stream| stream.newest_at).max(stored_at)
         };
         let ended_by = verdict.called_by_strangers.iter().map(returned_at).fold(replied_at, Option::max);

@@ -120,3 +120,16 @@ fn a_mirrors_visit_does_not_stand_for_the_stock_sdk_that_replied() {
     rig.run(3000);
     assert_eq!(rig.verdicts(), ["3 spans, host-2 unverified"]);
 }
+
+#[test]
+fn a_retry_from_a_new_stock_sdk_is_waited_for_though_its_callees_host_has_a_stored_part() {
+    let mut rig = Rig::new(4);
+    rig.visit(0, OUTSIDE, "");
+    assert_eq!(rig.collect(0, 9000), ["1 spans"]);
+    rig.visit(0, OUTSIDE + 1, "");
+    rig.revise(0, 4500);
+    rig.describe(1, |info| info.uncounted = true);
+    rig.loose_span(1, OUTSIDE, 10);
+    rig.run(2500);
+    assert_eq!(rig.verdicts()[1..], ["3 spans, host-1 unverified"]);
+}

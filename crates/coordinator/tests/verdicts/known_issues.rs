@@ -188,3 +188,18 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     assert!(verdicts != ["2 spans, host-2 evicted"], "KNOWN ISSUE: a bystander is taken to have served the request");
     assert_eq!(verdicts, ["2 spans"]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a quiet coordinator")]
+fn known_issue_an_heir_does_not_doubt_a_trace_for_a_pool_that_was_lost_after_its_watch() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.collect(0, 85_000);
+    rig.lose_pool(3);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts(), ["2 spans"], "KNOWN ISSUE: a quiet coordinator may have died before the watch ended");
+}

@@ -293,6 +293,11 @@ fn a_seal_is_on_time_when_most_hosts_hang() {
         rig.pair(Via::Direct);
         rig.hosts[1..].iter_mut().for_each(|host| host.is_paused = true);
         assert!(rig.collect(0, 8500)[0].starts_with("1 spans, host-1 unreachable"));
+
+        let mut rig = Rig::new(hosts);
+        rig.visit(0, 0, "");
+        rig.hosts[1..].iter_mut().for_each(|host| host.is_paused = true);
+        assert!(rig.collect(0, 8500)[0].starts_with("1 spans, host-1 unverified"));
     }
 }
 

@@ -69,8 +69,10 @@ impl Case<'_> {
     /// A stock SDK that has replied to a visit of the revision, or that has called one, is given the time for its first export.
     fn awaits_export_until(&self, visit: &Visit) -> Time {
         let (trace, gaps) = (self.trace, &self.revision().gaps);
-        // A seal that did not wait says so, and cannot know the host.
-        if gaps.iter().any(|gap| gap.host.is_none() && gap.cause == Some(Doubt::NoCounts)) {
+        // A seal that could not wait says so, and cannot know the host.
+        if gaps.iter().any(|gap| gap.host.is_none() && gap.cause == Some(Doubt::NoCounts))
+            && self.could_not_wait_for_export()
+        {
             return 0;
         }
         let has_replied = |call: &&Call| call.is_reply_plain && self.is_sound(&trace.visits[call.visit]);
@@ -92,6 +94,10 @@ impl Case<'_> {
             && self.truth.hosts[visit.host].first_contact(visit.process) > as_of.max(self.awaits_export_until(visit));
         self.is_in_roster(visit.host) && !is_unheard_of && visit.begun < as_of
     }
+}
+
+pub fn awaits_first_export(gap: &Gap) -> bool {
+    gap.detail.contains("has never exported")
 }
 
 pub fn describe(gap: &Gap) -> String {

@@ -3,7 +3,7 @@
 
 use backtrail_model::{Doubt, Gap, GapReason};
 
-use super::case::{Case, Finding, LONGEST_EXPORT_WAIT, ROSTER_LAG, describe};
+use super::case::{Case, Finding, LONGEST_EXPORT_WAIT, ROSTER_LAG, awaits_first_export, describe};
 use super::{Check, Revision};
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::application::{ANNOUNCED_EXPORT_DELAY, EXPORT_DELAY};
@@ -51,7 +51,7 @@ impl Case<'_> {
         if gap.cause.is_some() != (gap.reason == GapReason::Unverified) {
             return false;
         }
-        let Some(name) = &gap.host else { return self.is_true_of_no_host(gap.reason) };
+        let Some(name) = &gap.host else { return self.is_true_of_no_host(gap) };
         let Some(host) = host_place(name).filter(|&host| host < self.truth.hosts.len()) else { return false };
         let served = |is_wanted: &dyn Fn(&Visit) -> bool| self.trace.visits_on(host).any(is_wanted);
         let is_suspect = |doubt: Doubt| self.is_pointed_at(host) && self.is_in_doubt(host, doubt);
@@ -67,16 +67,22 @@ impl Case<'_> {
         }
     }
 
-    /// No simulated fleet is large enough for hosts to share a gap, so each of these stands for an unknown host.
-    fn is_true_of_no_host(&self, reason: GapReason) -> bool {
+    /// No simulated fleet is large enough for a crowd of hosts to share a gap. So each of these stands for an unknown host,
+    /// but for the one that names every host which may have had a missing caller.
+    fn is_true_of_no_host(&self, gap: &Gap) -> bool {
         let is_anonymous = |visit: &Visit| !visit.is_signed || !self.is_in_roster(visit.host);
         let has_anonymous_part = !self.trace.forged.is_empty() || self.trace.visits.iter().any(is_anonymous);
-        match reason {
+        match gap.reason {
+            GapReason::Unverified if awaits_first_export(gap) => self.could_not_wait_for_export(),
+            GapReason::Unverified if gap.cause == Some(Doubt::Crashed) => {
+                let lacks_root = self.trace.is_from_outside || !self.is_sound(&self.trace.visits[0]);
+                let is_caller_unsound = |call: &Call| !self.is_sound(&self.trace.visits[call.visit]);
+                lacks_root && (self.trace.calls.iter().any(is_caller_unsound) || !self.trace.forged.is_empty())
+            }
             GapReason::Unanswered => self.unmatched_calls().next().is_some() || self.lacks_a_caller(),
             GapReason::Unreachable => has_anonymous_part,
             GapReason::Unverified => {
                 has_anonymous_part
-                    || self.could_not_wait_for_export()
                     || self.trace.has_doubles(|call| call.replied >= self.revision().as_of)
                     || self.trace.visits.iter().any(|visit| !self.is_sound(visit))
             }
@@ -87,7 +93,7 @@ impl Case<'_> {
     }
 
     /// Whether the first export of a new stock SDK would have come after the seal, which had no time or no room to wait.
-    fn could_not_wait_for_export(&self) -> bool {
+    pub fn could_not_wait_for_export(&self) -> bool {
         let (trace, sealed) = (self.trace, self.revision().sealed);
         let Some(due) = trace.first_export_due(ANNOUNCED_EXPORT_DELAY) else { return false };
         // An agent dates a record by when it read it, a slow link blurs that date, and a later revision dates the stored
