@@ -5,7 +5,7 @@
 use backtrail_model::Class;
 use backtrail_model::work::steps_of;
 
-use crate::rig::{Rig, Via};
+use crate::rig::{Rig, TICK_MS, Via};
 
 /// Collects a request at one size and at ten times that size.
 fn assert_linear(request: impl Fn(&mut Rig, u64), verdict: impl Fn(u64) -> String) {
@@ -71,4 +71,20 @@ fn a_large_trace_is_not_judged_again_for_each_piece_and_is_sealed_in_time() {
     });
     assert_eq!(rig.revisions.len(), 1, "sealed within 8 s");
     assert!(steps < 60 * MESSAGES as u64, "{} passes over the trace for 160 pieces", steps / MESSAGES as u64);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: one verdict")]
+fn known_issue_no_turn_of_a_giants_verdict_grows_with_its_size() {
+    let [small, large] = [2_000, 20_000].map(|messages| {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        (0..messages).for_each(|_| drop(rig.send_call(entry, 1, Via::Queue)));
+        rig.end(&[entry], 0);
+        assert!(rig.collect(0, 1000).is_empty());
+        let longest = (0..7000 / TICK_MS).map(|_| steps_of(|| rig.run(TICK_MS))).max().unwrap();
+        assert_eq!(rig.revisions.len(), 1);
+        longest
+    });
+    assert!(large <= 2 * small, "KNOWN ISSUE: one verdict holds its thread for {large} steps, against {small}");
 }
