@@ -19,6 +19,16 @@ was wrong in 104 of 1,200 random cases.
 children, and took the wait. Every dropped cover now counts in the bounds.
 
 **Cost.** A piece with 128 calls or more that may have the wait carries up to 6 kB of digest, where it had under 800 bytes, and the
-giant's test allows that for its gateway. A trace with hundreds of equal calls has no longest wait. Own time is still an upper bound: it is too
-high where a child comes late into a window whose pauses have been joined, as
-`known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait` shows.
+giant's test allows that for its gateway. A trace with hundreds of equal calls has no longest wait.
+## A late child among joined pauses
+
+Own time is too high where a child comes late into a window whose pauses have been joined: nothing shows whether it ran beside that window's children or in their pauses.
+Of equal pauses, as a clock of milliseconds gives, the first 15 were kept, which left one window with nearly everything. A wait of 1,500 ms read 1,785.
+
+**Fix.** Cuts at equal pauses are spread out. **Test:** `a_late_child_that_overlaps_hundreds_of_others_hides_only_one_window_of_them`.
+
+**Tried and failed.** Choosing the windows so that the idlest is as little idle as it can be. That swallowed long pauses, which is where a child in another piece usually lies,
+and two other tests gave wrong waits. Counting each inexact join in the bounds was not built: a repeated piece would count too, and most large traces would name no wait.
+
+**What is left.** The error is at most the busy time of the windows in which the late child begins and ends. No digest of bounded size can end it, since the exact answer depends on every pause:
+`known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait`.

@@ -108,7 +108,9 @@ pub fn coarsen(covers: &mut Vec<Cover>, most: usize) {
     let mut coarse: Vec<Cover> = Vec::new();
     for group in covers.chunk_by(Cover::is_beside) {
         let mut cuts: Vec<usize> = (1..group.len()).collect();
-        cuts.sort_by_key(|&place| Reverse(group[place].stretch.from_ns - group[place - 1].stretch.to_ns));
+        // Cuts at equal pauses are spread out, since a child that later begins in a window may hide all that is in it.
+        let pause_ns = |place: usize| group[place].stretch.from_ns - group[place - 1].stretch.to_ns;
+        cuts.sort_by_key(|&place| Reverse((pause_ns(place), place.trailing_zeros())));
         cuts.truncate(most - 1);
         for (place, cover) in group.iter().enumerate() {
             match coarse.last_mut() {

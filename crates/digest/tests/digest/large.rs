@@ -136,9 +136,8 @@ fn known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees_of_an
     assert_eq!(cause, "tariffs: no tariff");
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: the wait is too long")]
-fn known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait() {
+/// The report's own time is 1,500 ms. Its render comes in a later piece than the queries that ran beside it.
+fn wait_beside_a_late_child_ms() -> u64 {
     let queries = (0..400).map(|at| inner("SELECT", 6 * at, 6 * at + 1));
     let tree = server("reports", "report", 0, 2500).over(queries).over([inner("render", 1800, 2500)]);
     let case = kept(Class::Slow, "reports", "report", tree);
@@ -147,5 +146,17 @@ fn known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wa
     records.chunks(400).for_each(|part| merger.add(&piece(&mut Builder::default(), source, part)));
     let wait = case.headline(merger.merged()).longest_wait.unwrap();
     assert_eq!(wait.site.operation, "report");
-    assert_eq!(wait.duration_ns / MS, 1500, "KNOWN ISSUE: the wait is too long");
+    wait.duration_ns / MS
+}
+
+#[test]
+fn a_late_child_that_overlaps_hundreds_of_others_hides_only_one_window_of_them() {
+    let wait_ms = wait_beside_a_late_child_ms();
+    assert!((1500..=1500 + 400 / 8).contains(&wait_ms), "{wait_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the wait is too long")]
+fn known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait() {
+    assert_eq!(wait_beside_a_late_child_ms(), 1500, "KNOWN ISSUE: the wait is too long");
 }
