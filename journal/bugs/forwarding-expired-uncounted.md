@@ -33,3 +33,6 @@ expired commits as the real one does, where it had deleted them.
 
 **What is left.** What is deleted when the hold ends in either of those ways is counted nowhere: `known_issue_a_revision_that_is_deleted_while_no_node_forwards_is_counted`.
 A review pointed out that the first version of this fix had dropped that test.
+
+A full disk alone is not enough. A test of one node with a full disk and a failing backend counted all 30 with no change, since the grace for reads outlasts the forwarder's pass.
+Counting at deletion was worked through and not built: each replica deletes for itself, so two would count the same traces, and none knows which of them a leader without a forwarder has sent.
