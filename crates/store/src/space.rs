@@ -130,6 +130,11 @@ impl Space {
         self.peak_fill(places, address, group) <= REBUILDING
     }
 
+    /// Whether the node has counted its bytes, and cannot take a replica that its group lacks.
+    pub fn lacks_room(&self, places: &[Vec<String>], address: &String, group: usize) -> bool {
+        self.nodes.contains_key(address) && !self.can_rebuild(places, address, group)
+    }
+
     /// Whether a replica may move for the sake of an even layout. Where most disks are past [`ROOMY`] already, it may
     /// bring its new node closer to the cluster's mean, if that node stays emptier than the old one was.
     pub fn may_even_out(&self, places: &[Vec<String>], from: &String, to: &String, group: usize) -> bool {

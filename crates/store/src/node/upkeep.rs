@@ -107,7 +107,7 @@ impl Context {
     }
 
     /// The disks of the nodes that answer. One that has not counted its bytes is left out.
-    pub(super) fn space(&self, layout: &Layout) -> Space {
+    pub fn space(&self, layout: &Layout) -> Space {
         let usage = |(peer, status): (Arc<Peer>, Arc<Status>)| {
             let log_bytes = status.replicas.iter().map(|one| one.as_ref().map_or(0, |one| one.log_bytes)).collect();
             let is_crowded = peer.seen().had_room.elapsed() > self.rebuild_after;

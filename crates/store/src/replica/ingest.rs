@@ -69,28 +69,30 @@ impl Replica {
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
-        if self.lacks_second_copy() && self.context.places(self.group).len() > 1 {
-            return Err(self.problem("has only one replica, and waits for a second to catch up"));
-        }
+        self.admits_seals()?;
         let verify = if is_head { Directory::verify_head } else { Directory::verify };
         verify(pack).map_err(|error| self.problem(format!("refused a pack: {error}")))
     }
 
-    /// In a cluster of several nodes, no trace is acknowledged with one copy.
-    fn lacks_second_copy(&self) -> bool {
-        let has_others = || self.context.view.layout().is_some_and(|layout| layout.active().nth(1).is_some());
-        self.is_sole_voter() && has_others()
-    }
-
-    /// The lowest class of seals that this shard takes. It takes none while no node has room for a second replica.
-    fn admits_seals(&self) -> Option<Class> {
-        self.admits().filter(|_| !self.lacks_second_copy())
+    /// The lowest class of seals that this shard takes. In a cluster of several nodes, none is acknowledged with one copy.
+    ///
+    /// A refusal is final, so a shard with one copy refuses only if every other node is known to lack room for a second.
+    /// Its places do not show that: they also leave out a node that is silent, or is opening a log.
+    fn admits_seals(&self) -> Result<Option<Class>, Unavailable> {
+        let (context, layout) = (&self.context, self.context.layout()?);
+        if !self.is_sole_voter() || layout.active().nth(1).is_none() {
+            return Ok(self.admits());
+        }
+        let (space, group) = (context.space(&layout), self.group as usize);
+        let cannot_help = |node| !layout.places[group].contains(node) && space.lacks_room(&layout.places, node, group);
+        let is_full = layout.active().filter(|node| **node != context.address).all(cannot_help);
+        is_full.then_some(None).ok_or_else(|| self.problem("has only one replica, and waits for a second to catch up"))
     }
 
     /// Commits another shard's pack, for a head to name.
     pub async fn write_body(&self, pack: Bytes) -> Result<Body, Unavailable> {
         self.accept(&pack, false)?;
-        if self.index.is_none() || self.admits_seals() != Some(Class::Slow) {
+        if self.index.is_none() || self.admits_seals()? != Some(Class::Slow) {
             return Err(self.problem("has no room for another shard's pack"));
         }
         let (bytes, command) = (pack.len(), self.command(&Note::Body, pack)?);
@@ -126,7 +128,8 @@ impl Replica {
         let leader = self.leadership()?;
         let expected = if pack.len() < GATHERED_BYTES { self.context.notes.coordinator_count() } else { 1 };
         let decided = self.gathering.join(entries, expected, async |packs| self.decide(packs).await).await;
-        let (decision, entries) = decided.ok_or_else(|| self.problem("cannot read its index"))?;
+        let (decision, entries) =
+            decided.ok_or_else(|| self.problem("cannot read its index, or waits for a second replica"))?;
         let metrics = &self.context.metrics;
         if decision.written.is_empty() {
             if self.barrier().await?.leader_id != leader {
@@ -158,9 +161,9 @@ impl Replica {
         claim.map_err(|_| self.problem("is still committing an earlier seal"))
     }
 
-    /// Nothing if the index fails. The packs' claims keep any two from sealing the same trace.
+    /// Nothing if the index fails, or the packs have to wait. Their claims keep any two from sealing the same trace.
     async fn decide(self: &Arc<Self>, packs: Vec<Vec<Entry>>) -> Vec<(Decision, Vec<Entry>)> {
-        let admits = self.admits_seals();
+        let Ok(admits) = self.admits_seals() else { return Vec::new() };
         let decided = self.with_index(move |index, horizon| {
             packs.into_iter().map(|entries| Ok((decide(index, &entries, horizon, admits)?, entries))).collect()
         });

@@ -218,7 +218,7 @@ impl View {
         let Some(layout) = self.layout() else { return true };
         let places = &layout.places[shard as usize];
         let is_roomy = |address: &&String| self.peer(address).fresh().is_none_or(|status| status.disk.is_roomy());
-        2 * places.iter().filter(is_roomy).count() > places.len()
+        places.is_empty() || 2 * places.iter().filter(is_roomy).count() > places.len()
     }
 
     fn find_leaders(&self) {

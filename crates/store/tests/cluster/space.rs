@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use backtrail_model::{Class, Seal};
+use backtrail_model::{Class, RefusalReason, Seal};
 use backtrail_store::admin::Action;
-use backtrail_wire::store::StoreRequest;
+use backtrail_wire::store::{SealResult, StoreRequest};
 
 use crate::harness::{Cluster, SHARDS, until};
 use crate::writer::{Writer, spans};
@@ -47,6 +47,29 @@ async fn one_full_node_of_three_refuses_nothing_and_catches_up_when_it_has_room(
     cluster.crash(0).await;
     cluster.crash(1).await;
     cluster.check_at_once(&[2], &writer.stored).await;
+}
+
+/// The layout gives a shard no second replica on a node that is silent or opening a log, as on one that has no room.
+#[tokio::test]
+async fn a_shard_with_one_copy_refuses_only_while_the_other_node_is_known_to_be_full() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let second = cluster.add();
+    cluster.stores[second].config.max_disk = Some(1);
+    cluster.run(second);
+    cluster.introduce_all_to(0).await;
+    until("it is a member", async || cluster.get(second, "/ready").await.0 == 200).await;
+    let mut writer = cluster.writer();
+    let seal = writer.seal();
+    assert_eq!(writer.commit(seal).await, SealResult::Refused(RefusalReason::StoreFull));
+
+    cluster.crash(second).await;
+    until("its silence is noticed", async || cluster.describe(second).await["up"] == false).await;
+    let sent = writer.send(5);
+    let early = tokio::time::timeout(Duration::from_secs(1), writer.reply()).await;
+    assert!(early.is_err(), "{early:?}");
+    cluster.stores[second].config.max_disk = None;
+    cluster.run(second);
+    writer.collect(sent).await;
 }
 
 const DISK: u64 = 8 << 20;
