@@ -102,6 +102,8 @@ impl Place {
 
 struct Cluster<'a> {
     dir: &'a Path,
+    /// The addresses of the store nodes and coordinators that this run names.
+    listed: Vec<String>,
     authority: Authority,
     is_authority_new: bool,
     key: String,
@@ -119,7 +121,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             ensure!(used.insert(address.clone()), "two nodes would use {address}: each takes its port and the next");
         }
     }
-    let cluster = Cluster::open(&args.dir, args.new_authority)?;
+    let cluster = Cluster::open(args)?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
     let web_names = cluster.remember("web-names", &args.web_names)?;
     let agents = cluster.remember("agents", &[&cluster.agents_with_folders()[..], &args.agents].concat())?;
@@ -163,7 +165,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 impl<'a> Cluster<'a> {
-    fn open(dir: &'a Path, is_authority_new: bool) -> anyhow::Result<Self> {
+    fn open(args: &'a Args) -> anyhow::Result<Self> {
+        let (dir, is_authority_new) = (&args.dir, args.new_authority);
         let (authority, has_nodes) =
             (dir.join("authority"), dir.join("agent").exists() || dir.join("store-0").exists());
         ensure!(
@@ -190,6 +193,7 @@ impl<'a> Cluster<'a> {
         };
         Ok(Self {
             dir,
+            listed: args.stores.iter().chain(&args.coordinators).map(Place::dialled).collect(),
             is_authority_new,
             authority: Authority::open_or_create(&authority)?,
             key: secret(KEY_FILE, &format!("{:016x}", rand::random::<u64>()))?,
@@ -229,7 +233,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Only store nodes get the token that reads traces. An operator's changes to the file are kept, other than to
-    /// its lists of nodes, and a new folder starts with those of its role's first.
+    /// its lists of nodes, and a new folder [inherits](Self::inherit) them.
     fn write_node(
         &self,
         role: Role,
@@ -265,11 +269,13 @@ impl<'a> Cluster<'a> {
         write_private(&path, &format!("# `backtrail {role} --help` explains every setting.\n{table}"))
     }
 
-    /// The settings of the role's first folder, for the new folder `to`. A file that one names, such as an agent's
-    /// `rules`, is copied too.
+    /// The settings for the new folder `to`: those of the role's first node that is still listed, or else of its newest.
+    /// Nobody keeps a removed node's up to date. A file that one names, such as an agent's `rules`, is copied too.
     fn inherit(&self, role: Role, to: &Path) -> anyhow::Result<Table> {
-        let folders =
-            std::iter::once(role.to_string()).chain((0..self.known(role)?.len()).map(|n| format!("{role}-{n}")));
+        let known = self.known(role)?;
+        let listed = (0..known.len()).filter(|&number| self.listed.contains(&known[number]));
+        let numbered = listed.chain((0..known.len()).rev()).map(|number| format!("{role}-{number}"));
+        let folders = std::iter::once(role.to_string()).chain(numbered);
         let Some(from) = folders.map(|it| self.dir.join(it)).find(|it| it.join(format!("{role}.toml")).exists()) else {
             return Ok(Table::new());
         };

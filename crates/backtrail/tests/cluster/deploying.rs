@@ -148,6 +148,25 @@ fn a_name_that_init_refuses_changes_nothing() {
 }
 
 #[test]
+fn a_new_folder_does_not_get_the_settings_of_a_node_that_was_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let init =
+        |stores| output(backtrail(&["init", "--coordinators", "z", "--stores", stores, "--dir"]).arg(dir.path()));
+    let path = |number: u32| dir.path().join(format!("store-{number}/store.toml"));
+    let read = |number| std::fs::read_to_string(path(number)).unwrap();
+    init("a,b").unwrap();
+    for (number, retention) in [(0, "30s"), (1, "30d")] {
+        std::fs::write(path(number), format!("{}retention = \"{retention}\"\n", read(number))).unwrap();
+    }
+    init("c,b").unwrap();
+    // None of these has a folder yet.
+    init("d,e").unwrap();
+    for number in 2..5 {
+        assert!(read(number).contains("30d"), "store-{number} has {}", read(number));
+    }
+}
+
+#[test]
 fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_authority_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let init = |more: &[&str]| output(backtrail(&["init", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more));
