@@ -10,6 +10,9 @@ use crate::node::{self, Failure, Node, role};
 const DIED: &str = "the process died";
 /// A span that ends sooner than this after its child's failure may only have been wrapping or logging that failure.
 const UNWINDING_NS: u64 = 10_000_000;
+/// The steps of making a connection that Node's and Go's instrumentations record under a call. Their failure is the callee's.
+const CONNECTING: [&str; 8] =
+    ["dns.lookup", "ipc.connect", "tcp.connect", "tls.connect", "http.getconn", "http.dns", "http.connect", "http.tls"];
 
 impl Digest {
     /// Counts the visits that crashed as failed.
@@ -41,6 +44,9 @@ impl<'a> Inquiry<'a> {
         for _ in self.nodes() {
             let next = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin));
             let Some(next) = next.or_else(|| self.failure_beyond_gap(origin)) else { break };
+            if CONNECTING.contains(&next.name.as_str()) && self.missing_callee(origin).is_some() {
+                break;
+            }
             origin = next;
         }
         let error = origin.failure.as_ref()?.label.clone();
@@ -90,22 +96,34 @@ impl<'a> Inquiry<'a> {
         self.nodes().iter().filter(|node| rank(node).is_some()).max_by_key(rank)
     }
 
-    /// Many frameworks put a span that never fails between a server span and its calls. So a visit that gives only a
-    /// status code is explained by a call to another service that failed in the second half of that visit.
+    /// Many frameworks put spans that never fail between a server span and its work. So a visit that gives only a status
+    /// code is explained by a failure in its second half: that of a call to another service, or of a span whose parent
+    /// took over half of the visit, as a framework's does.
     fn failed_dependency(&self, visit: &Node) -> Option<&'a Node> {
         if !visit.failure.as_ref()?.is_bare() || !visit.is(role::TOP) || visit.is_running() {
             return None;
         }
+        let nodes = self.nodes();
         let middle_unix_ns = visit.end_unix_ns() - visit.duration_ns / 2;
-        let explains = |call: &&Node| {
-            call.failure.is_some()
-                && call.is(role::CALLS)
-                && !call.is(role::TOP)
-                && call.is_part_of(visit)
-                && call.end_unix_ns() >= middle_unix_ns
-                && (failed_child(self.nodes(), call).is_some() || self.missing_callee(call).is_some())
+        let is_framework = |span: &Node| {
+            span.failure.is_none()
+                && !span.is(role::TOP | role::CALLS)
+                && span.is_part_of(visit)
+                && span.duration_ns > visit.duration_ns / 2
         };
-        decisive(self.nodes().iter().filter(explains))
+        let explains = |span: &&Node| {
+            let has_called =
+                || span.is(role::CALLS) && (failed_child(nodes, span).is_some() || self.missing_callee(span).is_some());
+            span.failure.is_some()
+                && !span.is(role::TOP)
+                && span.is_part_of(visit)
+                && span.end_unix_ns() >= middle_unix_ns
+                && (has_called() || nodes.iter().any(|parent| parent.id == span.parent && is_framework(parent)))
+        };
+        let [call, other] = [true, false]
+            .map(|is_call| decisive(nodes.iter().filter(explains).filter(|span| span.is(role::CALLS) == is_call)));
+        let is_caught = |call: &Node| other.is_some_and(|other| !passes_up(nodes, call, other));
+        call.filter(|call| !is_caught(call)).or(other)
     }
 
     /// A callee that answered with an error was running, though its spans are lost. If a visit with no known parent

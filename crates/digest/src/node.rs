@@ -8,6 +8,9 @@ use crate::cover::{self, Cover};
 /// The loser of a hedge ends no later than this fraction of its duration after the winner.
 const HEDGE_SLACK_DIVISOR: u64 = 50;
 
+/// Node's SDK rounds a span's start to this and adds the exact duration, so a child can seem to end after its parent.
+const COARSE_START_NS: u64 = 1_000_000;
+
 /// Lists about this many nodes need no allocation.
 pub const USUAL_NODES: usize = 32;
 
@@ -96,7 +99,9 @@ impl Node {
     pub fn is_part_of(&self, visit: &Self) -> bool {
         self.shares_process_with(visit)
             && self.start_unix_ns >= visit.start_unix_ns
-            && (visit.is_running() || self.end_unix_ns() <= visit.end_unix_ns())
+            && (visit.is_running()
+                || self.start_unix_ns <= visit.end_unix_ns()
+                    && self.end_unix_ns().saturating_sub(COARSE_START_NS) <= visit.end_unix_ns())
     }
 
     /// Whether this call may have won a hedge against the other: it is the same call from the same process, it did not

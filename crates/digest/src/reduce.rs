@@ -47,8 +47,11 @@ impl Budget {
 // A reduction frees over a third of a full digest, so its cost is spread over that many spans.
 const _: () = {
     let Budget { width, callers, failures, covers, .. } = Budget::WIDE;
-    assert!(3 + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3 && covers < MAX_NODES * 2 / 3);
+    assert!(3 + FRAMEWORK_SPANS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3 && covers < MAX_NODES * 2 / 3);
 };
+
+/// So many of the longest spans that succeeded over a failure are kept.
+const FRAMEWORK_SPANS: usize = 3;
 
 /// A digest of no more nodes than this keeps them all, unless it is of a whole visit.
 const FEW_NODES: usize = 16;
@@ -149,6 +152,12 @@ impl Digest {
         let callees = calls.flat_map(|call| node::children(&self.nodes, call.id));
         let callees = callees.filter(|&place| self.nodes[place].is(role::TOP)).take(width);
         chains.kept.iter().copied().chain(callees).for_each(|place| choice.is_kept[place] = true);
+        // The length of a span that succeeded shows whether it handled the failure under it, or is a framework's.
+        let mut parents: Vec<u64> = chains.kept.iter().map(|&place| self.nodes[place].parent).collect();
+        parents.sort_unstable();
+        choice.keep(FRAMEWORK_SPANS, |node| {
+            (node.failure.is_none() && parents.binary_search(&node.id).is_ok()).then_some(Reverse(node.duration_ns))
+        });
         chains.joins
     }
 

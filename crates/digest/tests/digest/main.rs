@@ -137,6 +137,42 @@ fn a_failure_is_followed_through_a_framework_span_that_never_fails() {
     failed_quote([handler]).blames(Basis::Failure, "rates lookup: no tariff");
 }
 
+/// Express's spans. Only the middle one fails, and only if the handler throws.
+fn express(to_ms: u64, thrown: Option<&'static str>, children: impl IntoIterator<Item = Tree>) -> Tree {
+    let handler = thrown.into_iter().fold(inner("request handler", 2, to_ms), Tree::failed);
+    let noise = (0..20).map(|at| inner("middleware", at, at + 1));
+    inner("router", 1, to_ms).over([handler.over([inner("route", 3, to_ms).over(noise).over(children)])])
+}
+
+#[test]
+fn a_query_or_a_handler_that_fails_under_framework_spans_is_the_cause() {
+    let query = |from_ms| client("SELECT", from_ms, from_ms + 4).failed("timeout");
+    for thrown in [None, Some("Error")] {
+        failed_quote([express(48, thrown, [query(26), query(42)])])
+            .blames(Basis::Failure, "gateway SELECT: timeout")
+            .gives(id("SELECT", 42), |it| it.cause.unwrap().site.span);
+    }
+    failed_quote([express(48, Some("TypeError"), [query(4)])])
+        .blames(Basis::Failure, "gateway request handler: TypeError");
+    failed_quote([express(48, None, [inner("cache", 41, 47).over([query(42)])])])
+        .blames(Basis::Failure, "gateway quote: HTTP 500");
+}
+
+#[test]
+fn a_call_that_could_not_connect_names_its_callee() {
+    let refused = |to_ms| {
+        let connect = inner("tcp.connect", 46, 47).failed("ECONNREFUSED");
+        client("GET", 45, to_ms).failed("ECONNREFUSED").with("http.url", "http://rates/").over([connect])
+    };
+    let refused = |to_ms| refused(to_ms).with("http.method", "GET");
+    failed_quote([refused(48)]).blames(Basis::Missing, "rates GET: ECONNREFUSED");
+    // Node dates a start to the millisecond, so a span can seem to end after its visit.
+    failed_quote([express(51, None, [refused(51)])]).blames(Basis::Missing, "rates GET: ECONNREFUSED");
+    let unsigned = client("GET", 45, 48).failed("no key").with("http.method", "GET").with("http.url", "http://rates/");
+    failed_quote([unsigned.over([inner("sign", 46, 47).failed("no key")])])
+        .blames(Basis::Failure, "gateway sign: no key");
+}
+
 #[test]
 fn a_killed_service_is_the_cause_and_not_its_caller() {
     let refused = || client("GET", 2, 4).failed("connection refused").with("http.method", "GET");
