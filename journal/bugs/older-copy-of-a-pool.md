@@ -11,13 +11,16 @@ coordinators count the old one as lost.
 That missed a copy of the whole folder, which takes the file back too, and a pool with no such file. The file now also holds its own inode and its time of change (`ctime`), which
 no copy can set. A pool keeps its epoch only if the original file vouches for it.
 
-A tester of the core then found that visits which were open in the copy fired `still_open` and `crash`, though they had ended well. The pool now notes when it was found to be a copy, and no earlier visit fires. One that was really open then stayed `running` after its process died, and is now `crashed`:
-`a_visit_that_is_open_in_an_older_copy_ends_with_its_process`. It still fires nothing, since the copy looks the same if the visit ended well:
-`known_issue_a_death_fires_for_a_visit_that_was_really_open_in_an_older_copy`.
+A tester of the core then found that visits which were open in the copy fired `still_open` and `crash`, though they had ended well. The pool now notes when it was found to be a copy.
+At first no earlier visit fired, which an audit showed to lose the failure of one that was really open. The copy looks the same in both cases, and a process keeps no list of its open visits that the agent could ask for.
+So such a visit now fires `outcome_lost`, once, if it has no end at half the horizon or its process dies. That is true of both. It is `slow`, since a folder that is restored whole brings back dead rings, and an error
+for each of their visits would mostly be false. The cost is a needless trace for each visit that was open in the copy and ended well. A snapshot of a machine restores the processes too, so there visits fire as usual.
+The same reading showed that a doubted visit which had been given up fired again at each restart of the agent. The pool's format is 12 for that.
+Tests: `a_visit_that_is_open_in_an_older_copy_fires_and_ends_with_its_process`, and the three after it.
 
 A tester of the fixes then showed that about one `kill -9` in 1,000 made a false copy: the kernel had dated a write, and copied nothing. The file is now kept twice, and a kill can spoil only one.
 
-**Tests.** `a_write_of_progress_that_a_kill_has_cut_short_keeps_the_epoch`, `visits_that_are_open_in_an_older_copy_fire_nothing`, `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
+**Tests.** `a_write_of_progress_that_a_kill_has_cut_short_keeps_the_epoch`, `visits_that_are_open_in_an_older_copy_fire_no_error`, `an_older_copy_of_the_pool_takes_a_new_epoch`, `an_older_copy_that_overwrites_the_whole_folder_takes_a_new_epoch`, `an_older_copy_that_is_moved_in_takes_a_new_epoch` and
 `an_older_pool_without_its_progress_takes_a_new_epoch`.
 
 **Cost.** Two writes of 32 bytes, each with an `fstat`, in each turn that commits. Triggers that were pending in the copy fire again. A folder that is copied, or whose owner is changed, while no agent

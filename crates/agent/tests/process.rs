@@ -324,7 +324,7 @@ fn a_superseded_agent_goes_on_though_a_request_to_it_is_half_sent() {
 }
 
 #[test]
-fn visits_that_are_open_in_an_older_copy_fire_nothing() {
+fn visits_that_are_open_in_an_older_copy_fire_no_error() {
     become_agent_if_asked();
     let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
     let start = || {
@@ -351,7 +351,8 @@ fn visits_that_are_open_in_an_older_copy_fire_nothing() {
     let open = recorder.visit("quote", Inbound::default());
     drop(recorder);
     eventually("the process has ended", || agent.metric("rings") == 0.0);
-    assert_eq!(agent.metric("triggers_fired_total"), 1.0);
+    let fired = ["error", "slow"].map(|class| agent.metric(&format!("triggers_fired_total{{class=\"{class}\"}}")));
+    assert_eq!(fired, [1.0; 2], "one crash, and one outcome that the copy lacks");
     drop(open);
 }
 

@@ -12,6 +12,8 @@ use super::visits::{State, Visit};
 use crate::pool::log::LONGEST_OPEN_MS;
 
 const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
+/// The rule and the label for a visit that may have ended unseen.
+const OUTCOME_LOST: (&str, &str) = ("outcome_lost", "its end was not recorded");
 /// An exporter's visit is given up after this many horizons, since its process may have died unseen.
 const EXPORTED_HORIZONS: u64 = 5;
 /// And any visit after this many, in case its ring was removed.
@@ -51,13 +53,14 @@ impl Agent {
         for (trace, visit, survey) in open.into_iter().filter(|(trace, visit, _)| seen.insert((*trace, visit.id))) {
             // It may have ended long ago, so the death is no evidence of a crash during it.
             let is_doubted = visit.doubted_ms.is_some();
-            if visit.flags & flag::AUTOMATIC != 0 {
-                let (rule, error) = if is_doubted {
-                    ("outcome_lost", "its end was not recorded")
-                } else {
-                    ("crash", "the process died")
-                };
-                self.fire_for_visit(trace, Class::Error, (rule, error), survey);
+            if visit.is_rewound {
+                // Most of these ended well, so none counts as an error.
+                if visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY {
+                    self.fire_for_visit(trace, Class::Slow, OUTCOME_LOST, survey);
+                }
+            } else if visit.flags & flag::AUTOMATIC != 0 {
+                let cause = if is_doubted { OUTCOME_LOST } else { ("crash", "the process died") };
+                self.fire_for_visit(trace, Class::Error, cause, survey);
             }
             let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
             // An End that an older copy lacks was lost with its pool, which is a crash too.
@@ -105,7 +108,8 @@ impl Agent {
             Body::Begin { .. } => {
                 let process = self.sources.named(header.source, came_ms).and_then(|held| held.process);
                 let doubted_ms = self.totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
-                let visit = Visit { doubted_ms, ..Visit::running(&header, process, came_ms) };
+                let mut visit = Visit { doubted_ms, ..Visit::running(&header, process, came_ms) };
+                visit.mark_rewound(self.totals.rewound_ms);
                 if is_chosen(&visit) && !self.visits.is_armed(header.trace, header.visit) {
                     open.insert((header.trace, header.visit), visit);
                 }
@@ -115,7 +119,6 @@ impl Agent {
         });
         // A Begin that was carried round the log can outlive its End.
         open.retain(|&(trace, _), _| !pool.evicted.contains(&pool.memory, self.settings.key.hash(trace)));
-        open.retain(|_, visit| visit.since_ms >= self.totals.rewound_ms);
         let mut surveyed = self.survey(&Vec::from_iter(open.into_iter().map(|((trace, _), visit)| (trace, visit))));
         surveyed.retain(|(.., survey)| !survey.has_end);
         surveyed
@@ -148,6 +151,9 @@ impl Agent {
                 return is_awaited;
             }
             given_up.push(trace);
+            if visit.doubted_ms.is_some() {
+                (self.totals.given_up_ms, self.changes.any) = (now_ms, true);
+            }
             visit.state = State::GivenUp;
             pins.get(key.hash(trace)).is_some()
         });
@@ -159,10 +165,11 @@ impl Agent {
                 self.visits.forget(trace, visit.id);
                 ended.push(trace);
             } else if visit.flags != 0
-                && !(predates_pool || survey.is_responding)
+                && (visit.is_rewound || !(predates_pool || survey.is_responding))
                 && self.judge.watches_open(&survey.service, survey.operation.as_bytes())
             {
-                self.fire_for_visit(trace, Class::Slow, ("still_open", ""), survey);
+                let cause = if visit.is_rewound { OUTCOME_LOST } else { ("still_open", "") };
+                self.fire_for_visit(trace, Class::Slow, cause, survey);
             }
         }
         ended.into_iter().for_each(|trace| self.pins.touch(key.hash(trace)));

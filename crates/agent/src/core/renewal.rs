@@ -8,7 +8,7 @@ use backtrail_model::{Epoch, Ledger};
 use super::{Agent, Now};
 
 impl Agent {
-    /// As [`Agent::renew`], for a pool that may be an older copy. Its open visits may have ended since, and fire nothing.
+    /// As [`Agent::renew`], for a pool that may be an older copy. Its open visits may have ended since.
     pub fn renew_copy(&mut self, epoch: Epoch, now: Now) {
         self.totals.rewound_ms = now.ms;
         self.renew(epoch, now);

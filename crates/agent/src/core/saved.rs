@@ -30,6 +30,8 @@ pub struct Totals {
     pub loss_ms: Option<u64>,
     /// When the pool was last found to be an older copy. It may lack the End of any visit from before.
     pub rewound_ms: u64,
+    /// When a doubted visit was last given up. Those that had been in doubt for a horizon by then have had their turn to fire as hung.
+    pub given_up_ms: u64,
     /// The longest export delay of late, and when it was last seen.
     pub exporter: Option<(u32, u64)>,
     /// When an exporter last sent anything.
@@ -198,9 +200,10 @@ impl Agent {
         // A Begin that was carried round the log can outlive its End, unless its own trace is pinned.
         let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
         self.visits.mark_rewound(self.totals.rewound_ms);
+        self.visits.excuse_given_up(self.totals.given_up_ms, self.settings.horizon_ms);
         self.visits.disarm(now.ms, |trace, visit| {
             let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
-            may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace)) || visit.is_rewound
+            may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
         for (hash, (trace, asked, pending, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);

@@ -52,6 +52,15 @@ impl Visit {
             is_rewound: false,
         }
     }
+
+    /// Nothing tells whether a visit from before `rewound_ms` is still open. It is given up after a horizon, so it fires like
+    /// an entry before that, in case it dies later.
+    pub fn mark_rewound(&mut self, rewound_ms: u64) {
+        if self.since_ms < rewound_ms {
+            (self.is_rewound, self.doubted_ms) = (true, Some(rewound_ms));
+            self.flags |= if self.flags & flag::AUTOMATIC == 0 { 0 } else { flag::ENTRY };
+        }
+    }
 }
 
 /// The visits of one trace. Nearly every trace has one, which needs no allocation.
@@ -192,7 +201,7 @@ impl Visits {
     }
 
     pub fn mark_rewound(&mut self, rewound_ms: u64) {
-        self.iter_mut().for_each(|(_, visit)| visit.is_rewound = visit.since_ms < rewound_ms);
+        self.iter_mut().for_each(|(_, visit)| visit.mark_rewound(rewound_ms));
     }
 
     pub fn is_running(&self, trace: TraceId) -> bool {
@@ -233,6 +242,13 @@ impl Visits {
     pub fn excuse(&mut self, trace: TraceId, time_ms: u64) {
         let visits = self.by_trace.get_mut(&trace).into_iter().flat_map(OfTrace::iter_mut);
         visits.filter(|visit| visit.since_ms <= time_ms).for_each(|visit| visit.flags &= !flag::ENTRY);
+    }
+
+    /// Nor will those that had been in doubt for `horizon_ms` at `time_ms`.
+    pub fn excuse_given_up(&mut self, time_ms: u64, horizon_ms: u64) {
+        let given_up =
+            self.iter_mut().filter(|(_, visit)| visit.doubted_ms.is_some_and(|ms| ms + horizon_ms <= time_ms));
+        given_up.for_each(|(_, visit)| visit.flags &= !flag::ENTRY);
     }
 
     /// The pool dates a record by its block, which may be earlier. No visit may be called hung because of that.

@@ -96,14 +96,13 @@ impl Host {
 
     /// Gives the pool a new epoch, for the agent that is opened next.
     pub fn renew(&mut self, now: Now) {
-        let epoch = Epoch(rand::random());
         if self.is_rewound {
             tracing::warn!("the machine has gone back to an earlier state, so the pool takes a new epoch");
-            self.agent.renew_copy(epoch, now);
         } else {
             tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
-            self.agent.renew(epoch, now);
         }
+        // A snapshot restores the processes with the pool, so its open visits really are open.
+        self.agent.renew(Epoch(rand::random()), now);
         self.progress.update(&self.agent);
     }
 

@@ -88,7 +88,8 @@ impl AgentProcess {
     /// The sum of the metric over its labels.
     pub fn metric(&self, name: &str) -> f64 {
         let (text, name) = (self.request("GET", "/metrics").unwrap().1, format!("backtrail_agent_{name}"));
-        let lines = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
+        let lines =
+            text.lines().filter(|line| line.strip_prefix(&name).is_some_and(|rest| rest.starts_with(['{', ' '])));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }
 }

@@ -302,26 +302,57 @@ fn past_the_table_only_requests_that_hang_fire_and_each_once() {
     assert_eq!(rig.counts(Class::Slow).fired, 1_040);
 }
 
-/// A visit is open when its pool is found to be a copy, and then its process dies.
-fn after_a_death_in_an_older_copy() -> Rig {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+/// These records are in a pool when it is found to be a copy.
+fn in_an_older_copy(records: &[Vec<u8>]) -> Rig {
+    let mut rig = Rig::new(8 * MIN_POOL_BYTES);
+    rig.record(records);
     rig.wait(1);
     rig.agent.renew_copy(Epoch(5), rig.now);
-    rig = rig.restart();
-    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    rig
+    rig.restart()
 }
 
 #[test]
-fn a_visit_that_is_open_in_an_older_copy_ends_with_its_process() {
-    let (stream, _) = after_a_death_in_an_older_copy().pull(0, 1);
+fn a_visit_that_is_open_in_an_older_copy_fires_and_ends_with_its_process() {
+    let mut rig = in_an_older_copy(&[begin(1, 1, flag::AUTOMATIC), begin(2, 1, 0)]);
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(causes(&mut rig), [(id(1), Class::Slow, "outcome_lost rates GET /".into())]);
+    let (stream, _) = rig.pull(0, 1);
     assert!(records(&stream).flatten().any(|(record, _)| matches!(record.body, Body::End { .. })));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: an older copy")]
-fn known_issue_a_death_fires_for_a_visit_that_was_really_open_in_an_older_copy() {
-    let fired = after_a_death_in_an_older_copy().counts(Class::Error).fired;
-    assert_eq!(fired, 1, "KNOWN ISSUE: an older copy cannot tell an open visit from one whose End it lacks");
+fn a_visit_of_an_older_copy_that_does_not_end_fires_once() {
+    let mut rig = in_an_older_copy(
+        &[(1, AUTOMATIC_ENTRY), (2, flag::AUTOMATIC), (3, AUTOMATIC_ENTRY)]
+            .map(|(trace, flags)| begin(trace, 1, flags)),
+    );
+    rig.record(&[end(3, 1)]);
+    rig.wait(HORIZON_MS * 3 / 4);
+    let mut causes = causes(&mut rig);
+    causes.sort();
+    assert_eq!(causes, [1, 2].map(|trace| (id(trace), Class::Slow, "outcome_lost rates GET /".into())));
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!([Class::Slow, Class::Error].map(|class| rig.counts(class).fired), [2, 0]);
+}
+
+#[test]
+fn an_older_copy_fires_for_visits_past_the_table_too() {
+    let begins = Vec::from_iter((1..=1_030).map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)));
+    let (mut hung, mut dead) = (in_an_older_copy(&begins), in_an_older_copy(&begins));
+    hung.wait(HORIZON_MS);
+    dead.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!([hung, dead].map(|rig| rig.counts(Class::Slow).fired), [1_030; 2]);
+}
+
+#[test]
+fn a_doubted_visit_that_was_given_up_does_not_fire_again_after_a_restart() {
+    let mut rig = in_an_older_copy(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+    rig.wait(2 * HORIZON_MS);
+    rig.agent.receive(rig.now, 0, ToAgent::Release { trace: id(1), ticket: None, outcome: Outcome::Closed });
+    rig.wait(1);
+    assert!(!rig.is_pinned(1));
+    rig = rig.restart();
+    rig.wait(HORIZON_MS);
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
 }
