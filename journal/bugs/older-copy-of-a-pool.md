@@ -33,5 +33,9 @@ Tests: `a_restored_snapshot_of_the_machine_takes_a_new_epoch`, `a_pool_that_dial
 
 A `chmod` of the two files beside an idle agent also made a false copy. They are now written each second and at a stop: `a_change_of_mode_while_the_agent_runs_keeps_the_epoch`.
 
-**Still open.** If no running coordinator heard the host after the snapshot, nothing tells it from a machine that was paused. That is so when the host was cut off, when it ran for under two seconds more,
-or when the whole tier has restarted. The store could cover the last by keeping the number; that was not tried. See `known_issue_a_restored_snapshot_is_noticed_though_no_coordinator_has_heard_more`.
+**After a restart of the whole tier** no coordinator knew. The roster now carries the number of each pool's last status, which the store had anyway, and a coordinator repeats that too. Comparing it with the agent's own
+number was not enough, since a restored agent sends statuses into its dead links and catches up. So the numbers grow in uneven steps, and the agent looks for the very number among those that it has sent.
+Tests: `a_restored_snapshot_is_noticed_though_the_coordinators_have_restarted`, `a_new_coordinator_tells_a_pool_of_its_last_report_in_the_store`.
+
+**Still open, with no fix.** If no other machine heard the host after the snapshot, every machine is in the state that a pause of the host would have left. That is so when the host was cut off, or ran for only seconds more.
+Doubting every host whose clock has lost time would turn each live migration into a lost pool. See `known_issue_a_restored_snapshot_is_noticed_though_no_other_machine_has_heard_more`.

@@ -94,7 +94,7 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     let coordinator = coordinator(Duration::ZERO, 0, move |event| match event {
         Seen::Trace(trace, stream, _) => sender.send(Some((trace, spans(stream)))).unwrap(),
         Seen::Goodbye => sender.send(None).unwrap(),
-        Seen::Progress => {}
+        Seen::Progress | Seen::Status => {}
     });
     let mute = TcpListener::bind("127.0.0.1:0").unwrap();
     let start = |coordinator| AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
@@ -195,7 +195,7 @@ fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
     become_agent_if_asked();
     let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
     let coordinator = coordinator(Duration::ZERO, 0, move |event| {
-        if !matches!(event, Seen::Progress) {
+        if !matches!(event, Seen::Progress | Seen::Status) {
             sender.send(matches!(event, Seen::Trace(..))).unwrap();
         }
     });
@@ -364,31 +364,40 @@ fn keeps_its_epoch_with_older(files: &[&str], restore: fn(&Path, &Path), this_te
     keeps_its_epoch(files, restore, Witness::None, this_test)
 }
 
-/// Whether the agent that starts on the copies meets a coordinator that has heard of the lost request's transaction.
+/// Who has heard of the pool's lost part, when an agent starts on the copies.
 #[derive(PartialEq)]
 enum Witness {
     None,
     Coordinator,
+    Store,
 }
 
 fn keeps_its_epoch(files: &[&str], restore: fn(&Path, &Path), witness: Witness, this_test: &str) -> bool {
     become_agent_if_asked();
     let (folder, reports) = (tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
-    let [witnessing, other] = [reports.clone(), reports.clone()].map(|reports| {
-        coordinator(Duration::ZERO, 0, move |event| {
-            reports.fetch_add(matches!(event, Seen::Progress).into(), Ordering::Relaxed);
+    let (store, is_store) = (Arc::<support::HeardOf>::default(), witness == Witness::Store);
+    let [witnessing, other] = [store.clone(), if is_store { store.clone() } else { Arc::default() }].map(|store| {
+        let reports = reports.clone();
+        support::coordinator_of(store, Duration::ZERO, 0, move |event| {
+            let is_report = matches!((event, is_store), (Seen::Progress, false) | (Seen::Status, true));
+            reports.fetch_add(is_report.into(), Ordering::Relaxed);
         })
     });
     let run = |trace: u128| {
         let coordinator = if trace < 3 || witness == Witness::Coordinator { witnessing } else { other };
-        let reports_awaited = if trace == 2 && witness == Witness::Coordinator { 3 } else { 0 };
+        let reports_awaited = match (trace, &witness) {
+            (2, Witness::Coordinator) => 3,
+            (2, Witness::Store) => 1,
+            _ => 0,
+        };
+        let reports_before = reports.load(Ordering::Relaxed);
         let agent = AgentProcess::start(&[this_test], folder.path(), coordinator, &["--pool-size=1MiB"]);
         agent.wait_until_ready();
         let (before, recorder) = (agent.metric("triggers_stored_total"), recorder(folder.path()));
         request(&recorder, trace.into(), "n");
         assert!(recorder.trigger(trace.into(), Class::Error, REASON));
         eventually("the trace is stored", || agent.metric("triggers_stored_total") > before);
-        let enough = reports.load(Ordering::Relaxed) + reports_awaited;
+        let enough = reports_awaited + if is_store { reports_before } else { reports.load(Ordering::Relaxed) };
         eventually("the coordinator has heard of it", || reports.load(Ordering::Relaxed) >= enough);
         agent.request("GET", "/api/v1/crumb").unwrap()
     };
@@ -398,6 +407,9 @@ fn keeps_its_epoch(files: &[&str], restore: fn(&Path, &Path), witness: Witness, 
     pairs.iter().for_each(|(copy, file)| overwrite(file, copy));
     assert_eq!(run(2), first);
     pairs.iter().for_each(|(copy, file)| restore(copy, file));
+    if !is_store {
+        store.lock().unwrap().clear();
+    }
     run(3) == first
 }
 
@@ -463,8 +475,13 @@ fn a_restored_snapshot_of_the_machine_takes_a_new_epoch() {
 }
 
 #[test]
+fn a_restored_snapshot_is_noticed_though_the_coordinators_have_restarted() {
+    assert!(!keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::Store, "a_restored_snapshot_is_noticed_though_the"));
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: a snapshot of the machine")]
-fn known_issue_a_restored_snapshot_is_noticed_though_no_coordinator_has_heard_more() {
+fn known_issue_a_restored_snapshot_is_noticed_though_no_other_machine_has_heard_more() {
     let keeps_epoch = keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::None, "known_issue_a_restored_snapshot");
     assert!(!keeps_epoch, "KNOWN ISSUE: a snapshot of the machine vouches for records that it lacks");
 }

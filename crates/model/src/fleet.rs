@@ -50,6 +50,8 @@ pub struct RosterEntry {
     pub has_said_goodbye: bool,
     /// So did each of its earlier pools, as far back as a watch can matter.
     pub follows_goodbye: bool,
+    /// The [`HostStatus::sequence`] of its present pool's last report. A change in this alone makes no new roster.
+    pub status_sequence: u64,
 }
 
 impl RosterEntry {

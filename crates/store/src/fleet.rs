@@ -174,6 +174,7 @@ impl Fleet {
         let dated = |host: &Host| RosterEntry {
             departed_ms_ago: heard_ms_ago(host),
             has_said_goodbye: host.has_said_goodbye(&self.books),
+            status_sequence: host.status.sequence,
             follows_goodbye: !host.lost.is_empty() && self.recent_losses(host).next().is_none(),
             ..host.entry()
         };

@@ -285,7 +285,7 @@ pub enum ToAgent {
     Counted {
         refusals: u64,
     },
-    /// The agent is accepted. Only [`Self::HeardOf`] comes before it.
+    /// The agent is accepted. Only [`Self::HeardOf`] and [`Self::Reported`] come before it.
     Welcome,
     /// The host's last pool had a stock SDK, which may still be running, with this export delay. It follows each `Hello`
     /// until one lists [`UNNAMED_EXPORTERS`].
@@ -315,6 +315,11 @@ pub enum ToAgent {
     /// never sent so much is a restored snapshot. It answers nothing more, and takes a new epoch.
     HeardOf {
         transaction: u64,
+    },
+    /// The store has had this [`HostStatus::sequence`] from this pool. An agent that never sent it is a restored snapshot too.
+    /// It comes before the `Welcome`, or else as soon as the roster has been read.
+    Reported {
+        sequence: u64,
     },
 }
 

@@ -253,7 +253,7 @@ impl Agent {
             }
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
-            ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } => {}
+            ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }

@@ -13,6 +13,8 @@ use super::{Agent, Now};
 const CHANGED_STATUS_MS: u64 = 1_000;
 const STEADY_STATUS_MS: u64 = 10_000;
 const SKETCHES_MS: u64 = 1_000;
+/// A prime, since a clock's last digits may be zeros.
+const SEQUENCE_STEPS: u64 = 65_521;
 /// A status names this many pending triggers at most, and three times as many refused traces, in 2 MB together. Further
 /// pending triggers are only counted, and further refusals wait for the next status.
 const MOST_LISTED: usize = 16_384;
@@ -218,7 +220,8 @@ impl Agent {
 
     fn send_status(&mut self, place: usize) {
         let is_news = self.has_news_to_report();
-        self.totals.status_sequence += 1;
+        // The steps are uneven, so that a restored snapshot does not use the numbers of the reports that it has forgotten.
+        self.totals.status_sequence += 1 + self.now.unix_us % SEQUENCE_STEPS;
         self.changes.any = true;
         let (status, open, counts) = (Box::new(self.status()), Box::new(self.open_triggers()), self.counts());
         let (reports, link) = (&mut self.reports, &mut self.links[place]);

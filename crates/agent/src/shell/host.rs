@@ -31,7 +31,7 @@ pub struct Host {
     pub rules: Option<RulesFile>,
     /// A coordinator has said that the pool needs a new epoch.
     pub is_superseded: bool,
-    /// A coordinator has heard of more than the pool has. Nothing more is sent under this epoch.
+    /// A coordinator or the store has heard of more than the pool has. Nothing more is sent under this epoch.
     pub is_rewound: bool,
     told: Told,
     codec: Codec,
@@ -55,7 +55,7 @@ impl Host {
         mesh.set_tier(agent.tier());
         let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
         Self {
-            told: Told::new(agent.transaction()),
+            told: Told::new(agent.transaction(), agent.counts().sequence),
             agent,
             drain,
             mesh,
@@ -128,6 +128,7 @@ impl Host {
                 Event::Message(ToAgent::HeardOf { transaction }) => {
                     self.is_rewound |= transaction > self.told.at_most(id);
                 }
+                Event::Message(ToAgent::Reported { sequence }) => self.is_rewound |= !self.told.may_have_sent(sequence),
                 Event::Message(message) => {
                     if matches!(message, ToAgent::Pong | ToAgent::Ping) {
                         self.tell_progress(id);
@@ -172,6 +173,7 @@ impl Host {
         if self.is_rewound {
             return;
         }
+        self.told.note_status(self.agent.counts().sequence);
         let is_streaming = self.agent.is_streaming();
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);

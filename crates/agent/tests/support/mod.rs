@@ -121,21 +121,34 @@ pub enum Seen<'a> {
     Trace(TraceId, &'a [u8], bool),
     Goodbye,
     Progress,
+    Status,
 }
 
-/// The last transaction that each epoch told of.
-type HeardOf = Mutex<HashMap<Option<u64>, u64>>;
+/// A number for each epoch: the last transaction that it told of, or its last status.
+pub type HeardOf = Mutex<HashMap<Option<u64>, u64>>;
 
 /// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval. It calls
 /// the roll for `called` random traces a second, all to be watched.
 pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
+    coordinator_of(Arc::default(), flush, called, seen)
+}
+
+/// As [`coordinator`], with a store that may outlive it.
+pub fn coordinator_of(
+    store: Arc<HeardOf>,
+    flush: Duration,
+    called: u64,
+    seen: impl FnMut(Seen<'_>) + Send + 'static,
+) -> SocketAddr {
     let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(seen)));
     let address = listener.local_addr().unwrap();
     let heard_of = Arc::<HeardOf>::default();
     std::thread::spawn(move || {
         for socket in listener.incoming().flatten() {
-            let (seen, heard_of) = (seen.clone(), heard_of.clone());
-            std::thread::spawn(move || serve(socket, (flush, called), &heard_of, |event| seen.lock().unwrap()(event)));
+            let (seen, heard_of, store) = (seen.clone(), heard_of.clone(), store.clone());
+            std::thread::spawn(move || {
+                serve(socket, (flush, called), (&heard_of, &store), |event| seen.lock().unwrap()(event))
+            });
         }
     });
     address
@@ -151,7 +164,7 @@ pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
 fn serve(
     mut socket: TcpStream,
     (flush, called): (Duration, u64),
-    heard_of: &HeardOf,
+    (heard_of, store): (&HeardOf, &HeardOf),
     mut seen: impl FnMut(Seen<'_>),
 ) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
@@ -223,11 +236,18 @@ fn serve(
                 epoch = Some(hello.info.epoch.0);
                 let transaction = heard_of.lock().unwrap().get(&epoch).copied();
                 replies.extend(transaction.map(|transaction| ToAgent::HeardOf { transaction }));
+                replies.extend(store.lock().unwrap().get(&epoch).map(|&sequence| ToAgent::Reported { sequence }));
                 replies.push(ToAgent::Welcome);
             }
             Received::Message(ToCoordinator::Progress { transaction }) => {
                 heard_of.lock().unwrap().insert(epoch, transaction);
                 seen(Seen::Progress);
+            }
+            Received::Message(ToCoordinator::Status { status, .. }) => {
+                let mut store = store.lock().unwrap();
+                let last = store.entry(epoch).or_default();
+                *last = status.sequence.max(*last);
+                seen(Seen::Status);
             }
             Received::Message(ToCoordinator::Ping) => replies.push(ToAgent::Pong),
             Received::Message(ToCoordinator::Goodbye { .. }) => seen(Seen::Goodbye),

@@ -107,6 +107,8 @@ pub(crate) struct Host {
     pub(super) linked_epoch: Option<Epoch>,
     /// A pool, and the last transaction that it told of.
     pub progress: Option<(Epoch, u64)>,
+    /// The sequence number of the stored pool's last status, when the roster was read.
+    pub(super) stored_sequence: u64,
     pub(super) down_since: Time,
     /// When this coordinator first knew of it.
     pub(super) admitted_at: Time,
@@ -181,6 +183,12 @@ impl Host {
         link.round_trip = now - pinged_at;
         self.clock.note_pong(pinged_at, sent_at_ms, now);
         self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
+    }
+
+    /// Tells a pool of the host which of its reports the store has, if any.
+    pub(super) fn last_report(&self, epoch: Epoch) -> Option<ToAgent> {
+        let is_stored = self.stored_epoch == Some(epoch) && self.stored_sequence > 0;
+        is_stored.then_some(ToAgent::Reported { sequence: self.stored_sequence })
     }
 
     /// Whether the store has yet to take the pool that is on the link, and would drop its reports.

@@ -104,7 +104,8 @@ impl Links {
         link.pings.push_back(now);
         let progress = fleet[index].progress.filter(|&(epoch, _)| epoch == info.epoch);
         let heard_of = progress.map(|(_, transaction)| ToAgent::HeardOf { transaction });
-        self.actions.push((id, LinkAction::Send(heard_of.into_iter().chain([ToAgent::Welcome]).collect())));
+        let greeting = [heard_of, fleet[index].last_report(info.epoch), Some(ToAgent::Welcome)];
+        self.actions.push((id, LinkAction::Send(greeting.into_iter().flatten().collect())));
         self.hosts.insert(id, index);
         self.has_news = true;
         (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);

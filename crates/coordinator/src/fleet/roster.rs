@@ -121,6 +121,11 @@ impl Fleet {
         let host = &mut self[index];
         let stored_epoch = entry.info.epoch;
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
+        host.stored_sequence = entry.status_sequence;
+        if let Some(report) = host.last_report(host.info.epoch).filter(|_| is_replaced) {
+            self.send(index, report);
+        }
+        let host = &mut self[index];
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
         if entry.may_be_serving && host.link.is_none() {

@@ -110,3 +110,18 @@ fn a_pool_that_dials_again_is_told_how_far_it_had_got_and_a_new_pool_is_not() {
     rig.run(1000);
     assert_eq!(rig.hosts[1].heard_of, [9]);
 }
+
+#[test]
+fn a_new_coordinator_tells_a_pool_of_its_last_report_in_the_store() {
+    let mut rig = Rig::new(2);
+    rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 9);
+    rig.replace_coordinator();
+    assert_eq!(rig.hosts[1].reported, [9], "it dialled before the roster was read");
+    rig.start(1);
+    rig.run(1000);
+    assert_eq!(rig.hosts[1].reported, [9, 9]);
+    rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 0);
+    rig.lose_pool(1);
+    rig.run(1000);
+    assert_eq!(rig.hosts[1].reported, [9, 9], "a new pool has made no report");
+}

@@ -37,6 +37,7 @@ pub struct Host {
     pub forgot_ms: Option<u64>,
     pub is_paused: bool,
     pub heard_of: Vec<u64>,
+    pub reported: Vec<u64>,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
@@ -487,6 +488,7 @@ impl Rig {
             }
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),
+            ToAgent::Reported { sequence } => host.reported.push(sequence),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
