@@ -40,7 +40,8 @@ pub fn become_agent_if_asked() {
         tokio::spawn(async move { (terminate.recv().await, drop(stop)) });
         backtrail_agent::run(config, shutdown).await
     });
-    std::process::exit(result.inspect_err(|error| eprintln!("{error:#}")).is_err().into());
+    // The test harness would swallow `eprintln!`.
+    std::process::exit(result.inspect_err(|error| _ = writeln!(std::io::stderr(), "{error:#}")).is_err().into());
 }
 
 pub struct AgentProcess {
@@ -52,6 +53,9 @@ pub struct AgentProcess {
 impl AgentProcess {
     /// Runs this program again with `arguments`, which must lead it to [`become_agent_if_asked`].
     pub fn start(arguments: &[&str], data_dir: &Path, coordinator: SocketAddr, flags: &[&str]) -> Self {
+        // A child that another test starts meanwhile would hold a copy of the listeners, and so keep their ports taken.
+        static STARTING: Mutex<()> = Mutex::new(());
+        let _alone = STARTING.lock();
         // On 127.0.0.1 any outgoing connection could take the port before the agent binds it.
         let address = Ipv4Addr::from(rand::random_range(0x7f01_0000..0x7fff_0000_u32));
         let [http, otlp] =
