@@ -22,5 +22,4 @@ its client's leaving, so it notes which side ended first.
 
 A response that cannot be encoded has [its own entry](grpc-response-could-not-be-encoded.md).
 
-**Still open.** A tester of the clients saw that a WebSocket which is closed with 1011, and a Celery task that is rejected or not registered, fire nothing. The stock spans have no status for them, and each
-framework would need a hook of its own. That was not tried: `test_known_issue_a_websocket_that_is_closed_with_an_internal_error_has_failed`.
+So have [WebSockets and Celery's tasks](closed-websockets-and-rejected-tasks.md).

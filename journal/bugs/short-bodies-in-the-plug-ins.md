@@ -4,8 +4,11 @@
 
 **Cause.** The plug-ins saw only exceptions, and counted no bytes.
 
-**Fix, in part.** Python counts the bytes of the lazy WSGI bodies that it watches. One with no byte does not fail, since it answers a `HEAD` or leaves its file to a proxy. A body that is a list is not counted.
-Test: `test_a_wsgi_body_that_ends_before_its_length_fails_its_request`.
+**Fix.** Python counts the bytes of WSGI and Django bodies, and reads aiohttp's own count. ASGI servers and Tornado raise by themselves. Node counts in each response's `_send`, which lies beneath
+the `write` and `end` that compression replaces. A response does not fail if it may have no body, leaves its file to a proxy, or is ended after its client has left.
 
-**Still open.** Node keeps no count of a body's bytes, and its socket's count also falls short when a client leaves, which would fire false errors. Wrapping `write` and `end` of each response would do, and was not tried.
-Test: `a_node_response_that_ends_before_its_length_fails_its_request`.
+**Wrong guesses.** The socket's count alone falls short whenever a client leaves. aiohttp's count misses a file that goes by `sendfile`, so files are left out.
+
+**Tests.** `test_a_body_that_ends_before_its_length_fails_its_request` in Python, and `a response that ends before its length…` in Node.
+
+**Cost.** Node measures each string that a response writes.

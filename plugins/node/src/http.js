@@ -2,14 +2,26 @@
 // Response trails, in and out, through the diagnostics channels of `node:http` and `fetch`.
 
 const channels = require("node:diagnostics_channel");
+const { errorMonitor } = require("node:events");
 const { guarded } = require("./guard.js");
 const trail = require("./trail.js");
 
 /** @typedef {import("node:http").IncomingMessage} IncomingMessage */
-/** @typedef {{request: IncomingMessage, response: import("node:http").ServerResponse, socket: import("node:net").Socket}} Exchange */
+/**
+ * @typedef {object} Exchange
+ * @property {IncomingMessage} request
+ * @property {import("node:http").ServerResponse} response
+ * @property {import("node:net").Socket} socket
+ * @property {import("./bodies.js").Body} [body]
+ */
 
 /** @type {WeakMap<import("node:net").Socket, boolean>} Whether this server had ended it before its client did. */
 const endedHere = new WeakMap();
+/** @type {WeakSet<object>} The errors of connections that this process has made. Those of its clients' look the same. */
+const calleesErrors = new WeakSet();
+
+/** @type {(error: unknown) => void} */
+const noteCalleesError = (error) => void (error instanceof Object && calleesErrors.add(error));
 
 /**
  * Whether a request failed before any of it was sent.
@@ -74,12 +86,17 @@ function watchReplies(onReply, countLoss) {
     const proxied = trail.PROXY_HEADERS.some((name) => names.includes(name));
     onReply(undiciTracestate(request) ?? "", header, proxied);
   });
+  subscribe("net.client.socket", (message) => {
+    /** @type {{socket: import("node:events").EventEmitter}} */ (message).socket.on(errorMonitor, noteCalleesError);
+  });
   subscribe("http.client.request.error", (message) => {
     const { request, error } = /** @type {{request: import("node:http").ClientRequest, error: object}} */ (message);
+    noteCalleesError(error);
     if (failedToConnect(error ?? {})) onReply(String(request.getHeader("tracestate")), "", false);
   });
   subscribe("undici:request:error", (message) => {
     const { request, error } = /** @type {{request: {headers: unknown[]}, error?: object}} */ (message);
+    noteCalleesError(error);
     if (failedToConnect(error ?? {})) onReply(undiciTracestate(request) ?? "", "", false);
   });
 }
@@ -93,7 +110,8 @@ function watchRequests() {
   /** @type {Exchange | undefined} */
   let latest;
   channels.subscribe("http.server.request.start", (message) => {
-    const { socket } = (latest = /** @type {Exchange} */ (message));
+    const { request, response, socket } = /** @type {Exchange} */ (message);
+    latest = { request, response, socket };
     if (endedHere.has(socket)) return;
     endedHere.set(socket, false);
     // The server's own listener answers a client's end with its own.
@@ -127,4 +145,4 @@ function answerTrail({ request, response, socket }, visit, link) {
   Object.defineProperty(response, "_storeHeader", { value: store, configurable: true, writable: true });
 }
 
-module.exports = { answerTrail, endedHere, watchReplies, watchRequests };
+module.exports = { answerTrail, calleesErrors, endedHere, watchReplies, watchRequests };

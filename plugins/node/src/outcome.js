@@ -3,7 +3,7 @@
 
 const { SpanStatusCode } = require("@opentelemetry/api");
 const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
-const { endedHere } = require("./http.js");
+const { calleesErrors, endedHere } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
@@ -49,13 +49,16 @@ function isAnswered({ status, attributes }) {
  * @returns {{error?: string, isCancelled?: boolean}} The type of the error with which this server broke it off, or
  *   whether the client gave up before it began. A client that leaves a stream has done neither.
  */
-function interruption({ socket, response }) {
-  if (response.writableEnded || !(response.destroyed || socket.destroyed)) return {};
+function interruption({ socket, response, body }) {
+  if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
+  if ((response.writableEnded && !body?.isLate) || !(response.destroyed || socket.destroyed)) return {};
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
-  // A handler may destroy the socket with the reset of its own call, which Node makes up and gives no system call.
-  const isClients = CLIENT_LEFT.test(String(sockets?.code)) && (sockets?.code !== "ECONNRESET" || "syscall" in sockets);
-  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return { isCancelled: !response.headersSent };
+  // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.
+  const isCallees = sockets && (calleesErrors.has(sockets) || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
+  const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;
+  const hasBegun = body?.isLate ? body.hasBegun : response.headersSent;
+  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return { isCancelled: !hasBegun };
   const error = own ?? sockets;
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }

@@ -3,6 +3,7 @@
 
 const { SamplingDecision, diag } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
+const { watchBody } = require("./bodies.js");
 const { API_GLOBALS, watchGlobals } = require("./globals.js");
 const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
@@ -46,12 +47,23 @@ function recordAll(sampler) {
   };
 }
 
+/**
+ * Whether it is the SDK's own generator. A bundler changes the class's name, but not that one function makes both IDs at random.
+ * @param {IdGenerator} generator
+ * @returns {boolean}
+ */
+function isStock({ constructor, generateTraceId, generateSpanId }) {
+  const code = String(generateTraceId);
+  return constructor?.name === "RandomIdGenerator" || (code === String(generateSpanId) && /writeUInt32BE\(\(?Math\.random\(\)/.test(code));
+}
+
 /** @param {IdGenerator} generator */
 function markIds(generator) {
+  const isRandom = isStock(generator);
   const stockGenerate = generator.generateSpanId.bind(generator);
   generator.generateSpanId = () => SPAN_ID_MARK + stockGenerate().slice(SPAN_ID_MARK.length);
   // The trace IDs of an application's own generator may mean something.
-  if (generator.constructor.name !== "RandomIdGenerator") return;
+  if (!isRandom) return;
   const generateTraceId = generator.generateTraceId.bind(generator);
   generator.generateTraceId = () => {
     const random = generateTraceId();
@@ -117,8 +129,10 @@ function install(provider, seesCalls) {
     seesCalls,
     onRequest(span, visit) {
       const exchange = takeExchange();
-      if (exchange) answerTrail(exchange, visit, link);
-      if (exchange && visit.begin.entry) streams.watch(span, exchange.response);
+      if (!exchange) return undefined;
+      answerTrail(exchange, visit, link);
+      exchange.body = watchBody(exchange);
+      if (visit.begin.entry) streams.watch(span, exchange.response);
       return exchange;
     },
   });

@@ -28,6 +28,19 @@ async function exchange(handler, headers = {}, onSocket = () => {}) {
   return answer.join("");
 }
 
+/** Runs a program with an agent of its own. Gives its output, and the lines of its spool. */
+async function runAlone(program, ...options) {
+  const own = await startAgent();
+  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces`, BACKTRAIL_DATA_DIR: own.dataDir };
+  const run = require("node:util").promisify(require("node:child_process").execFile);
+  try {
+    const { stdout } = await run(process.execPath, [...options, "-e", program], { cwd: __dirname, env });
+    return { stdout, lines: spools(own.rings).flatMap(({ bytes }) => linesOf(bytes.subarray(1 << 20))) };
+  } finally {
+    await own.stop();
+  }
+}
+
 async function listen(handler) {
   const server = require("node:http").createServer(handler).listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -78,12 +91,12 @@ after(async () => {
   await agent.stop();
 });
 
-/** The spans and notes that have been written since the test began. */
-function spooled() {
-  const lines = String(spools(agent.rings)[0].bytes.subarray(spoolStart)).split("\n").slice(0, -1);
-  return lines.map((line) => JSON.parse(line.slice(line.indexOf(" "))));
+function linesOf(bytes) {
+  return String(bytes).split("\n").slice(0, -1).map((line) => JSON.parse(line.slice(line.indexOf(" "))));
 }
 
+/** The spans and notes that have been written since the test began. */
+const spooled = () => linesOf(spools(agent.rings)[0].bytes.subarray(spoolStart));
 const stamps = () => spooled().map(stampOf);
 const outlines = () => stamps().map(outline);
 const visitOf = (stamp) => stamp.split(" ")[1];
@@ -280,6 +293,13 @@ const ENDINGS = {
   "its socket is destroyed midway": [(request, response) => response.write("row", () => request.socket.destroy()), "entry", 2],
   "the server ends its socket midway": [(request, response) => response.write("row", () => request.socket.end()), "entry", 2],
   "it is destroyed with an error": [(_, response) => response.destroy(new Error("no file")), "entry", 2],
+  "it is destroyed and then ended, as by hapi": [(_, response) => response.write("row", () => response.destroy().end()), "entry", 2],
+  "it is ended since its client gave up": [
+    (request, response) => request.socket.prependListener("close", () => response.destroy().end()),
+    "cancelled",
+    0,
+    (socket, own) => own.on("request", () => socket.destroy()),
+  ],
   "its client gives up": [() => {}, "cancelled", 0, (socket, own) => own.on("request", () => socket.destroy())],
   "its client leaves a stream": [(_, response) => response.write("row"), "entry", 0, (socket) => socket.once("data", () => socket.destroy())],
 };
@@ -364,11 +384,7 @@ test("an SDK that has a copy of the API to itself, as an ES module does, is join
     propagation.inject(trace.setSpan(ROOT_CONTEXT, trace.getTracer("").startSpan("quote")), headers);
     require("node:fs").writeSync(1, String(headers.tracestate));
     process.exit();`;
-  const own = await startAgent();
-  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces` };
-  const run = require("node:util").promisify(require("node:child_process").execFile);
-  const { stdout } = await run(process.execPath, ["-e", program], { cwd: __dirname, env }).finally(() => own.stop());
-  assert.match(stdout, /^bt=/);
+  assert.match((await runAlone(program)).stdout, /^bt=/);
 });
 
 test("a call from a server's or consumer's span does not name that span's own address", () => {
@@ -461,10 +477,58 @@ test("a gRPC stream is marked once it has sent a message", async () => {
   assert.deepEqual([await callGrpc(handler, true), isMarked()], [0, true]);
 });
 
-knownIssue("a_node_response_that_ends_before_its_length_fails_its_request", "its bytes are not counted", async (_, issue) => {
-  assert.match(await exchange((_, response) => response.writeHead(200, { "content-length": 3 }).end("xx")), /\nxx$/);
-  if (spooled().at(-1).status?.code !== 2) throw issue;
+const promising = (response, status = 200, headers = {}) => response.writeHead(status, { "content-length": 3, ...headers });
+for (const [name, code, handler, onSocket] of [
+  ["ends before its length", 2, (_, response) => promising(response).end("xx")],
+  ["has none of its length", 2, (_, response) => promising(response).end()],
+  ["has its length in parts", 0, (_, response) => promising(response).write("é", () => response.end(Buffer.alloc(1)))],
+  ["is written to its socket", 0, (request, response) => promising(response).write("x", () => request.socket.write("xx", () => response.end()))],
+  ["may have no body", 0, (_, response) => promising(response, 304).end()],
+  ["leaves its file to a proxy", 0, (_, response) => promising(response, 200, { "X-Accel-Redirect": "/file" }).end()],
+  [
+    "is ended early since its client has left",
+    0,
+    (request, response) => promising(response).write("x", () => request.socket.on("end", () => response.end())),
+    (socket) => socket.once("data", () => socket.end()),
+  ],
+]) {
+  test(`a response that ${name} has the status ${code}`, async () => {
+    await exchange(handler, {}, onSocket);
+    assert.deepEqual([spooled().at(-1).status.code, exporter.getFinishedSpans().at(-1).status.code], [code, 0]);
+  });
+}
+
+test("a response that is broken off with a reset that the kernel gave its callee's connection has failed", async (t) => {
+  const net = require("node:net");
+  const callee = net.createServer((socket) => socket.once("data", () => socket.resetAndDestroy())).listen(0, "127.0.0.1");
+  t.after(() => callee.close());
+  await once(callee, "listening");
+  await exchange((request, response) => {
+    response.write("x");
+    net.connect(callee.address().port, "127.0.0.1").on("error", (error) => request.socket.destroy(error)).write("query");
+  });
+  assert.equal(spooled().at(-1).status.code, 2);
 });
+
+test("a response whose client resets its connection has not failed", async () => {
+  await exchange((_, response) => response.write("x"), {}, (socket) => socket.once("data", () => socket.resetAndDestroy()));
+  assert.equal(spooled().at(-1).status.code, 0);
+});
+
+for (const [name, generator, expected] of [
+  ["the SDK's generator are marked though a bundler has renamed it", "new (class a extends RandomIdGenerator {})()", /^.{8}b7acb7ac/],
+  ["the application's generator are left alone", '{ generateTraceId: () => "1".repeat(32), generateSpanId: () => "1".repeat(16) }', /^1+$/],
+]) {
+  test(`the trace IDs of ${name}`, async () => {
+    const program = `
+      require("../src/register.js");
+      const { BasicTracerProvider, RandomIdGenerator } = require("@opentelemetry/sdk-trace-base");
+      const { trace } = require("@opentelemetry/api");
+      trace.setGlobalTracerProvider(new BasicTracerProvider({ idGenerator: ${generator} }));
+      require("node:fs").writeSync(1, trace.getTracer("").startSpan("quote").spanContext().traceId);`;
+    assert.match((await runAlone(program)).stdout, expected);
+  });
+}
 
 knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no file of its own is loaded", async (_, issue) => {
   const path = Object.keys(require.cache).find((path) => /W3CTraceContextPropagator\.c?js$/.test(path));

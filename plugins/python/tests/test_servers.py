@@ -6,7 +6,6 @@ import copy
 import threading
 import wsgiref.util
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp.web
@@ -16,12 +15,11 @@ import flask
 import grpc
 import pytest
 import tornado.web
-import wrapt
-from aiohttp.test_utils import make_mocked_request
-from conftest import INBOUND, KnownIssue, outlines
-from django.http import FileResponse, StreamingHttpResponse
+import tornado.websocket
+from aiohttp.test_utils import RawTestServer, TestClient, make_mocked_request
+from conftest import INBOUND, outlines
+from django.http import FileResponse, HttpResponse, StreamingHttpResponse
 from django.test import RequestFactory
-from opentelemetry import context as contexts
 from opentelemetry import propagate, trace
 from opentelemetry.instrumentation import wsgi
 from opentelemetry.instrumentation.asgi import OpenTelemetryMiddleware
@@ -433,44 +431,119 @@ def test_an_exception_that_is_handled_around_the_event_loop_fails_no_request(sdk
     assert sdk.spooled()[-1]["status"]["code"] == 0
 
 
-def test_a_celery_publish_that_raises_ends_its_span(sdk):
-    class Celery:
-        def send_task(self):
-            # As its instrumentation does, which keeps the span.
-            self.publish = sdk.tracer.start_span("apply_async", kind=trace.SpanKind.PRODUCER)
-            contexts.attach(trace.set_span_in_context(self.publish))
-            raise TypeError
-
-    wrapt.notify_module_loaded(SimpleNamespace(__name__="celery.app.base", Celery=Celery))
-    with sdk.tracer.start_as_current_span("POST", kind=trace.SpanKind.SERVER), pytest.raises(TypeError):
-        (app := Celery()).send_task()
-    assert (outlines(sdk)[-1], app.publish.status.is_ok) == (["entry", "end 2"], False)
+def send_from_flask(sdk, method, body, headers):
+    flask_client(sdk, lambda: flask.Response(iter([body]), headers=headers)).open("/", method=method).get_data()
 
 
-@pytest.mark.parametrize(("body", "status"), [(b"xx", 2), (b"xxx", 0), (b"", 0)])
-@pytest.mark.parametrize("is_django", [False, True])
-def test_a_wsgi_body_that_ends_before_its_length_fails_its_request(sdk, is_django, body, status):
-    headers = {"Content-Length": "3"}
-    if is_django:
-        start_django(sdk)
-        middleware = _DjangoMiddleware(lambda _: StreamingHttpResponse(iter([body]), headers=headers))
-        sent = b"".join(middleware(RequestFactory().get("/")))
-    else:
-        sent = flask_client(sdk, lambda: flask.Response(iter([body]), headers=headers)).get("/").get_data()
-    assert (sent, sdk.spooled()[-1]["status"]["code"]) == (body, status)
+def send_from_django(sdk, method, body, headers, make=lambda body, **rest: StreamingHttpResponse([body], **rest)):
+    start_django(sdk)
+    list(_DjangoMiddleware(lambda _: make(body, headers=headers))(RequestFactory().generic(method, "/")))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the stock span has no status for a WebSocket's close")
-def test_known_issue_a_websocket_that_is_closed_with_an_internal_error_has_failed(sdk):
+def send_whole_from_django(*arguments):
+    send_from_django(*arguments, make=HttpResponse)
+
+
+def serve_aiohttp(sdk, handle, ask):
+    async def traced_handler(request):
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            return await handle(request)
+
+    async def run():
+        async with TestClient(RawTestServer(traced_handler)) as client:
+            await ask(client)
+
+    asyncio.run(run())
+
+
+def send_from_aiohttp(sdk, method, body, headers):
+    ended = asyncio.Event()
+
+    async def handle(request):
+        response = aiohttp.web.StreamResponse(headers=headers)
+        await response.prepare(request)
+        await response.write(b"" if method == "HEAD" else body[:1])
+        await response.write_eof(b"" if method == "HEAD" else body[1:])
+        ended.set()
+        return response
+
+    async def ask(client):
+        async with client.request(method, "/"):
+            await ended.wait()
+
+    serve_aiohttp(sdk, handle, ask)
+
+
+@pytest.mark.parametrize(
+    ("method", "body", "headers", "status"),
+    [
+        ("GET", b"xx", {}, 2),
+        ("GET", b"", {}, 2),
+        ("GET", b"xxx", {}, 0),
+        ("HEAD", b"", {}, 0),
+        ("GET", b"", {"X-Accel-Redirect": "/file"}, 0),
+    ],
+)
+@pytest.mark.parametrize("send", [send_from_flask, send_from_django, send_whole_from_django, send_from_aiohttp])
+def test_a_body_that_ends_before_its_length_fails_its_request(sdk, send, method, body, headers, status):
+    send(sdk, method, body, headers | {"Content-Length": "3"})
+    assert sdk.spooled()[-1]["status"]["code"] == status
+
+
+def test_an_aiohttp_file_is_no_short_body(sdk):
+    async def handle(_):
+        return aiohttp.web.FileResponse(__file__)
+
+    async def ask(client):
+        # One connection takes its requests in turn, so the first has ended when the second is answered.
+        for _ in range(2):
+            assert await (await client.get("/")).read()
+
+    serve_aiohttp(sdk, handle, ask)
+    assert [span["status"]["code"] for span in sdk.spooled() if "status" in span] == [0, 0]
+
+
+def close_asgi(sdk, code):
     async def app(_scope, _receive, send):
         await send({"type": "websocket.accept"})
-        await send({"type": "websocket.close", "code": 1011})
+        await send({"type": "websocket.close", "code": code})
 
     scope = {"type": "websocket", "path": "/", "scheme": "ws", "server": ("rates", 80), "headers": []}
     asyncio.run(traced(sdk, app)(scope, AsyncMock(), AsyncMock()))
-    assert outlines(sdk)[-1][0] == "entry"
-    if sdk.spooled()[-1]["status"]["code"] != 2:
-        raise KnownIssue
+
+
+def close_tornado(sdk, code):
+    handler = tornado.websocket.WebSocketHandler(tornado.web.Application(), Mock(method="GET", headers={}))
+    handler.ws_connection = Mock(is_closing=lambda: False)
+    with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+        # As its instrumentation does.
+        get_global_response_propagator().inject(handler, setter=FuncSetter(tornado.web.RequestHandler.add_header))
+        handler.close(code)
+
+
+def close_aiohttp(sdk, code):
+    ended = asyncio.Event()
+
+    async def handle(request):
+        response = aiohttp.web.WebSocketResponse()
+        await response.prepare(request)
+        await response.close(code=code)
+        ended.set()
+        return response
+
+    async def ask(client):
+        assert (await (await client.ws_connect("/")).receive()).data == code
+        await ended.wait()
+
+    serve_aiohttp(sdk, handle, ask)
+
+
+@pytest.mark.parametrize(("code", "status"), [(1011, 2), (1000, 0), (1008, 0)])
+@pytest.mark.parametrize("close", [close_asgi, close_tornado, close_aiohttp])
+def test_a_websocket_that_is_closed_with_an_internal_error_has_failed(sdk, close, code, status):
+    close(sdk, code)
+    assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", status)
+    assert all(span.status.is_unset for span in sdk.exporter.get_finished_spans())
 
 
 def test_a_grpc_handler_that_returns_nothing_since_its_client_has_left_has_not_failed(sdk):

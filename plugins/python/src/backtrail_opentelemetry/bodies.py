@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import re
 import stat
 import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Sized
@@ -15,6 +16,10 @@ from opentelemetry.trace import Span
 
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, Processor
+
+_BODILESS_STATUSES = ("1", "204", "304")
+# With such a header, a proxy sends the file.
+_LEFT_TO_PROXY = re.compile(r"x-[\w-]*(send-?file|accel-redirect|litespeed-location|reproxy)")
 
 _Wsgi = Callable[..., Iterable[bytes]]
 
@@ -37,10 +42,21 @@ def _is_on_disk(source: Any) -> bool:
         return False
 
 
-def _content_length(headers: Iterable[Any]) -> int:
+def _promised(method: object, status: object, headers: Iterable[Any]) -> int:
+    """The bytes that the application owes by its response's `Content-Length`."""
     with contextlib.suppress(Exception):
-        return next(int(value) for name, value in headers if name.lower() == "content-length")
+        values = {name.lower(): value for name, value in headers}
+        length = int(values.get("content-length", 0))
+        has_body = length and method != "HEAD" and not str(status).startswith(_BODILESS_STATUSES)
+        if has_body and "transfer-encoding" not in values and not any(map(_LEFT_TO_PROXY.match, values)):
+            return length
     return 0
+
+
+def is_awaited(response: object) -> bool:
+    """Whether the client of an aiohttp response is still there."""
+    transport = getattr(getattr(response, "_req", None), "transport", None)
+    return transport is not None and not transport.is_closing()
 
 
 def _size(chunk: object) -> int:
@@ -83,9 +99,11 @@ class _Watcher:
             for chunk in chunks:
                 sent += _size(chunk)
                 yield chunk
-        # With no byte at all, it answers a HEAD, or leaves its file to a proxy.
-        if 0 < sent < promised():
-            self._processor.fail_late(span, EOFError("the body is shorter than its Content-Length"))
+        self._check_length(span, sent, promised())
+
+    def _check_length(self, span: Span, sent: int, promised: int) -> None:
+        if sent < promised:
+            self._processor.fail(span, EOFError("the body is shorter than its Content-Length"))
 
     async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span) -> AsyncIterator[bytes]:
         with self._failing(span):
@@ -94,19 +112,22 @@ class _Watcher:
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
-        headers: list[Any] = []
+        method, promised = environ.get("REQUEST_METHOD"), 0
 
         def start(status: str, response_headers: Any, *args: Any, **kwargs: Any) -> Any:
-            headers[:] = response_headers if isinstance(response_headers, list) else ()
+            nonlocal promised
+            promised = _promised(method, status, response_headers if isinstance(response_headers, list) else ())
             return start_response(status, response_headers, *args, **kwargs)
 
         body = app(environ, start)
         span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
         is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
         is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
+        if span is not None and isinstance(body, list):
+            self._check_length(span, sum(map(_size, body)), promised)
         if span is None or is_file or isinstance(body, Sized):
             return body
-        return _Body(self._watch(body, span, lambda: _content_length(headers)), getattr(body, "close", lambda: None))
+        return _Body(self._watch(body, span, lambda: promised), getattr(body, "close", lambda: None))
 
     def patch_asgi(self, asgi: ModuleType) -> None:
         """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
@@ -132,19 +153,28 @@ class _Watcher:
 
     def patch_aiohttp(self, module: ModuleType) -> None:
         """It sends a body after the span's end, in the request's own task."""
-        stock_write = module.Response.write_eof
+        stock_write, stock_end = module.Response.write_eof, module.StreamResponse.write_eof
 
         @functools.wraps(stock_write)
         async def write_eof(response: Any, *args: Any, **kwargs: Any) -> Any:
             try:
                 return await stock_write(response, *args, **kwargs)
             except Exception as error:
-                transport = getattr(getattr(response, "_req", None), "transport", None)
-                if (span := LAST_REQUEST.get()) and transport and not transport.is_closing():
+                if (span := LAST_REQUEST.get()) and is_awaited(response):
                     self._processor.fail_late(span, error)
                 raise
 
-        module.Response.write_eof = write_eof
+        @functools.wraps(stock_end)
+        async def end(response: Any, data: Any = b"") -> Any:
+            # The writer counts down from the `Content-Length`, but a file's bytes pass it by.
+            writer = None if hasattr(response, "_sendfile") else getattr(response, "_payload_writer", None)
+            owed = getattr(writer, "length", None)
+            if isinstance(owed, int) and owed > _size(data) and is_awaited(response) and (span := LAST_REQUEST.get()):
+                promised = _promised(response._req.method, response.status, response.headers.items())
+                self._check_length(span, 0, promised)
+            return await stock_end(response, data)
+
+        module.Response.write_eof, module.StreamResponse.write_eof = write_eof, end
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY
@@ -175,16 +205,17 @@ class _Watcher:
 
         def process_response(middleware: object, request: Any, response: Any) -> Any:
             span = request.META.get(span_key)
-            if (
-                span
-                and getattr(response, "streaming", False)
-                and not _is_on_disk(getattr(response, "file_to_stream", None))
-            ):
-                chunks, headers = response.streaming_content, response.headers
+            promised = _promised(
+                request.method, getattr(response, "status_code", 0), getattr(response, "headers", {}).items()
+            )
+            if span and not getattr(response, "streaming", False):
+                if promised and getattr(response, "is_rendered", True):
+                    self._check_length(span, _size(getattr(response, "content", None)), promised)
+            elif span and not _is_on_disk(getattr(response, "file_to_stream", None)):
+                chunks = response.streaming_content
                 if getattr(response, "is_async", False):
                     response.streaming_content = self._watch_async(chunks, span)
                 else:
-                    promised = _content_length(headers.items())
                     response.streaming_content = self._watch(chunks, span, lambda: promised)
             return stock_process(middleware, request, response)
 

@@ -12,7 +12,7 @@ from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import link, otlp, servers, trail
+from . import link, otlp, servers, tasks, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -123,6 +123,7 @@ def install(provider: TracerProvider) -> Processor:
     _mark_trace_ids(provider)
     _patch_w3c_propagator(processor)
     servers.install(processor)
+    tasks.install(processor, provider.get_tracer("backtrail"))
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, [os.environ.get(CAPTURE_SETTING), *CAPTURED_HEADERS]))
     return processor

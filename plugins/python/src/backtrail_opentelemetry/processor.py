@@ -168,7 +168,7 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled":
+        if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled" and place.interruption is None:
             place.interruption = outcome.interruption(span, error)
         if place.call and outcome.is_answered(span, error):
             number, dialled = place.call
@@ -180,7 +180,15 @@ class Processor(SpanProcessor):
     def on_end(self, span: ReadableSpan) -> None:
         if span.context and (place := place_of(span.context)) and place.visit:
             error, place.interruption = place.interruption, None
-            self._record(place.visit, place.role, span, span.context, error)
+            self._record(place.visit, place.role, span, span.context, error if span.status.is_unset else None)
+
+    @guarded
+    def fail(self, request: AnySpan, error: BaseException) -> None:
+        """Fails a request for the agent alone, whether or not its span has ended."""
+        if not request.is_recording():
+            self.fail_late(request, error)
+        elif (place := place_of(request.get_span_context())) and place.visit:
+            place.interruption = error
 
     @guarded
     def fail_late(self, request: AnySpan, error: BaseException) -> None:

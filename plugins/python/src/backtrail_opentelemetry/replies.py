@@ -24,7 +24,8 @@ _REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
 _Send = Callable[[Mapping[str, Any]], Awaitable[None]]
 
 
-def install(processor: Processor) -> None:
+def install(processor: Processor) -> Mapping[object, Context]:
+    """Returns the context of each Tornado handler's own request."""
     previous = responses.get_global_response_propagator()  # type: ignore[no-untyped-call]
     propagator = _ReplyPropagator(previous, processor)
     responses.set_global_response_propagator(propagator)  # type: ignore[no-untyped-call]
@@ -32,6 +33,7 @@ def install(processor: Processor) -> None:
     on_import(f"{STOCK}.wsgi", _filter_wsgi_headers)
     on_import("tornado.web", functools.partial(_set_tornado_trails_last, propagator, processor.streams))
     on_import("aiohttp.web_response", functools.partial(_filter_aiohttp_headers, processor.streams))
+    return propagator.handlers
 
 
 class _ReplyPropagator(responses.ResponsePropagator):

@@ -1,7 +1,6 @@
 """The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
 import asyncio
-import functools
 import sys
 from types import ModuleType
 from typing import Any
@@ -11,9 +10,9 @@ from opentelemetry import propagate
 from opentelemetry.context import Context
 from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
-from opentelemetry.trace import Span, SpanKind, StatusCode, Tracer, get_current_span
+from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, replies, rpc
+from . import bodies, replies, rpc, websockets
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
 
@@ -21,12 +20,12 @@ _START_SPAN = "_start_internal_or_server_span"
 
 
 def install(processor: Processor) -> None:
-    replies.install(processor)
+    tornado_contexts = replies.install(processor)
     bodies.install(processor)
     rpc.install(processor)
+    websockets.install(processor, tornado_contexts)
     _read_every_requests_headers()
     on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
-    on_import("celery.app.base", _end_failed_celery_publishes)
 
 
 def _read_every_requests_headers() -> None:
@@ -87,22 +86,3 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
             raise
 
     kind.__call__ = call
-
-
-def _end_failed_celery_publishes(module: ModuleType) -> None:
-    """The stock instrumentation makes a publish's span current, and ends it only if the publish succeeds."""
-    stock_send = module.Celery.send_task
-
-    @functools.wraps(stock_send)
-    def send_task(*args: Any, **kwargs: Any) -> Any:
-        before = get_current_span()
-        try:
-            return stock_send(*args, **kwargs)
-        except Exception as error:
-            span = get_current_span()
-            if span is not before and span.is_recording() and getattr(span, "kind", None) is SpanKind.PRODUCER:
-                span.set_status(StatusCode.ERROR, repr(error))
-                span.end()
-            raise
-
-    module.Celery.send_task = send_task

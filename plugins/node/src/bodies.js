@@ -1,0 +1,44 @@
+"use strict";
+// Responses that are ended too soon or too late. Node raises no error for either, and their clients wait or fail.
+
+const CONTENT_LENGTH = /\r\ncontent-length: *(\d+)/i;
+// With such a header, a proxy sends the file.
+const LEFT_TO_PROXY = /\r\nx-[\w-]*(send-?file|accel-redirect|litespeed-location|reproxy)/i;
+
+/**
+ * @typedef {object} Body
+ * @property {boolean} [hasBegun] Some of the response was written while its socket was open.
+ * @property {boolean} [isShort] It was ended before its `Content-Length`.
+ * @property {boolean} [isLate] It was ended after its socket had been destroyed.
+ */
+
+/**
+ * Counts beneath `write` and `end`, which a middleware may replace to compress the body.
+ * @param {import("./http.js").Exchange} exchange
+ * @returns {Body} It is filled in as the response is sent.
+ */
+function watchBody({ response, socket }) {
+  const [stockSend, earlierBytes] = [Reflect.get(response, "_send"), socket.bytesWritten];
+  /** @type {Body} */
+  const body = {};
+  let sent = 0;
+  /** @type {(data: string | Uint8Array, encoding?: BufferEncoding, ...rest: unknown[]) => boolean} */
+  const send = (data, encoding, ...rest) => {
+    body.hasBegun ||= !socket.destroyed;
+    sent += typeof data === "string" ? Buffer.byteLength(data, encoding) : (data?.byteLength ?? 0);
+    return stockSend.call(response, data, encoding, ...rest);
+  };
+  Object.defineProperty(response, "_send", { value: send, configurable: true, writable: true });
+  response.once("prefinish", () => {
+    body.isLate = socket.destroyed;
+    // A handler may end its response because its client has left.
+    if (!socket.writable || response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return;
+    const head = String(Reflect.get(response, "_header"));
+    const promised = Number(CONTENT_LENGTH.exec(head)?.[1]);
+    // A handler may also write to the socket itself.
+    body.isShort = sent < promised && socket.bytesWritten - earlierBytes < head.length + promised && !LEFT_TO_PROXY.test(head);
+  });
+  return body;
+}
+
+exports.watchBody = watchBody;
