@@ -17,7 +17,9 @@ For the third, waiting after every restart was dropped: that was [a stall](membe
 
 A tester of those fixes found two more. Places still moved at the first abandon, so a restart of the live nodes before the other abandons stalled the shard. And they moved while a group had a log and no quorum, so an heir with no copy
 passed for a holder. Places now stay until the group has a leader. The tests are `a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them_across_a_restart` and
-`a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned`.
+`a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned_or_removed`.
+
+A later tester found that `stores remove` still moved those places, so that the abandons which it then advises gave up nothing. It now plans by the same rule, and the last of these tests covers it.
 
 `abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not_pass_for_a_restored_store` had a member down during the abandon, which now waits for it. That member now runs, and cannot save the layout.
 

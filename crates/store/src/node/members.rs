@@ -291,7 +291,17 @@ impl Context {
         });
         next.retention = self.retention_to_record(&layout);
         next.place(&self.space(&layout));
-        // A group with no leader can copy nothing, and its places show whose abandon would give it up.
+        self.keep_stalled_places(&layout, &mut next);
+        let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);
+        if is_new_generation || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
+            tracing::info!(cluster = %next.cluster, members = ?next.members, "the layout has changed");
+            replica.propose(&Note::Layout(next)).await?;
+        }
+        Ok(())
+    }
+
+    /// A group with no leader can copy nothing, and its places show whose abandon would give it up.
+    fn keep_stalled_places(&self, layout: &Layout, next: &mut Layout) {
         // The cluster's ID closes only once a member that is away has lost its places.
         let is_kept = |group| !self.has_log(group) || (layout.cluster.is_closed() && self.view.leader(group).is_none());
         for (nodes, group) in layout.places.iter().zip(0..).filter(|(_, group)| is_kept(*group)) {
@@ -299,12 +309,6 @@ impl Context {
                 next.places[group as usize] = nodes.clone();
             }
         }
-        let is_new_generation = Generation::of(next.version) != Generation::of(layout.version);
-        if is_new_generation || next != (Layout { version: next.version, ..Layout::clone(&layout) }) {
-            tracing::info!(cluster = %next.cluster, members = ?next.members, "the layout has changed");
-            replica.propose(&Note::Layout(next)).await?;
-        }
-        Ok(())
     }
 
     fn advance_naming(&self, layout: &Layout, next: &mut Layout) {
@@ -337,6 +341,7 @@ impl Context {
             }
             return Ok(Err("the other nodes have no room for its replicas: add a node or disk space first".into()));
         }
+        self.keep_stalled_places(&layout, &mut next);
         replica.propose(&Note::Layout(next)).await.map(Ok)
     }
 

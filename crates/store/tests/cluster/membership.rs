@@ -413,7 +413,7 @@ async fn a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them_across_a_
 
 /// An heir that got no copy would pass for one of its holders, and the holders would be forgotten.
 #[tokio::test]
-async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned() {
+async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned_or_removed() {
     let mut cluster = Cluster::start(5, |config| config.rebuild_after = Duration::from_secs(3)).await;
     // Until the cluster's ID is closed, places do move. After its checksum and version, the file has the node's address,
     // the version at which it joined, and the ID.
@@ -441,4 +441,12 @@ async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is
     until("the layout shows it", async || cluster.describe(pair[0]).await["abandoned"] == true).await;
     let now = cluster.places().await.remove(shard);
     assert!(pair.iter().all(|&node| is_in(&now, node)), "{now:?}");
+
+    // The command itself would wait for the shard's quorum.
+    let is_leaving = until("it is leaving", async || cluster.describe(pair[1]).await["standing"] == "leaving");
+    tokio::select! {
+        ended = cluster.admin(Action::Remove { address: cluster.address(pair[1]) }) => drop(ended.unwrap_err()),
+        () = is_leaving => {}
+    }
+    assert_eq!(cluster.places().await.remove(shard), now);
 }
