@@ -85,6 +85,8 @@ pub(super) struct Shared {
 
 #[derive(Default)]
 pub(super) struct State {
+    /// The node whose replica this is.
+    node: Option<u64>,
     /// Durable entries only.
     pub segments: VecDeque<Segment>,
     /// The newest entries, with every one that is not durable yet.
@@ -111,9 +113,12 @@ impl State {
         self.segments.back().map_or(0, Segment::next)
     }
 
+    fn last_durable(&self) -> Option<LogId> {
+        self.segments.back().map(|segment| segment.log_id(segment.next() - 1))
+    }
+
     fn last(&self) -> Option<LogId> {
-        let durable = || self.segments.back().map(|segment| segment.log_id(segment.next() - 1));
-        self.recent.back().map(|(entry, _)| entry.log_id).or_else(durable).max(self.purged)
+        self.recent.back().map(|(entry, _)| entry.log_id).or_else(|| self.last_durable()).max(self.purged)
     }
 
     fn recent_from(&self, index: u64) -> Option<impl Iterator<Item = &Entry>> {
@@ -142,6 +147,13 @@ impl State {
         let mut all = unwritten.filter_map(|(entry, _)| membership_of(entry)).chain(written);
         let found = all.find(|membership| membership.log_id().index() <= Some(index));
         found.filter(|found| found.log_id().index() > self.base.last.index()).unwrap_or(self.base.membership.clone())
+    }
+
+    /// The last durable entry, if this replica wrote it as the leader and only voter. Being durable has then committed it.
+    pub fn committed_alone(&self) -> Option<LogId> {
+        let (node, last) = (self.node?, self.last_durable()?);
+        let leads = self.vote == Some(Vote::new_committed(last.leader_id.term, node)) && last.leader_id.node_id == node;
+        (leads && self.membership_at(last.index).voter_ids().eq([node])).then_some(last)
     }
 
     fn purged_segments(&self) -> usize {
@@ -176,6 +188,7 @@ impl Log {
         let base: Base = small::load(&dir.join("base"))?.unwrap_or_default();
         let mark = writer::load_mark(dir)?;
         let mut state = State {
+            node: holder.map(|holder| holder.node),
             vote: small::load_or_forget(&dir.join("vote"))?,
             parting: small::load_or_forget(&dir.join("parting"))?.unwrap_or_default(),
             purged: base.last,
@@ -265,7 +278,7 @@ impl Log {
         self.shared.state.lock().membership_at(index)
     }
 
-    /// The last entry known to be committed. It is saved within a second, without a sync.
+    /// The last entry known to be committed. It is saved within a second, and synced only by a sole voter.
     pub fn committed(&self) -> Option<LogId> {
         self.shared.state.lock().committed
     }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 
 use super::log::{Base, Limits, Log, ReadError};
 use super::segment;
-use crate::raft::{Command, Entry, founding_entry, log_id, membership_of, node_id};
+use crate::raft::{Command, Entry, Vote, founding_entry, log_id, membership_of, node_id};
 
 fn open(dir: &Path) -> Log {
     Log::open(dir, Limits { bytes: 40_000, age: Duration::MAX }, File::open(dir).unwrap().into()).unwrap()
@@ -168,16 +168,29 @@ async fn only_a_replica_that_has_others_cuts_its_log_at_entries_whose_ids_are_lo
     }
 }
 
-/// The mark is not synced, so after a loss of power it can be half a minute old.
+/// The folder is copied at the instant of the acknowledgement, before the log has been told of any commit. A learner of a
+/// sole voter may have entries that the voter loses.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: damage passes for a torn write")]
-async fn known_issue_a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes() {
-    let dir = tempfile::tempdir().unwrap();
-    let entries = committed_log(dir.path(), &["a".into()]).await;
-    let last = entries.last().map(|entry| entry.log_id);
-    std::fs::remove_file(dir.path().join("committed")).unwrap();
-    zero(dir.path(), 3 * 4096..3 * 4096 + 512);
-    assert!(open_as_a(dir.path()).last() == last, "KNOWN ISSUE: damage passes for a torn write, and cuts the log");
+async fn a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes() {
+    for (nodes, zeroed, last) in [("a", 3, 4), ("a", 7, 4), ("abc", 3, 1), ("b", 3, 1)] {
+        let [dir, crashed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (log, leader) = (open_as_a(dir.path()), node_id(&nodes[..1]));
+        let nodes: Vec<_> = nodes.chars().map(String::from).collect();
+        log.save_vote(Vote::new_committed(1, leader)).await.unwrap();
+        let packs = (1..5).map(|index| Entry { log_id: log_id(1, leader, index), ..entry(1, index, 5000) });
+        let entries: Vec<_> = [founding_entry(log_id(1, leader, 0), &nodes)].into_iter().chain(packs).collect();
+        let (from, to) = (dir.path().to_owned(), crashed.path().to_owned());
+        log.append(entries.clone(), move || {
+            let files = std::fs::read_dir(from).unwrap().flatten();
+            files.for_each(|file| _ = std::fs::copy(file.path(), to.join(file.file_name())).unwrap());
+        });
+        log.close().await;
+        zero(crashed.path(), zeroed * 4096..zeroed * 4096 + 512);
+        let log = open_as_a(crashed.path());
+        assert_eq!(log.last(), Some(entries[last].log_id));
+        assert_eq!(log.committed(), (nodes == ["a"]).then_some(entries[last].log_id));
+        assert!(last == 1 || log.read(3..4).unwrap() == entries[3..4]);
+    }
 }
 
 #[tokio::test]
@@ -229,5 +242,5 @@ fn a_folder_whose_files_take_writes_but_no_sync_is_not_writable() {
 async fn a_lost_vote_is_at_least_for_the_last_entrys_leader() {
     let dir = tempfile::tempdir().unwrap();
     committed_log(dir.path(), &["a".into()]).await;
-    assert_eq!(open(dir.path()).vote(), Some(crate::raft::Vote::new(1, 1)));
+    assert_eq!(open(dir.path()).vote(), Some(Vote::new(1, 1)));
 }

@@ -38,7 +38,7 @@ pub enum Job {
 pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sender<Job>> {
     let (jobs, queue) = mpsc::channel();
     let (dir, failed) = (shared.dir.clone(), shared.failed.clone());
-    let writer = Writer { shared, limits, records: Records::default(), open: None, mark: None };
+    let writer = Writer { shared, limits, records: Records::default(), open: None, mark: None, is_mark_linked: false };
     std::thread::Builder::new().name("log-writer".into()).spawn(move || match writer.run(&queue) {
         Ok(closed) => closed.into_iter().for_each(|done| done()),
         Err(error) => {
@@ -51,7 +51,7 @@ pub(super) fn start(shared: Arc<Shared>, limits: Limits) -> io::Result<mpsc::Sen
 
 /// An entry that was both committed and durable.
 pub fn load_mark(dir: &Path) -> io::Result<Option<LogId>> {
-    // The mark is only a hint, and is rewritten so often that its sector is the likeliest to fail.
+    // A log opens without its mark, which is rewritten so often that its sector is the likeliest to fail.
     let words = match small::load_or_forget::<[[u8; 8]; 3]>(&dir.join("committed")) {
         Err(error) if super::is_device_error(&error) => None,
         words => words?,
@@ -66,6 +66,8 @@ struct Writer {
     /// The last segment, while it takes records.
     open: Option<Open>,
     mark: Option<LogId>,
+    /// The mark's file is durably in the folder.
+    is_mark_linked: bool,
 }
 
 struct Open {
@@ -113,6 +115,7 @@ impl Writer {
                     while !rest.is_empty() {
                         rest = &rest[self.append(rest)?..];
                     }
+                    self.mark_sole_copy();
                     waiting.into_iter().for_each(|done| done());
                 }
                 Ok(Job::Vote(vote, done)) => {
@@ -232,14 +235,32 @@ impl Writer {
         }
     }
 
-    /// Overwrites the mark in place without a sync: an old or lost mark only makes the next start slower.
-    fn save_mark(&mut self, mark: Option<LogId>) -> io::Result<()> {
-        if let Some(LogId { leader_id, index }) = mark.filter(|_| mark != self.mark) {
-            let bytes = small::encode(&[leader_id.term, leader_id.node_id, index].map(u64::to_le_bytes));
-            let path = self.shared.dir.join("committed");
-            OpenOptions::new().write(true).create(true).truncate(false).open(path)?.write_all_at(&bytes, 0)?;
-            self.mark = mark;
+    /// A bad record after the mark passes for a torn write, and ends the log. A sole voter could get the rest from nobody,
+    /// so its mark is durable before its entries are acknowledged. If that fails, the entries are still on the disk.
+    fn mark_sole_copy(&mut self) {
+        let mark = self.shared.state.lock().committed_alone();
+        if let Err(error) = self.save_mark(mark).and_then(|file| file.map_or(Ok(()), |file| self.sync_mark(&file))) {
+            throttled!(error, dir = %self.shared.dir.display(), %error, "cannot mark the end of the log");
+        }
+    }
+
+    fn sync_mark(&mut self, file: &File) -> io::Result<()> {
+        file.sync_data()?;
+        if !self.is_mark_linked {
+            super::sync_parent(&self.shared.dir.join("committed"))?;
+            self.is_mark_linked = true;
         }
         Ok(())
+    }
+
+    /// Overwrites the mark in place, without a sync, if it has moved on. It then gives the file.
+    fn save_mark(&mut self, mark: Option<LogId>) -> io::Result<Option<File>> {
+        let Some(LogId { leader_id, index }) = mark.filter(|_| mark > self.mark) else { return Ok(None) };
+        let bytes = small::encode(&[leader_id.term, leader_id.node_id, index].map(u64::to_le_bytes));
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).open(self.shared.dir.join("committed"))?;
+        file.write_all_at(&bytes, 0)?;
+        self.mark = mark;
+        Ok(Some(file))
     }
 }

@@ -76,6 +76,25 @@ async fn a_lone_node_loses_only_the_record_whose_header_is_gone_says_so_and_stil
 }
 
 #[tokio::test]
+async fn a_lone_node_that_crashes_at_once_does_not_take_an_acknowledged_record_for_a_torn_one() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let [victim, last] = [(); 2].map(|()| TraceId(rand::random()));
+    for trace in [victim, last] {
+        let seal = Seal { trace, ..writer.seal() };
+        writer.stored.extend((trace == last).then(|| (trace, seal.attempt.ticket.0.to_string())));
+        assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    }
+    cluster.crash(0).await;
+    let (log, offset) = record_with(&cluster, 0, 0, &victim.0).unwrap();
+    zero(&log, offset, 512);
+    std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.check(&[0], &writer.stored).await;
+    assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
 async fn a_lone_node_waits_for_a_segment_that_it_cannot_read() {
     let (mut cluster, writer) = six_packs(1).await;
     // A start closes the segment, so the next one reads it only to replay it.
