@@ -32,5 +32,15 @@ and the late span has those attributes: `a_hidden_path_does_not_leave_in_the_nam
 
 That tester also showed that an alias inside a visible route gave its value away, and that a path leaked from its first space on: `a_visible_route_stays_whole_and_a_hidden_path_goes_with_its_spaces`.
 
-**Still open.** A span's name that repeats another span's value is not searched for it. A visit that is running or has crashed has a name and no attributes, so only a path or a URL can be told in it. Making an alias of every such name would hide the operation
-of every crash and hang on a host with any rule, which changes the cause. See `known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`.
+A tester of the clients found `GET /users/lovelace` beside a hidden `http.target` of `/users/lovelace?tab=1`, since WSGI names a span by the decoded path, and values were looked for whole. A hidden URL's path is now looked for too,
+and a span with a hidden path has none in its name but its route: `a_hidden_path_does_not_leave_in_another_form`.
+
+**Unfinished visits.** A visit that is running or has crashed has a name and no attributes. Making an alias of every such name would hide the operation of every crash and hang. So the agent learns which names
+ended with nothing hidden in them, and only those leave. With redaction on it decodes each visit's top span for that. An operation that has not yet ended once under this agent, or that is renamed before it ends, is an alias in a crash or a hang.
+Tests: `a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`, `an_unfinished_visit_keeps_a_name_that_a_finished_one_has_shown_to_be_plain`.
+
+**Other spans.** A pin now reads its records for their hidden values before it sends them, and keeps the hashes. With redaction on, a flagged trace's newest 512 KiB are decoded twice. A set for the whole host was ruled out, since it would
+decode every span of every request. Test: `a_redacted_value_does_not_leave_in_another_span_of_its_trace`.
+
+**Still open, with no fix.** An agent cannot hide a value that it has not seen, and a value must not go to another host to be looked for. Holding a running trace back until its last span would lose hangs.
+See `known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to_end`.

@@ -45,7 +45,7 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Adds one record of the piece. `source` is read only for a Begin or a Span.
+    /// Adds one record of the piece. `source` is read only for a Begin or a Span, and `redactor` only for a Span.
     pub fn add(&mut self, record: &Record<'_>, source: &Source, redactor: &Redactor) {
         let header = record.header;
         match record.body {
@@ -56,13 +56,7 @@ impl Builder {
                 let is_consumer = header.flags & flag::ENTRY != 0 && !trail.is_empty();
                 let kind = if is_consumer { CONSUMER } else { 0 };
                 let head = SpanHead { parent: parent_span, start_unix_ns, ..SpanHead::default() };
-                self.add_node(
-                    header.flags | flag::TOP,
-                    &head,
-                    Outline::new(&redactor.bare_name(operation), Some(kind)),
-                    source,
-                    None,
-                );
+                self.add_node(header.flags | flag::TOP, &head, Outline::new(operation, Some(kind)), source, None);
             }
             Body::Span(span) => {
                 self.has_loose_spans |= header.visit == LOOSE_VISIT;

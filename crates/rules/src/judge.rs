@@ -1,5 +1,6 @@
 //! The agent's side: which spans fire a trigger, and the durations that it reports.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
 
 use crate::file::BuiltIn;
 use crate::operations::{self, Map, Operations};
+use crate::plain_names::PlainNames;
 use crate::{Redactor, Rules, bucket, failure, failure_label, has_failed, routine};
 
 const MAX_OPERATIONS: usize = 2048;
@@ -35,8 +37,8 @@ const REQUEST: u8 = flag::ENTRY | flag::TOP;
 pub struct Judge {
     rules: Rules,
     version: u32,
-    /// By record flags: whether such a span needs a closer look.
-    wanted: [bool; 256],
+    /// By record flags: whether such a span can fire.
+    may_fire: [bool; 256],
     operations: Operations<Operation>,
     has_samples: bool,
     /// How many requests found no room for their operation.
@@ -46,6 +48,7 @@ pub struct Judge {
     /// The labels and names of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
     labels: BTreeMap<(TraceId, u64), (Text, Text)>,
     labels_made: u64,
+    plain_names: PlainNames,
 }
 
 #[derive(Debug, Default)]
@@ -86,13 +89,14 @@ impl Default for Judge {
         let mut judge = Self {
             rules: Rules::default(),
             version: 0,
-            wanted: [false; 256],
+            may_fire: [false; 256],
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
             has_samples: false,
             unjudged: 0,
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
             labels_made: 0,
+            plain_names: PlainNames::default(),
         };
         judge.set_rules(Rules::default());
         judge
@@ -107,12 +111,13 @@ impl Judge {
             self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
         }
         if rules.redact != self.rules.redact {
+            self.plain_names = PlainNames::default();
             for (_, _, operation) in self.operations.iter_mut() {
                 operation.latest.clear();
                 operation.unreported.clear();
             }
         }
-        self.wanted = std::array::from_fn(|flags| {
+        self.may_fire = std::array::from_fn(|flags| {
             let flags = flags as u8;
             flags & flag::AUTOMATIC != 0
                 && (flags & REQUEST == REQUEST || rules.iter().any(|rule| rule.applies_to(flags)))
@@ -133,7 +138,12 @@ impl Judge {
     /// False where [`Self::span`] would do nothing with a span record that has these flags.
     #[inline]
     pub fn wants(&self, flags: u8) -> bool {
-        self.wanted[usize::from(flags)]
+        self.may_fire[usize::from(flags)] || flags & flag::TOP != 0 && !self.rules.redact.is_empty()
+    }
+
+    /// A visit's name as it may leave the host without its span. `redactor` is this judge's, or a trace's copy of it.
+    pub fn bare_name<'a>(&self, name: &'a [u8], redactor: &Redactor) -> Cow<'a, [u8]> {
+        redactor.bare_name(name, self.plain_names.contains(name))
     }
 
     /// Whether a request that stays open for half the horizon should fire.
@@ -153,7 +163,7 @@ impl Judge {
         let is_hidden = if is_spans { !redactor.is_empty() } else { redactor.hides_messages() };
         let (error, operation) = label.unwrap_or_else(|| {
             let error = failure_label(if is_hidden { b"" } else { cause.error.as_bytes() });
-            (error, operations::name(&redactor.bare_name(cause.operation.as_bytes())))
+            (error, operations::name(&self.bare_name(cause.operation.as_bytes(), redactor)))
         });
         Some(Cause { error, operation, service: redactor.service(&cause.service).into_owned(), ..cause.clone() })
     }
@@ -170,10 +180,13 @@ impl Judge {
 
     /// Looks at one span record, and returns the trigger of the highest class that it fires.
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
-        if !self.wants(header.flags) {
+        let head = LazyCell::new(|| SpanHead::scan(span));
+        if header.flags & flag::TOP != 0 && !self.rules.redact.is_empty() {
+            self.plain_names.note(head.name, *self.rules.redact.name(head.name, span) == *head.name);
+        }
+        if !self.may_fire[usize::from(header.flags)] {
             return None;
         }
-        let head = LazyCell::new(|| SpanHead::scan(span));
         let is_request = header.flags & REQUEST == REQUEST;
         let passed_ns = is_request.then(|| self.time_request(span, source, now_ms)).flatten();
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));

@@ -8,14 +8,17 @@ mod bucket;
 mod callee;
 mod failure;
 mod file;
+mod hidden_values;
 mod judge;
 mod links;
 mod merger;
 mod names;
 mod operations;
 mod pattern;
+mod plain_names;
 mod redact;
 mod routine;
+mod url_path;
 
 pub use callee::Callee;
 pub use failure::{failure, failure_label, has_failed, is_status_key};

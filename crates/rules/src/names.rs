@@ -75,6 +75,16 @@ impl<'a> Secrets<'a> {
     }
 }
 
+/// All of a name that may be private: what follows its HTTP method, if it has one.
+pub fn after_method(name: &[u8]) -> &[u8] {
+    let first = name.split(|&byte| byte == b' ').next().unwrap_or_default();
+    if is_method(first) { name.get(first.len() + 1..).unwrap_or_default() } else { name }
+}
+
+fn is_method(word: &[u8]) -> bool {
+    METHODS.iter().any(|method| method.as_bytes() == word)
+}
+
 fn owned(bytes: Cow<'_, [u8]>) -> Option<Vec<u8>> {
     if let Cow::Owned(bytes) = bytes { Some(bytes) } else { None }
 }
@@ -88,7 +98,7 @@ fn without<'a>(
 ) -> Cow<'a, [u8]> {
     let route = route.and_then(|route| memchr::memmem::find(name, route).map(|start| start..start + route.len()));
     let mut is_hidden = Vec::new();
-    for value in values.iter().filter(|value| !METHODS.iter().any(|method| method.as_bytes() == value.as_ref())) {
+    for value in values.iter().filter(|value| !is_method(value)) {
         for start in memchr::memmem::find_iter(name, value) {
             let end = start + value.len();
             if route.as_ref().is_some_and(|route| route.start <= start && end <= route.end) {
@@ -113,7 +123,7 @@ fn without<'a>(
 }
 
 /// Whether this place is neither inside a number nor inside a word, where a capital begins a new one.
-fn is_boundary(name: &[u8], place: usize) -> bool {
+pub fn is_boundary(name: &[u8], place: usize) -> bool {
     let Some((before, after)) = place.checked_sub(1).and_then(|last| name.get(last).zip(name.get(place))) else {
         return true;
     };

@@ -1,6 +1,7 @@
 //! Keeps the values of named attributes on their host: in spans and sources, and wherever Backtrail repeats them.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_model::identity::REDACTED;
@@ -12,16 +13,18 @@ use serde::Deserialize;
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
 use crate::failure::{STATUS_ERROR, has_failed};
-use crate::names::Secrets;
+use crate::hidden_values::HiddenValues;
+use crate::names::{self, Secrets};
 use crate::pattern::Pattern;
 use crate::routine::KIND_INTERNAL;
+use crate::url_path;
 
 /// Values nested deeper than this many messages are not searched, so they are hidden.
 const MAX_DEPTH: u32 = 64;
 /// So are the members of a map whose dotted path is longer than this.
 const MAX_PATH_LEN: usize = 1024;
 /// A shorter value, such as `1`, is in a name or a status message by chance.
-const SHORTEST_REPEATED: usize = 3;
+pub(crate) const SHORTEST_REPEATED: usize = 3;
 /// A name or a status message is hidden if searching it for the span's hidden values would compare more bytes than this.
 pub(crate) const MOST_COMPARED: usize = 1 << 22;
 /// OpenTelemetry's name for the status message, and the attribute that its SDKs copy there.
@@ -43,6 +46,8 @@ pub struct Redactor {
     /// Makes the aliases of hidden names.
     pub(crate) cluster_key: ClusterKey,
     pub(crate) hides_service: bool,
+    /// From [`Redactor::learn`].
+    others: Option<Arc<HiddenValues>>,
 }
 
 impl From<Vec<String>> for Redactor {
@@ -117,19 +122,40 @@ impl Redactor {
         search.secrets(span).conceal(name)
     }
 
-    /// A name as it may leave the host without its span, whose values are not known. Only a path or a URL can be told in it.
-    pub fn bare_name<'a>(&self, name: &'a [u8]) -> Cow<'a, [u8]> {
-        Secrets::new(Vec::from_iter(self.hidden_path(name).map(Cow::Borrowed)), None, Some(self.cluster_key))
-            .conceal(name)
+    /// Hides this span's hidden values in the names and status messages of other spans too. It is for one trace's copy of the redactor.
+    pub fn learn(&mut self, span: &[u8]) {
+        let mut search = Search::new(self, "");
+        search.rewrite(span, Message::Span, 0);
+        let texts = Vec::from_iter(search.hidden_texts().into_iter().map(Cow::into_owned));
+        texts.iter().for_each(|text| Arc::make_mut(self.others.get_or_insert_default()).insert(text));
     }
 
+    /// The values from [`Redactor::learn`] that the text repeats.
+    fn others_in<'a>(&self, text: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.others.iter().flat_map(move |others| others.repeated_in(text))
+    }
+
+    /// A name as it may leave the host without its span, whose values are not known. Unless another span has shown that it `is_plain`, only
+    /// its HTTP method stays.
+    pub(crate) fn bare_name<'a>(&self, name: &'a [u8], is_plain: bool) -> Cow<'a, [u8]> {
+        let private = names::after_method(name);
+        if !(is_plain || self.is_empty() || private.is_empty()) {
+            let alias = self.cluster_key.conceal(private);
+            return [&name[..name.len() - private.len()], alias.as_bytes()].concat().into();
+        }
+        let values = self.hidden_path(name, false).into_iter().chain(self.others_in(name));
+        Secrets::new(values.map(Cow::Borrowed).collect(), None, Some(self.cluster_key)).conceal(name)
+    }
+
+    /// The path or URL in a name, if the rules hide such things or the name's span `has_hidden_path`.
+    ///
     /// A decoded path may have spaces, so it runs to the end of the name.
-    fn hidden_path<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
+    fn hidden_path<'a>(&self, name: &'a [u8], has_hidden_path: bool) -> Option<&'a [u8]> {
         let mut start = 0;
         for word in name.split(|&byte| byte == b' ') {
             let is_hidden = match word {
-                [b'/', _, ..] => self.hides_any(&PATH_KEYS),
-                _ => memchr::memmem::find(word, b"://").is_some() && self.hides_any(&URL_KEYS),
+                [b'/', _, ..] => has_hidden_path || self.hides_any(&PATH_KEYS),
+                _ => memchr::memmem::find(word, b"://").is_some() && (has_hidden_path || self.hides_any(&URL_KEYS)),
             };
             if is_hidden {
                 let rest = &name[start..];
@@ -138,6 +164,11 @@ impl Redactor {
             start += word.len() + 1;
         }
         None
+    }
+
+    fn has_hidden_path(&self, span: &[u8]) -> bool {
+        let has = |key: &&&str| attribute::find(span, field::SPAN_ATTRIBUTES, key).is_some();
+        PATH_KEYS.iter().chain(URL_KEYS.iter()).filter(|key| self.hides(key.as_bytes())).any(|key| has(&key))
     }
 
     /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
@@ -289,7 +320,7 @@ impl<'a> Search<'a> {
         (copied > 0 || start < bytes.len()).then(|| [&out, &bytes[copied..start]].concat())
     }
 
-    /// The text of each hidden value, and of everything in one, unless it is short.
+    /// The text of each hidden value, of everything in one, and of a URL's path, unless it is short.
     fn hidden_texts(&self) -> Vec<Cow<'a, [u8]>> {
         let (mut unread, mut texts) = (self.hidden.clone(), Vec::new());
         while let Some(value) = unread.pop() {
@@ -297,7 +328,9 @@ impl<'a> Search<'a> {
                 |number| attribute::repeated(value, number).flat_map(|all| attribute::repeated(all, field::ITEMS));
             unread.extend(items(field::ARRAY));
             unread.extend(items(field::MAP).flat_map(|pair| attribute::repeated(pair, field::VALUE)));
-            texts.extend(Some(attribute::text(value)).filter(|text| text.len() >= SHORTEST_REPEATED));
+            let text = attribute::text(value);
+            let paths = url_path::forms(&text).into_iter().map(Cow::Owned);
+            texts.extend(paths.chain([text]).filter(|text| text.len() >= SHORTEST_REPEATED));
         }
         texts
     }
@@ -306,18 +339,34 @@ impl<'a> Search<'a> {
         let texts = self.hidden_texts();
         texts.len().saturating_mul(message.len()) > MOST_COMPARED
             || texts.iter().any(|text| memchr::memmem::find(message, text).is_some())
+            || self.redactor.others_in(message).next().is_some()
     }
 
     /// What the names in `span` must not repeat. A route that leaves anyway is no secret.
     ///
-    /// An internal span is often named after its request, as ASGI's `http send` is, and lacks that one's attributes.
+    /// An internal span is often named after its request, as ASGI's `http send` is, and lacks that one's attributes. A
+    /// request's own name may have its path in another form than its attributes: decoded, or without its prefix.
     fn secrets(&self, span: &'a [u8]) -> Secrets<'a> {
         let (mut values, head) = (self.hidden_texts(), SpanHead::scan(span));
-        if head.kind <= KIND_INTERNAL {
-            values.extend(self.redactor.hidden_path(head.name).map(Cow::Borrowed));
+        let route = || {
+            let is_visible = !self.redactor.hides(ROUTE.as_bytes());
+            attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).filter(|_| is_visible).map(attribute::text)
+        };
+        let has_hidden_path = !self.hidden.is_empty() && self.redactor.has_hidden_path(span);
+        if head.kind <= KIND_INTERNAL || has_hidden_path {
+            let is_route =
+                |path: &&[u8]| route().is_some_and(|route| path.split(|&byte| byte == b' ').next() == Some(&route));
+            values.extend(
+                self.redactor.hidden_path(head.name, has_hidden_path).filter(|path| !is_route(path)).map(Cow::Borrowed),
+            );
         }
-        let route = (!values.is_empty() && !self.redactor.hides(ROUTE.as_bytes()))
-            .then(|| attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).map(attribute::text));
-        Secrets::new(values, route.flatten(), (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
+        if self.redactor.others.is_some() {
+            let events = attribute::repeated(span, field::SPAN_EVENTS);
+            let names = events.flat_map(|event| attribute::repeated(event, field::EVENT_NAME)).chain([head.name]);
+            let repeated = BTreeSet::from_iter(names.flat_map(|name| self.redactor.others_in(name)));
+            values.extend(repeated.into_iter().map(Cow::Borrowed));
+        }
+        let route = if values.is_empty() { None } else { route() };
+        Secrets::new(values, route, (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
     }
 }

@@ -10,6 +10,7 @@ mod links;
 mod offers;
 mod open_visits;
 mod pin;
+mod pin_redactor;
 mod pins;
 mod related;
 mod renewal;

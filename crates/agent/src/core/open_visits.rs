@@ -223,7 +223,7 @@ impl Agent {
                             survey.service = held.source.service.chars().take(128).collect();
                             let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
                             survey.operation = cut(operation);
-                            survey.shown_operation = cut(&self.judge.redactor().bare_name(operation));
+                            survey.shown_operation = cut(&self.judge.bare_name(operation, self.judge.redactor()));
                         }
                     }
                     Body::End { .. } => survey.has_end = true,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Now;
+use super::pin_redactor::PinRedactor;
 use super::related::Linked;
 use super::watch::LateLoss;
 use crate::pool::Pool;
@@ -143,6 +144,7 @@ pub struct Pin {
     pub began_at_ms: Option<u64>,
     pub pending: Vec<Pending>,
     pub linked: Linked,
+    pub redactor: Option<Box<PinRedactor>>,
     /// From the last `Ask`, until a release.
     pub asked: Option<Trigger>,
     /// When the first of those asks came, or else when the pin was restored.
@@ -202,6 +204,7 @@ impl Pin {
             began_at_ms: None,
             pending: Vec::new(),
             linked: Linked::default(),
+            redactor: None,
             asked: None,
             asked_ms: now_ms,
             subscriptions: SmallVec::new(),

@@ -108,12 +108,15 @@ impl Agent {
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
+        let learnt =
+            if has_records { pin.learn_hidden_values(&self.judge, &self.templates, &mut self.pool) } else { 0 };
+        let subscription = &mut pin.subscriptions[place];
         let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
         let is_same_stream = [pin.stored.0, subscription.rules] == [self.judge.version(); 2];
         let (stored, mut is_repeat) = (if is_same_stream { pin.stored.1 } else { Place::default() }, false);
         if has_records {
             piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
-            let redactor = self.judge.redactor();
+            let redactor = pin.redactor.as_ref().map_or(self.judge.redactor(), |own| &own.redactor);
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
                 newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));
@@ -133,8 +136,9 @@ impl Agent {
                     let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
                     let before = (piece.records.len(), piece.templates.len());
                     // A record is evicted with its source.
-                    let appended = (!matches!(source, Some(None)))
-                        .then(|| append_outbound(&self.templates, redactor, (record, bytes), &mut piece));
+                    let appended = (!matches!(source, Some(None))).then(|| {
+                        append_outbound(&self.templates, (&self.judge, redactor), (record, bytes), &mut piece)
+                    });
                     let Some(added) = appended.flatten() else {
                         (pin.evicted, subscription.offset) = (true, offset);
                         continue;
@@ -184,7 +188,7 @@ impl Agent {
             pin.read_up(&mut self.pool, self.now);
         }
         let began_at_ms = pin.began_at_ms;
-        let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size);
+        let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size + learnt);
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
         self.reports.sent_bytes += size as u64;

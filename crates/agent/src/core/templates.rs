@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
-use backtrail_rules::Redactor;
+use backtrail_rules::{Judge, Redactor};
 use backtrail_span::{FIXED_LEN, Learner, Template};
 use backtrail_wire::link::Piece;
 
@@ -77,13 +77,18 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
 #[inline]
 pub fn append_outbound(
     templates: &Learner,
-    redactor: &Redactor,
+    (judge, redactor): (&Judge, &Redactor),
     (record, bytes): (Record<'_>, &[u8]),
     piece: &mut Piece,
 ) -> Option<usize> {
     let start = piece.records.len();
     let Body::Templated { template, values } = record.body else {
         append_redacted(redactor, bytes, piece);
+        if let Body::Begin { operation, .. } = record.body
+            && !redactor.is_empty()
+        {
+            piece.originals.rename_begin(start, judge.bare_name(operation, redactor).into_owned());
+        }
         return Some(piece.records.len() - start);
     };
     let template = templates.get(template).filter(|_| values.len() >= FIXED_LEN)?;
@@ -109,8 +114,6 @@ fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> boo
     let is_changed = !redactor.is_empty() && piece.records[start..] != *record;
     if is_changed && record[3] == kind::SPAN {
         piece.originals.keep(start, &record[HEADER_LEN..], redactor);
-    } else if !redactor.is_empty() && record[3] == kind::BEGIN {
-        piece.originals.keep_begin(start, redactor);
     }
     is_changed
 }

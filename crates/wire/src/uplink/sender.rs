@@ -13,6 +13,7 @@ use backtrail_span::{Definer, Template, group, timing};
 use foldhash::HashMap;
 
 use super::gather::Gatherer;
+use super::originals::Original;
 use super::{Group, Label, MOST_TEMPLATE_BYTES, Parcel, Received};
 use crate::frame::{Batch, Codec};
 use crate::link::{Piece, ToCoordinator};
@@ -159,14 +160,18 @@ impl Sender {
                 }
                 _ => {}
             }
-            match original {
-                Some((span, redactor)) => {
-                    self.gatherer.add(&record, (bytes[3], body), source.identifier);
-                    let body = span.as_deref().map_or(record.body, Body::Span);
-                    self.digests.add(&Record { header: *header, body }, &source.source, redactor);
-                }
-                None => self.read(&record, (bytes[3], body), source),
+            let Some(original) = original else {
+                self.read(&record, (bytes[3], body), source);
+                continue;
+            };
+            self.gatherer.add(&record, (bytes[3], body), source.identifier);
+            let (mut body, mut redactor) = (record.body, &self.no_redaction);
+            match (original, &mut body) {
+                (Original::Span(span, its_redactor), _) => (body, redactor) = (Body::Span(span), its_redactor),
+                (Original::Name(name), Body::Begin { operation, .. }) => *operation = name,
+                (Original::Name(_), _) => {}
             }
+            self.digests.add(&Record { header: *header, body }, &source.source, redactor);
         }
         shared.sources = sources;
         self.finish(piece, batch);

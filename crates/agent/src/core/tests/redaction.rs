@@ -99,9 +99,9 @@ fn a_trigger_of_the_rust_sdk_takes_its_label_from_its_span() {
 }
 
 /// Whether the marker leaves under this rule, from a visit with this name. With `attributes` its span has ended.
-fn leaves_in_a_name(rule: &str, name: &[u8], attributes: Option<&[u8]>, flags: u8) -> bool {
+fn leaves_in_a_name(rule: Option<&str>, name: &[u8], attributes: Option<&[u8]>, flags: u8) -> bool {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.agent.set_rules(Rules::parse(&format!("redact = [{rule:?}]")).unwrap());
+    rig.agent.set_rules(Rules::parse(&format!("redact = {:?}", rule.as_slice())).unwrap());
     let begin = Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation: name };
     let mut records = record(1, 1, flag::AUTOMATIC | flag::ENTRY, begin);
     if let Some(attributes) = attributes {
@@ -134,7 +134,9 @@ fn a_redacted_value_does_not_leave_in_a_name() {
         ("url.path", &name, None, 0),
         ("url.full", &[b"GET http://rates/", MARKER].concat(), None, 0),
     ] {
-        assert_eq!(["other", key].map(|rule| leaves_in_a_name(rule, name, attributes, flags)), [true, false], "{key}");
+        let controls = [None, attributes.and(Some("other"))];
+        assert!(controls.into_iter().all(|rule| leaves_in_a_name(rule, name, attributes, flags)), "{key}");
+        assert!(!leaves_in_a_name(Some(key), name, attributes, flags), "{key}");
     }
 }
 
@@ -164,9 +166,68 @@ fn a_span_is_the_same_one_whether_or_not_its_names_are_redacted() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: an unfinished span's name")]
-fn known_issue_a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span() {
-    assert!(!leaves_in_a_name("user.name", MARKER, None, 0), "KNOWN ISSUE: an unfinished span's name is not searched");
+fn a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span() {
+    assert!(!leaves_in_a_name(Some("user.name"), MARKER, None, 0));
+}
+
+fn hiding_user_names() -> (Rig, Vec<u8>) {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.set_rules(Rules::parse("redact = ['user.name']").unwrap());
+    (rig, pair(&[9], "user.name", &wrap(&[1], MARKER)))
+}
+
+fn has_marker(rig: &mut Rig) -> bool {
+    traffic(rig).windows(MARKER.len()).any(|bytes| bytes == MARKER)
+}
+
+#[test]
+fn an_unfinished_visit_keeps_a_name_that_a_finished_one_has_shown_to_be_plain() {
+    let (mut rig, user) = hiding_user_names();
+    let names = [b"GET /quote".to_vec(), [b"GET /", MARKER].concat(), b"GET".to_vec()];
+    for name in &names[..2] {
+        rig.record(&[record(9, 1, flag::TOP, Body::Span(&[wrap(&[5], name), user.clone()].concat()))]);
+    }
+    for (trace, operation) in (1..).zip(&names) {
+        let begin = Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation };
+        rig.record(&[record(trace, 1, flag::AUTOMATIC, begin)]);
+    }
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    let operation = |(_, offer): (usize, Offer)| match offer.reason {
+        OfferReason::Fired { cause, .. } => cause.operation.split('~').next().map(String::from),
+        _ => None,
+    };
+    let mut operations = Vec::from_iter(rig.offers().into_iter().filter_map(operation));
+    operations.sort();
+    assert_eq!(operations, ["GET", "GET /quote", "GET redacted"]);
+}
+
+#[test]
+fn a_redacted_value_does_not_leave_in_another_span_of_its_trace() {
+    let text = [b"mail to ", MARKER].concat();
+    let repeats =
+        [wrap(&[5], &text), wrap(&[11, 2], &text), failed_span(&[], &text), failed_span(&wrap(&[5], &text), b"")];
+    for (repeat, is_hidden) in repeats.iter().flat_map(|repeat| [(repeat, true), (repeat, false)]) {
+        let (mut rig, user) = hiding_user_names();
+        let parent = if is_hidden { &user[..] } else { b"" };
+        rig.record(&[record(1, 1, 0, Body::Span(repeat))]);
+        rig.wait(2_000);
+        rig.record(&[record(1, 1, flag::TOP, Body::Span(parent))]);
+        rig.ask(0, 1, Class::Error);
+        assert_eq!(has_marker(&mut rig), !is_hidden);
+        rig.record(&[record(1, 2, 0, Body::Span(repeat))]);
+        rig.wait(100);
+        assert_eq!(has_marker(&mut rig), !is_hidden, "in a later piece");
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a span that leaves")]
+fn known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to_end() {
+    let (mut rig, user) = hiding_user_names();
+    rig.record(&[record(1, 1, 0, Body::Span(&wrap(&[5], MARKER)))]);
+    rig.ask(0, 1, Class::Error);
+    rig.record(&[record(1, 1, flag::TOP, Body::Span(&user))]);
+    assert!(!has_marker(&mut rig), "KNOWN ISSUE: a span that leaves before a value is known can repeat it");
 }
 
 #[test]
@@ -186,6 +247,30 @@ fn a_visible_route_stays_whole_and_a_hidden_path_goes_with_its_spaces() {
     let attributes = [("role", "admin"), ("http.route", "/admin/users")];
     let span = attributes.map(|(key, value)| pair(&[9], key, &wrap(&[1], value.as_bytes()))).concat();
     assert_eq!(*redactor.name(b"GET /admin/users", &span), *b"GET /admin/users");
-    let name = String::from_utf8(redactor.bare_name(b"GET /users/Ada Lovelace http send").into()).unwrap();
+    let name = b"GET /users/Ada Lovelace http send";
+    let name = String::from_utf8(redactor.name(name, &wrap(&[5], name)).into()).unwrap();
     assert!(name.ends_with(" http send") && name.split(' ').count() == 4, "{name}");
+}
+
+#[test]
+fn a_hidden_path_does_not_leave_in_another_form() {
+    let text = |key, value: &str| pair(&[9], key, &wrap(&[1], value.as_bytes()));
+    let leaves = |key: &str, span: &[u8], part: &str| {
+        let mut out = Vec::new();
+        backtrail_rules::Redactor::from(vec![key.into()]).records(&record(1, 1, 0, Body::Span(span)), &mut out);
+        out.windows(part.len()).any(|bytes| bytes == part.as_bytes())
+    };
+    for (key, value, name, message) in [
+        ("http.target", "/users/ada?tab=1", "GET /users/ada", ""),
+        ("http.target", "/users/%61da", "GET /users/ada", ""),
+        ("http.target", "/shop/users/ada", "GET /users/ada", ""),
+        ("url.full", "https://shop/users/ada#top", "GET /users/ada", ""),
+        ("url.full", "https://shop/users/%61da?tab=%", "GET", "no page at /users/ada"),
+    ] {
+        let span = failed_span(&[wrap(&[5], name.as_bytes()), text(key, value)].concat(), message.as_bytes());
+        assert!(!leaves(key, &span, "ada"), "{value}");
+    }
+    let routed =
+        [wrap(&[5], b"GET /users/{id} page"), text("http.route", "/users/{id}"), text("http.target", "/users/ada?a")];
+    assert!(leaves("http.target", &failed_span(&routed.concat(), b""), "GET /users/{id} page"));
 }

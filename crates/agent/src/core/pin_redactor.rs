@@ -1,0 +1,46 @@
+//! A pin's own copy of the redactor, which has learnt the values that the trace's spans hide.
+
+use backtrail_rules::{Judge, Redactor};
+use backtrail_span::Learner;
+
+use super::pin::Pin;
+use super::templates::span_of;
+use crate::pool::Pool;
+
+/// Of the records that have come since the last reading, about this many bytes are read, so that a giant trace is not held up.
+/// They are the newest, since a span ends after its children.
+const MOST_READ_BYTES: usize = 512 << 10;
+
+#[derive(Debug)]
+pub struct PinRedactor {
+    pub redactor: Redactor,
+    /// The versions of the rules and of the pin at the last reading.
+    rules: u32,
+    version: u64,
+    /// Only the last part can grow, so the others are read once.
+    parts_read: usize,
+}
+
+impl Pin {
+    /// Brings the pin's redactor up to date, if anything is redacted. Returns the bytes that it read.
+    pub fn learn_hidden_values(&mut self, judge: &Judge, templates: &Learner, pool: &mut Pool) -> usize {
+        self.redactor.take_if(|own| own.rules != judge.version());
+        if judge.redactor().is_empty() || self.redactor.as_ref().is_some_and(|own| own.version == self.version) {
+            return 0;
+        }
+        let new =
+            || PinRedactor { redactor: judge.redactor().clone(), rules: judge.version(), version: 0, parts_read: 0 };
+        let (own, mut read) = (self.redactor.get_or_insert_with(|| Box::new(new())), 0);
+        for extent in self.parts[own.parts_read..].iter().rev().filter_map(|part| part.extent) {
+            if read >= MOST_READ_BYTES {
+                break;
+            }
+            for (record, bytes) in pool.log.read(&pool.memory, extent, self.trace) {
+                read += bytes.len();
+                span_of(templates, record.body).into_iter().for_each(|span| own.redactor.learn(&span));
+            }
+        }
+        (own.version, own.parts_read) = (self.version, self.parts.len().saturating_sub(1));
+        read
+    }
+}
