@@ -10,7 +10,9 @@ counts in the stored records that the host has shed. Spans from an evicting host
 
 **Tests.** `a_running_visit_that_has_shed_stored_spans_still_gets_revisions_with_its_new_ones`, and the agent's test of repeats.
 
-**What is left.** An agent that restarts, or has shed every stored record, sends no repeats. Its spans are then stored, but `span_count` stays too low:
-`known_issue_a_visit_that_has_shed_spans_is_counted_right_after_its_agent_restarts`.
-The count needs to know which records of the stream are stored. Spans of a visit have no identity in a proof, to keep it small, and a restart rebuilds a pin's parts, so the saved place would mean nothing.
-Saving a place that survives both a restart and the carrying of blocks would do. That changes the pool's format, and was not tried.
+**The count was still too low** after a restart of the agent, a change of its rules, or once every stored record was shed, since the host then sent no repeats. A restart finds a pin's parts in another order, so the journal now
+names the last stored part by its time and its first record. A place no longer depends on the rules, and a stream with nothing to repeat begins with an empty repeat. Tests:
+`a_job_that_has_outgrown_its_pin_tells_stored_records_from_new_ones_after_a_restart`, the one after it, and `a_running_visit_that_has_shed_all_its_stored_spans_is_counted_right`.
+
+**What is left.** A host that misses a release does not know how far it is stored: `known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release`.
+Every span is stored. An exact count would need each revision to keep each host's place, or an identity for each span, and proofs have neither, to stay small.

@@ -182,7 +182,8 @@ pub struct Piece {
     pub evicted_as_stored: bool,
     /// The host knows that the store has a revision of the trace.
     pub is_stored: bool,
-    /// All its records were in an earlier stream of the same pin, and an [`Outcome::Stored`] took them.
+    /// All its records were in an earlier stream of the same pin, and an [`Outcome::Stored`] took them. If it has none, the host
+    /// has evicted all of those.
     pub is_repeat: bool,
 }
 

@@ -4,6 +4,7 @@
 //! [`Agent::advance`], and sends what [`Agent::output`] then holds. It calls `advance` again by [`Agent::deadline_ms`].
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
+mod bookmark;
 mod clock;
 mod ingest;
 mod links;

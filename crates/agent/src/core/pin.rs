@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Now;
+use super::bookmark::Bookmark;
 use super::pin_redactor::PinRedactor;
 use super::related::Linked;
 use super::watch::LateLoss;
@@ -52,8 +53,6 @@ pub struct Subscription {
     pub link: u16,
     pub ticket: Ticket,
     pub asks: u32,
-    /// The version of the rules when it began. Streams under one version have the same bytes.
-    pub rules: u32,
     /// The next record to send: its part, and the piece's bytes before it in that part.
     pub part: u32,
     pub offset: u32,
@@ -73,6 +72,8 @@ pub struct Subscription {
     /// It is in its link's queue.
     pub queued: bool,
     pub told_more: bool,
+    /// A piece has been called a repeat.
+    pub told_repeat: bool,
     pub told_evicted: bool,
 }
 
@@ -160,8 +161,10 @@ pub struct Pin {
     /// When one of those came, if that is known: the first since the pin was made or last stored.
     pub unstored_at_ms: Option<u64>,
     pub late_loss: LateLoss,
-    /// A version of the rules, and the place up to which an acknowledged revision has a stream under them.
-    pub stored: (u32, Place),
+    /// The place up to which an acknowledged revision has the stream.
+    pub stored: Place,
+    /// The same for the journal. It is made only while a visit is running.
+    pub bookmark: Option<Bookmark>,
     /// When it was made, or last released.
     pub quiet_ms: u64,
     /// A coordinator has stored or refused it. Until then nobody may know of a running visit, so its offer does not wait.
@@ -214,7 +217,8 @@ impl Pin {
             unstored: false,
             unstored_at_ms: None,
             late_loss: LateLoss::None,
-            stored: (0, (0, 0)),
+            stored: Place::default(),
+            bookmark: None,
             quiet_ms: now_ms,
             has_outcome: false,
             hold_ms: 0,

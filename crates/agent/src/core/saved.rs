@@ -7,6 +7,7 @@ use backtrail_model::record::kind;
 use backtrail_model::{Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
+use super::bookmark::Bookmark;
 use super::pin::{Pending, Pin};
 use super::steps::Steps;
 use super::{Agent, new_map};
@@ -73,6 +74,7 @@ enum Entry<'a> {
         /// A pin can outlast the pool's memory of its eviction.
         evicted: bool,
         may_lack_ends: bool,
+        bookmark: Option<Bookmark>,
     },
     PinGone {
         hash: u64,
@@ -164,10 +166,10 @@ impl Agent {
                     self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
-                Entry::Pin { trace, asked, pending, evicted, may_lack_ends } => {
+                Entry::Pin { trace, asked, pending, evicted, may_lack_ends, bookmark } => {
                     pins.insert(
                         key.hash(trace),
-                        (trace, asked, pending.into_owned(), evicted, evicted || may_lack_ends),
+                        (trace, asked, pending.into_owned(), bookmark, evicted, evicted || may_lack_ends),
                     );
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
@@ -205,10 +207,11 @@ impl Agent {
             let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
             may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
-        for (hash, (trace, asked, pending, evicted, may_lack_ends)) in pins {
+        for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
             pin.may_lack_ends = may_lack_ends;
+            bookmark.into_iter().for_each(|bookmark| pin.open_at(bookmark, &mut self.pool));
             let is_late_work = pin.pending.is_empty() && pin.asked.is_none();
             pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });
             if !self.pins.restore(hash, pin) {
@@ -235,5 +238,7 @@ fn pin_entry(pin: &Pin) -> Entry<'_> {
         pending: Cow::Borrowed(&pin.pending),
         evicted: pin.evicted,
         may_lack_ends: pin.may_lack_ends,
+        // A collection that is under way may store more, and the next agent would not hear of it.
+        bookmark: pin.bookmark.filter(|_| pin.asked.is_none() && pin.pending.is_empty()),
     }
 }

@@ -4,7 +4,7 @@ use backtrail_model::{Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
-use super::pin::{Offered, Place, Subscription};
+use super::pin::{Offered, Subscription};
 use super::templates::append_outbound;
 use super::watch::Ending;
 use super::{Agent, sources};
@@ -28,7 +28,7 @@ impl Agent {
             return self.links[link].out.push(ToCoordinator::GaveUp { trace, rank: trigger.rank() });
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
-        let fresh = Subscription { link: link as u16, ticket, rules: self.judge.version(), ..Subscription::default() };
+        let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
             self.links[link].outstanding += 1;
             pin.subscriptions.push(fresh.clone());
@@ -112,8 +112,10 @@ impl Agent {
             if has_records { pin.learn_hidden_values(&self.judge, &self.templates, &mut self.pool) } else { 0 };
         let subscription = &mut pin.subscriptions[place];
         let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
-        let is_same_stream = [pin.stored.0, subscription.rules] == [self.judge.version(); 2];
-        let (stored, mut is_repeat) = (if is_same_stream { pin.stored.1 } else { Place::default() }, false);
+        // A stream that has lost its stored start begins with a repeat all the same, if only an empty one.
+        let stored = pin.stored;
+        let mut is_repeat =
+            has_records && pin.evicted && subscription.sent == 0 && !subscription.told_repeat && stored > (0, 0);
         if has_records {
             piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
             let redactor = pin.redactor.as_ref().map_or(self.judge.redactor(), |own| &own.redactor);
@@ -128,7 +130,7 @@ impl Agent {
                     }
                     // No piece has both stored records and new ones.
                     let is_stored = (subscription.part, offset) <= stored;
-                    if size > 0 && is_stored != is_repeat {
+                    if (size > 0 || is_repeat) && is_stored != is_repeat {
                         break 'parts;
                     }
                     is_repeat = is_stored;
@@ -191,6 +193,7 @@ impl Agent {
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size + learnt);
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
+        subscription.told_repeat |= is_repeat;
         self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
@@ -202,7 +205,7 @@ impl Agent {
             evicted: pin.evicted,
             evicted_as_stored: pin.evicted_as_stored,
             is_stored,
-            is_repeat: is_repeat && size > 0,
+            is_repeat,
             ..piece
         }));
         self.follow_links(hash);

@@ -119,8 +119,9 @@ impl Agent {
                     pin.unstored &= !ended.as_ref().is_some_and(whole);
                     pin.unstored_at_ms.take_if(|_| taken > 0 || !pin.unstored);
                 }
-                pin.stored =
-                    ended.as_ref().map_or(pin.stored, |ended| pin.stored.max((ended.rules, ended.place_after(taken))));
+                if let Some(ended) = &ended {
+                    pin.note_stored(ended.place_after(taken), self.visits.is_running(trace), &mut self.pool);
+                }
                 (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };

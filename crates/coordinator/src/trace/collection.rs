@@ -411,11 +411,9 @@ impl Collection {
             self.whole = self.facts.whole_visits();
         }
         let pool = Crumb { host: host.id, epoch_tag };
-        if piece.record_bytes > 0
-            && std::mem::replace(&mut stream.is_repeating, piece.is_repeat)
-            && !piece.is_repeat
-            && piece.evicted
-        {
+        let ends_repeats = stream.is_repeating && !piece.is_repeat && piece.record_bytes > 0;
+        stream.is_repeating = piece.is_repeat || stream.is_repeating && !ends_repeats;
+        if ends_repeats && piece.evicted {
             self.facts.resume(pool, host.generation);
         }
         let (first_visit, first_call) = (self.facts.visits.len(), self.facts.calls.len());

@@ -47,7 +47,7 @@ fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: span_count")]
-fn known_issue_a_visit_that_has_shed_spans_is_counted_right_after_its_agent_restarts() {
+fn known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release() {
     let mut rig = Rig::new(2);
     let job = rig.begin(0, 0, "");
     rig.collect(0, 10_000);

@@ -115,3 +115,15 @@ fn a_running_visit_that_has_shed_stored_spans_still_gets_revisions_with_its_new_
         assert!(seal.headline.spans == 14 || !knows_what_is_stored, "{}", seal.headline.spans);
     }
 }
+
+#[test]
+fn a_running_visit_that_has_shed_all_its_stored_spans_is_counted_right() {
+    let mut rig = Rig::new(2);
+    let job = rig.begin(0, 0, "");
+    rig.collect(0, 10_000);
+    rig.evict(0);
+    rig.hosts[0].has_shed_repeats = true;
+    rig.write_span(job, 100, 0);
+    rig.revise(0, 7100);
+    assert_eq!(rig.revisions[1].1.headline.spans, 2);
+}

@@ -62,6 +62,8 @@ pub struct Host {
     pub had_exporters_heard: usize,
     /// It sends this many of its first bytes as a piece of their own, and calls that a repeat.
     pub repeated_bytes: usize,
+    /// Its next piece is an empty repeat.
+    pub has_shed_repeats: bool,
     pub rolls_heard: usize,
     /// The time from which the last of those asked.
     pub since_heard_ms: Option<u64>,
@@ -404,7 +406,7 @@ impl Rig {
     pub fn send_piece(&mut self, index: usize) {
         let host = &mut self.hosts[index];
         let (ticket, asks, sent) = host.stream.as_mut().unwrap();
-        let is_repeat = *sent < host.repeated_bytes;
+        let is_repeat = *sent < host.repeated_bytes || std::mem::take(&mut host.has_shed_repeats);
         let end = if is_repeat { host.repeated_bytes } else { host.records.len() };
         let records = host.records[std::mem::replace(sent, end)..end].to_vec();
         let piece = Piece {

@@ -331,7 +331,7 @@ fn an_inherited_round_is_answered_with_the_latest_cursor_in_each_log() {
 }
 
 #[test]
-fn the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change() {
+fn the_stored_start_of_a_running_visit_is_called_a_repeat() {
     let mut rig = Rig::new(16 << 20);
     let spans = |numbers: std::ops::Range<u64>| numbers.map(|number| span(1, number, 40_000)).collect::<Vec<_>>();
     rig.record(&[begin(1, 1, 0)]);
@@ -346,5 +346,50 @@ fn the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change
     rig.agent.pins.mark_evicted(rig.agent.settings.key.hash(id(1)));
     assert_eq!(repeats(&mut rig, 4), [true, true, false], "an eviction moves no record's place");
     rig.agent.set_rules(Rules::parse("redact = ['card']").unwrap());
-    assert!(!repeats(&mut rig, 3).contains(&true));
+    assert_eq!(repeats(&mut rig, 3).first(), Some(&true), "nor do the rules");
+}
+
+#[test]
+fn a_job_that_has_outgrown_its_pin_tells_stored_records_from_new_ones_after_a_restart() {
+    let spans = |numbers: std::ops::Range<u64>| Vec::from_iter(numbers.map(|number| span(1, number, 468)));
+    for (stored, new) in [(40, 10), (4_000, 100), (6_000, 2_000), (4_000, 40_000)] {
+        let mut rig = Rig::new(1 << 20);
+        let write = |rig: &mut Rig, numbers| {
+            for burst in spans(numbers).chunks(300) {
+                rig.record(burst);
+                rig.now.ms += 1;
+            }
+        };
+        rig.record(&[begin(1, 1, 0)]);
+        rig.fire(1, Class::Error);
+        write(&mut rig, 0..stored);
+        rig.store(1, Class::Error, None);
+        write(&mut rig, stored..stored + new);
+        rig = rig.restart();
+        rig.receive(
+            0,
+            ToAgent::Ask { trace: id(1), ticket: Ticket(7), trigger: foreign(Class::Error), allowance: u64::MAX },
+        );
+        rig.wait(10);
+        let (pieces, is_new) = (rig.pieces(), std::collections::BTreeSet::from_iter(spans(stored..stored + new)));
+        assert!(pieces[0].is_repeat && pieces.is_sorted_by_key(|piece| !piece.is_repeat), "{stored} {new}");
+        assert!(!pieces.last().unwrap().is_repeat);
+        for piece in pieces {
+            assert!(sorted_records(&piece.records).iter().all(|record| is_new.contains(record) != piece.is_repeat));
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_has_shed_all_its_stored_records_begins_with_an_empty_repeat() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, 0), span(1, 0, 468)]);
+    rig.store(1, Class::Error, None);
+    rig.wait(2_000);
+    rig.record(&[span(1, 1, 468)]);
+    let pin = rig.agent.pins.get_mut(rig.agent.settings.key.hash(id(1))).unwrap();
+    (pin.parts[0].extent, pin.evicted) = (None, true);
+    rig.receive(0, ask(1, 2, Class::Error));
+    let pieces = Vec::from_iter(rig.pieces().into_iter().map(|piece| (piece.is_repeat, piece.records)));
+    assert_eq!(pieces, [(true, Vec::new()), (false, span(1, 1, 468))]);
 }
