@@ -6,3 +6,5 @@
 The error went unseen, since the child is a test program too, and its harness swallowed `eprintln!`.
 
 **Fix.** One lock covers finding the ports and starting the child, and the child writes its error past the harness. The product was not at fault.
+
+**A second cause** showed beside a busy disk. The tests of snapshots had to rewrite a file within 5 ms, and truncating it took longer for a whole minute. They now write in place, and check the file's own time of change.

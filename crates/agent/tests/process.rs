@@ -5,7 +5,7 @@ mod support;
 use std::collections::HashMap;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
@@ -461,11 +461,14 @@ fn as_a_snapshot(from: &Path, to: &Path) {
     if to.ends_with("pool") {
         return overwrite(from, to);
     }
+    // It is written in place, since truncating waits for the disk.
+    let file = std::fs::File::options().write(true).open(to).unwrap();
     eventually("the times agree", || {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap();
-        bytes[24..].copy_from_slice(&(now.as_micros() as u64).to_le_bytes());
-        std::fs::write(to, &bytes).unwrap();
-        std::time::UNIX_EPOCH.elapsed().unwrap() - now < Duration::from_millis(5)
+        let now_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+        bytes[24..].copy_from_slice(&now_us.to_le_bytes());
+        file.write_all_at(&bytes, 0).unwrap();
+        let written = file.metadata().unwrap();
+        (written.ctime() * 1_000_000 + written.ctime_nsec() / 1_000).abs_diff(now_us) < 15_000
     });
 }
 
