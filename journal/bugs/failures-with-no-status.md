@@ -18,8 +18,6 @@ its client's leaving, so it notes which side ended first.
 **Tests.** `test_a_django_request_that_is_cancelled_or_aborted_ends`, `test_a_request_that_is_aborted…`, `test_a_body_that_raises…` and `test_a_grpc_handler_that_raises…` in
 `plugins/python/tests`; `a response is recorded as…` in `plugins/node/test`; `a_request_whose_client_gave_up_fires_as_slow` in the agent.
 
-**Cost.** An ASGI server that cancels its application when a client leaves makes that request an error.
-
 A response that cannot be encoded has [its own entry](grpc-response-could-not-be-encoded.md).
 
 So have [WebSockets and Celery's tasks](closed-websockets-and-rejected-tasks.md).

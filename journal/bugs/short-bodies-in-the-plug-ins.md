@@ -4,10 +4,10 @@
 
 **Cause.** The plug-ins saw only exceptions, and counted no bytes.
 
-**Fix.** Python counts the bytes of WSGI and Django bodies, and reads aiohttp's own count. ASGI servers and Tornado raise by themselves. Node counts in each response's `_send`, which lies beneath
+**Fix.** Python counts the bytes of WSGI, ASGI and Django bodies, and reads aiohttp's own count. Tornado raises by itself. Node counts in each response's `_send`, which lies beneath
 the `write` and `end` that compression replaces. A response does not fail if it may have no body, leaves its file to a proxy, or is ended after its client has left.
 
-**Wrong guesses.** The socket's count alone falls short whenever a client leaves. aiohttp's count misses a file that goes by `sendfile`, so files are left out.
+**Wrong guesses.** That every ASGI server raises: a tester of the clients showed that daphne and granian do not. The socket's count alone falls short whenever a client leaves. aiohttp's count misses a file that goes by `sendfile`, so files are left out.
 
 **Tests.** `test_a_body_that_ends_before_its_length_fails_its_request` in Python, and `a response that ends before its length…` in Node.
 

@@ -11,10 +11,14 @@ import time
 from contextlib import closing
 
 import pytest
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import BatchSpanProcessor
+from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
 from backtrail_opentelemetry import otlp, spool
 from backtrail_opentelemetry.link import Link
 from backtrail_opentelemetry.outbox import Outbox
+from backtrail_opentelemetry.plugin import _skip_copies
 from backtrail_opentelemetry.spool import Spool
 
 SOURCE = '{"scopeSpans":[{"scope":{}}]}'
@@ -230,3 +234,20 @@ if not os.fork():
         assert parent.stdout.readline() and parent.wait() == 0
         with next(tmp_path.glob("*.spool")).open() as file:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
+
+def test_a_worker_that_was_forked_in_c_gets_an_exporting_thread_for_its_exit_to_wait_for(sdk):
+    exporter, provider = InMemorySpanExporter(), TracerProvider(shutdown_on_exit=False)
+    exporter._endpoint = "http://agent:4318"
+    provider.add_span_processor(batching := BatchSpanProcessor(exporter))
+    _skip_copies(provider, "agent:4318")
+    # Such a fork runs no hook, so it shows only in the process's ID.
+    batch = batching._batch_processor
+    parents_thread, parents_alarm, batch._pid = batch._worker_thread, batch._worker_awaken, os.getppid()
+    for _ in range(3):
+        (span := sdk.tracer.start_span("GET")).end()
+        batching.on_end(span)
+    batching.shutdown()
+    parents_alarm.set()
+    assert batch._worker_thread is not parents_thread
+    assert [span.attributes["backtrail.visit"] for span in exporter.get_finished_spans()] == ["copy"]

@@ -444,6 +444,30 @@ def send_whole_from_django(*arguments):
     send_from_django(*arguments, make=HttpResponse)
 
 
+def send_from_async_django(sdk, method, body, headers):
+    async def chunks():
+        yield body
+
+    async def read():
+        middleware = _DjangoMiddleware(lambda _: StreamingHttpResponse(chunks(), headers=headers))
+        return [chunk async for chunk in middleware(RequestFactory().generic(method, "/"))]
+
+    start_django(sdk)
+    asyncio.run(read())
+
+
+def send_from_asgi(sdk, method, body, headers, received="http.request"):
+    async def app(_, receive, send):
+        pairs = [(name.encode(), value.encode()) for name, value in headers.items()]
+        await send({"type": "http.response.start", "status": 200, "headers": pairs})
+        await send({"type": "http.response.body", "body": body, "more_body": True})
+        await receive()
+        await send({"type": "http.response.body"})
+
+    scope = {"type": "http", "method": method, "path": "/", "scheme": "http", "server": ("rates", 80), "headers": []}
+    asyncio.run(traced(sdk, app)(scope, AsyncMock(return_value={"type": received}), AsyncMock()))
+
+
 def serve_aiohttp(sdk, handle, ask):
     async def traced_handler(request):
         with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
@@ -484,10 +508,43 @@ def send_from_aiohttp(sdk, method, body, headers):
         ("GET", b"", {"X-Accel-Redirect": "/file"}, 0),
     ],
 )
-@pytest.mark.parametrize("send", [send_from_flask, send_from_django, send_whole_from_django, send_from_aiohttp])
+@pytest.mark.parametrize(
+    "send",
+    [
+        send_from_flask,
+        send_from_django,
+        send_whole_from_django,
+        send_from_async_django,
+        send_from_asgi,
+        send_from_aiohttp,
+    ],
+)
 def test_a_body_that_ends_before_its_length_fails_its_request(sdk, send, method, body, headers, status):
     send(sdk, method, body, headers | {"Content-Length": "3"})
     assert sdk.spooled()[-1]["status"]["code"] == status
+
+
+def test_an_asgi_body_that_is_ended_early_since_its_client_has_left_has_not_failed(sdk):
+    send_from_asgi(sdk, "GET", b"xx", {"Content-Length": "3"}, received="http.disconnect")
+    assert sdk.spooled()[-1]["status"]["code"] == 0
+
+
+@pytest.mark.parametrize(
+    ("has_begun", "is_own_task", "expected"),
+    [(True, True, ("entry", 0)), (False, True, ("cancelled", 0)), (False, False, ("entry", 2))],
+)
+def test_a_request_whose_server_cancels_it_has_not_failed(sdk, has_begun, is_own_task, expected):
+    async def handle():
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            if has_begun:
+                await prepare_aiohttp()
+            awaited = asyncio.get_running_loop().create_future()
+            (asyncio.current_task() if is_own_task else awaited).cancel()
+            await awaited
+
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(handle())
+    assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == expected
 
 
 def test_an_aiohttp_file_is_no_short_body(sdk):

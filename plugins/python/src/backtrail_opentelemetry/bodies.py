@@ -7,7 +7,7 @@ import os
 import re
 import stat
 import sys
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Sized
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Mapping, Sized
 from contextvars import ContextVar
 from types import ModuleType
 from typing import Any
@@ -105,10 +105,41 @@ class _Watcher:
         if sent < promised:
             self._processor.fail(span, EOFError("the body is shorter than its Content-Length"))
 
-    async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span) -> AsyncIterator[bytes]:
+    async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span, promised: int) -> AsyncIterator[bytes]:
+        sent = 0
         with self._failing(span):
             async for chunk in chunks:
+                sent += _size(chunk)
                 yield chunk
+        self._check_length(span, sent, promised)
+
+    def _count_asgi(self, method: object, receive: Any, send: Any, spans: list[Span]) -> tuple[Any, Any]:
+        """Not every server refuses a short body. A middleware may end one early because its client has left."""
+        sent = promised = 0
+        has_left = False
+
+        async def watched_receive() -> Any:
+            nonlocal has_left
+            message = await receive()
+            has_left = has_left or message.get("type") == "http.disconnect"
+            return message
+
+        async def counting_send(message: Mapping[str, Any]) -> Any:
+            nonlocal sent, promised
+            kind, headers = message.get("type"), message.get("headers")
+            if kind == "http.response.start" and isinstance(headers, list):
+                texts = ((name.decode("latin1"), value) for name, value in headers)
+                promised = _promised(method, message.get("status"), texts)
+            elif kind != "http.response.body":
+                # An extension sends a file.
+                promised = 0
+            elif promised:
+                sent += _size(message.get("body", b""))
+                if spans and not (message.get("more_body") or has_left):
+                    self._check_length(spans[0], sent, promised)
+            return await send(message)
+
+        return watched_receive, counting_send
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
@@ -139,9 +170,11 @@ class _Watcher:
             return stock_wrap(middleware, server_span, *args, **kwargs)
 
         @functools.wraps(stock_call)
-        async def call(middleware: object, scope: object, receive: object, send: object) -> Any:
+        async def call(middleware: object, scope: Mapping[str, Any], receive: object, send: object) -> Any:
             own: list[Span] = []
             spans.set(own)
+            if scope.get("type") == "http":
+                receive, send = self._count_asgi(scope.get("method"), receive, send, own)
             try:
                 return await stock_call(middleware, scope, receive, send)
             except Exception as error:
@@ -214,7 +247,7 @@ class _Watcher:
             elif span and not _is_on_disk(getattr(response, "file_to_stream", None)):
                 chunks = response.streaming_content
                 if getattr(response, "is_async", False):
-                    response.streaming_content = self._watch_async(chunks, span)
+                    response.streaming_content = self._watch_async(chunks, span, promised)
                 else:
                     response.streaming_content = self._watch(chunks, span, lambda: promised)
             return stock_process(middleware, request, response)

@@ -6,7 +6,7 @@ from typing import Any
 
 from opentelemetry.context import Context, set_value
 from opentelemetry.propagators.textmap import Setter, default_setter
-from opentelemetry.sdk.trace import ReadableSpan, TracerProvider, sampling
+from opentelemetry.sdk.trace import ReadableSpan, SpanProcessor, TracerProvider, sampling
 from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
 from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
@@ -67,13 +67,21 @@ def _mark_trace_ids(provider: TracerProvider) -> None:
 def _skip_copies(provider: TracerProvider, address: str) -> None:
     """Saves the SDK from exporting to the agent the spans that the plug-in has delivered there."""
 
-    def skipping(on_end: Callable[[ReadableSpan], None]) -> Callable[[ReadableSpan], None]:
-        return lambda span: None if (place := place_of(span.context)) and place.visit else on_end(span)
+    def skipping(processor: SpanProcessor) -> Callable[[ReadableSpan], None]:
+        on_end, batch = processor.on_end, getattr(processor, "_batch_processor", None)
+
+        def skip(span: ReadableSpan) -> None:
+            # After a fork in C, as by uWSGI, only a span makes it replace the thread for which it waits at exit.
+            has_thread = getattr(batch, "_pid", None) in (None, os.getpid())
+            if not (has_thread and (place := place_of(span.context)) and place.visit):
+                on_end(span)
+
+        return skip
 
     for processor in getattr(provider._active_span_processor, "_span_processors", ()):
         endpoint = getattr(getattr(processor, "span_exporter", None), "_endpoint", "")
         if link.address_of(str(endpoint)) == address and "on_end" not in vars(processor):
-            processor.on_end = skipping(processor.on_end)
+            processor.on_end = skipping(processor)
 
 
 class _WithoutTracestate(Setter[Any]):

@@ -168,6 +168,10 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
+        if is_request and outcome.is_cancelled(span, error):
+            error = None
+            if place.role == "entry" and not (self.streams.status_of(span) or outcome.has_failed(span)):
+                place.role = "cancelled"
         if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled" and place.interruption is None:
             place.interruption = outcome.interruption(span, error)
         if place.call and outcome.is_answered(span, error):

@@ -2,6 +2,7 @@
 
 import time
 import weakref
+from typing import Any
 
 from opentelemetry.context import Context
 from opentelemetry.sdk.trace import Span
@@ -24,16 +25,17 @@ class Streams:
         #: The spans of requests whose response has begun, where no attribute shows that.
         self.sending: weakref.WeakSet[object] = weakref.WeakSet()
 
+    def status_of(self, span: Span) -> Any:
+        """None until the response has begun. WSGI's and ASGI's instrumentations then put its status on the span."""
+        statuses = map(otlp.attributes_of(span).get, HTTP_STATUS_KEYS)
+        return next(filter(None, statuses), 200 if span in self.sending else None)
+
     def mark(self) -> None:
-        """WSGI's instrumentation puts the status on the request's span when the response begins."""
         for reference in self.requests.valuerefs():
             span = reference()
             if span is None or not span.is_recording() or time.time_ns() < (span.start_time or 0) + _STREAM_AGE_NS:
                 continue
-            attributes = otlp.attributes_of(span)
-            if status := next(
-                filter(None, map(attributes.get, HTTP_STATUS_KEYS)), 200 if span in self.sending else None
-            ):
+            if status := self.status_of(span):
                 self.requests.pop(id(span), None)
                 parent = set_span_in_context(span, Context())
                 self._tracer.start_span("http send", parent, attributes={HTTP_STATUS_KEYS[0]: status}).end()
