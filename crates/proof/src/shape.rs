@@ -180,6 +180,25 @@ impl<'a> Shape<'a> {
         bare_parents
     }
 
+    /// The stock SDKs' spans that took a call, and under which its trail was passed on to a visit.
+    fn first_hops(&self, facts: &Facts) -> HashSet<u64> {
+        let mut firsts = HashSet::default();
+        if self.missing_hops.is_empty() {
+            return firsts;
+        }
+        let mut unwalked: HashMap<u64, u64> = facts.loose().map(|mark| (mark.span, mark.parent_span)).collect();
+        for mut span in self.missing_hops.iter().copied() {
+            while let Some(parent) = unwalked.remove(&span).inspect(step) {
+                if self.edges.binary_search_by_key(&parent, |edge| edge.id.span).is_ok() {
+                    firsts.insert(span);
+                    break;
+                }
+                span = parent;
+            }
+        }
+        firsts
+    }
+
     /// Matches by parent span alone. Calls that share a span cannot be told apart, so they are matched by number. No such
     /// match closes an edge, so a wrong guess is caught by the roll call.
     fn match_parents(&mut self, facts: &Facts, mut parents: Vec<(u64, HostId)>) {
@@ -195,7 +214,10 @@ impl<'a> Shape<'a> {
         }
         let mut take_visit =
             |key| spare_visits.get_mut(&key).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
-        parents.extend(facts.loose().map(|mark| (mark.parent_span, mark.visit.host)));
+        // A span that a call's trail came through has its call, and is no other's receiver.
+        let taken = self.first_hops(facts);
+        let receivers = facts.loose().filter(|mark| !taken.contains(&mark.span));
+        parents.extend(receivers.map(|mark| (mark.parent_span, mark.visit.host)));
         let mut spans: Vec<u64> = facts.marks.iter().map(|mark| mark.span).collect();
         spans.sort_unstable();
         self.missing_hops.retain(|hop| spans.binary_search(hop).is_err());
@@ -232,7 +254,9 @@ impl<'a> Shape<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::facts::{FRESH, Reply};
+    use backtrail_model::record::LOOSE_VISIT;
+
+    use crate::facts::{FRESH, Mark, Reply};
 
     const CONSUMER: HostId = HostId(2);
 
@@ -271,6 +295,30 @@ mod tests {
                 Facts { visits: [visit(1, late, first), visit(host_of_first, first, 0)].into(), ..Facts::default() };
             assert_eq!(Vec::from_iter(Shape::of(&facts).unknown_callers()), unknown);
         }
+    }
+
+    #[test]
+    fn a_stock_service_that_passed_a_trail_on_is_not_also_the_receiver_of_a_message() {
+        let visit = VisitId { host: HostId(1), id: 1 };
+        let call = |number| {
+            let reply = (number == 2).then_some(Reply { has_trail: false, replier: None, is_direct: false });
+            let sent = Some(Sent { span: 7, is_message: number == 1, target: None });
+            Call { visit, number, layer: FRESH, sent, reply }
+        };
+        let loose = |&(span, parent_span): &(u64, u64)| {
+            let visit = VisitId { host: HostId(3), id: LOOSE_VISIT };
+            Mark { visit, hash: span, span, parent_span, identity: None, layer: FRESH }
+        };
+        let call_through = Some(CallId { span: 7, number: 2 });
+        let begin = Some(Begin { parent_span: 22, call: call_through, caller: None, is_receipt: false });
+        let is_received = |spans: &[(u64, u64)]| {
+            let visits = [Visit { begin, end: Some(0), ..Visit::new(VisitId { host: CONSUMER, id: 1 }) }].into();
+            let facts = Facts { visits, calls: [1, 2].map(call).into(), marks: spans.iter().map(loose).collect() };
+            Shape::of(&facts).edges.iter().any(|edge| edge.sent.is_message && edge.is_matched)
+        };
+        assert!(!is_received(&[(20, 7), (21, 20), (22, 21)]));
+        assert!(is_received(&[(20, 7), (21, 20), (22, 21), (30, 7)]));
+        assert!(is_received(&[(21, 22), (22, 21), (30, 7)]), "spans that name each other as parents");
     }
 
     #[test]
