@@ -168,9 +168,10 @@ async fn abandon(view: &View, address: String) -> anyhow::Result<String> {
     };
     layout_with(view, &address, |layout| layout.bars.contains_key(&address) || live.iter().any(is_awaited))?;
     ensure!(view.peer(&address).fresh().is_none(), "{address} still answers: stop it first, or use `remove`");
+    let running = live.iter().map(|(_, status)| status.address.clone()).collect();
+    let request = Message::new(&Request::from(Inner::Abandon { address: address.clone(), running }), []);
     for (peer, _) in &live {
-        let request = Message::new(&Request::from(Inner::Abandon(address.clone())), []);
-        peer.control.call::<()>(request, PATIENCE).await?;
+        peer.control.call::<()>(request.clone(), PATIENCE).await?;
     }
     let advice = match silent_members(view, Some(&address)) {
         silent if silent.is_empty() => silent,

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::sleep;
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::DropGuard;
 
 use crate::beat::{self, BEAT};
 use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
@@ -70,7 +70,6 @@ struct Shared {
     is_hurried: AtomicBool,
     /// This coordinator's, as of its last sync. Every store node is told, to show it.
     weight: AtomicU8,
-    stop: CancellationToken,
     pack_bytes: IntCounter,
     packs_in_flight: IntGauge,
 }
@@ -92,14 +91,13 @@ impl StoreClient {
             chunk_packers: Semaphore::new(chunk_packers),
             is_hurried: AtomicBool::new(false),
             weight: AtomicU8::new(0),
-            stop: CancellationToken::new(),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
         });
         shared.view.export_metrics(&node.metrics);
         shared.spawn(shared.clone().dispatch());
         shared.spawn(shared.clone().listen(node.name.as_str().into()));
-        (Self { _stop: shared.stop.clone().drop_guard().into(), shared }, receiver)
+        (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }
 
     /// Returns once the store has been made anew with another number of shards, which this client cannot follow.
@@ -155,7 +153,7 @@ impl Rate {
 
 impl Shared {
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+        tokio::spawn(self.view.stop.clone().run_until_cancelled_owned(task));
     }
 
     /// As the leader of the fleet's group counts them, and this one alone while there is no leader.

@@ -112,7 +112,11 @@ pub enum Inner {
         start: bool,
     },
     Remove(String),
-    Abandon(String),
+    Abandon {
+        address: String,
+        /// The nodes that answer the operator's command.
+        running: Vec<String>,
+    },
     /// A `fleet::Answer`, from the shard's leader.
     Tally(Group, Question),
     RemoveHost(HostId),

@@ -148,7 +148,7 @@ impl Context {
             Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
             Inner::Bootstrap { .. } => Err(unavailable("cannot relay that")),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
-            Inner::Abandon(address) => plain(Box::pin(self.abandon(address)).await?),
+            Inner::Abandon { address, running } => plain(Box::pin(self.abandon(address, &running)).await?),
             Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),
             Inner::HasLostBody(body) => plain(self.replica(body.shard)?.has_lost_body(body).await?),
             Inner::HasDamagedBody(body, extent) => {

@@ -83,7 +83,7 @@ impl Context {
         self.rumoured().iter().for_each(|address| self.view.meet(address));
     }
 
-    pub(super) async fn abandon(&self, address: String) -> Result<(), Unavailable> {
+    pub(super) async fn abandon(&self, address: String, running: &[String]) -> Result<(), Unavailable> {
         if self.view.live().iter().any(|(_, status)| status.address == address) {
             return Err(unavailable(format!("{address} still answers {}", self.name)));
         }
@@ -91,7 +91,8 @@ impl Context {
         self.members.hearsay.lock().dismissed.insert(address.clone());
         self.members.doubted.lock().remove(&address);
         let layout = self.layout()?;
-        let held: Vec<Group> = (0..=layout.fleet_group()).filter(|&it| self.gives_up(&layout, it, &address)).collect();
+        let held: Vec<Group> =
+            (0..=layout.fleet_group()).filter(|&it| self.gives_up(&layout, it, &address, running)).collect();
         self.members.given_up.lock().extend(held);
         self.members.declared.lock().insert(address, layout.version);
         // A full disk must not keep an operator from ending a stall.
@@ -101,11 +102,12 @@ impl Context {
 
     /// Whether abandoning this node gives up a group that has no log. While some of the group's nodes run, their disks
     /// may only be unmounted. It then takes a node that ran without its own, and that the operator has stopped for this.
-    fn gives_up(&self, layout: &Layout, group: Group, address: &String) -> bool {
+    fn gives_up(&self, layout: &Layout, group: Group, address: &String, running: &[String]) -> bool {
         let (nodes, last) = (&layout.places[group as usize], self.view.peer(address).seen().status);
         let ran_empty =
             last.is_some_and(|it| it.replica(group).is_some_and(|replica| replica.testimony.last.is_none()));
-        let are_all_down = nodes.iter().all(|node| self.view.peer(node).fresh().is_none());
+        // One node's word gives the group up, and this one may not have heard a node that answers the operator.
+        let are_all_down = nodes.iter().all(|node| !running.contains(node) && self.view.peer(node).fresh().is_none());
         nodes.contains(address) && !self.has_log(group) && (ran_empty || are_all_down)
     }
 

@@ -69,7 +69,7 @@ impl Context {
 
     /// For each trace, the most revisions that any replica has applied, unless they are behind any replica's horizon. Slow
     /// replicas are asked only if the others lack a trace.
-    async fn committed(&self, shard: Group, traces: &[TraceId]) -> Vec<Vec<Revision>> {
+    async fn committed(&self, shard: Group, traces: &[TraceId], patience: Duration) -> Vec<Vec<Revision>> {
         // A node that has just started may have been away while these expired.
         timeout(SHORT_PATIENCE, self.view.until_all_tried()).await.ok();
         let request = Inner::Histories { shard, traces: traces.into(), current: false };
@@ -79,7 +79,7 @@ impl Context {
         let horizons = live.iter().filter_map(|(_, status)| Some(status.replica(shard)?.horizon.position));
         let (horizon, mut most) = (horizons.max().unwrap_or(0), vec![Vec::new(); traces.len()]);
         for peers in [quick, slow] {
-            let calls = peers.iter().map(|peer| peer.questions.call::<Vec<History>>(request.clone(), SHORT_PATIENCE));
+            let calls = peers.iter().map(|peer| peer.questions.call::<Vec<History>>(request.clone(), patience));
             for (histories, _) in join_all(calls).await.into_iter().flatten() {
                 for (most, history) in most.iter_mut().zip(histories) {
                     let History::Revisions(revisions) = history else { continue };
@@ -197,15 +197,19 @@ impl Store for Context {
         {
             return all_known(histories);
         }
-        let committed = self.committed(shard, traces).await;
+        let committed = self.committed(shard, traces, SHORT_PATIENCE).await;
         if committed.iter().all(|revisions| !revisions.is_empty()) {
             return committed.into_iter().map(Ok).collect();
         }
         match self.current(shard, traces, PATIENCE).await {
             Ok(histories) => all_known(histories),
             Err(problem) => {
-                let known = |revisions: Vec<_>| if revisions.is_empty() { Err(problem.clone()) } else { Ok(revisions) };
-                committed.into_iter().map(known).collect()
+                // No other way is left, so a replica that was too busy to answer is now waited for.
+                let again = self.committed(shard, traces, PATIENCE).await;
+                let known = |(first, second): (Vec<_>, Vec<_>)| {
+                    [second, first].into_iter().find(|revisions| !revisions.is_empty()).ok_or_else(|| problem.clone())
+                };
+                committed.into_iter().zip(again).map(known).collect()
             }
         }
     }

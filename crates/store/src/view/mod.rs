@@ -25,6 +25,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::beat::{self, BEAT};
 use crate::delays::Judge;
@@ -58,11 +59,13 @@ pub struct View {
     hurry: Arc<Notify>,
     judge: Mutex<Judge>,
     found_slow: Notify,
+    /// Ends the polls at once. Each holds the view while it waits, so overlapping ones outlast its last owner.
+    pub stop: CancellationToken,
     this: Weak<Self>,
 }
 
 impl View {
-    /// Polls until the view is dropped. A store node gives its address, and its readers' threads.
+    /// Polls until the view is stopped or dropped. A store node gives its address, and its readers' threads.
     pub fn start(dialer: Dialer, own: Option<(String, Handle)>, seeds: &[String]) -> Arc<Self> {
         let (own, readers) = own.unzip();
         let view = Arc::new_cyclic(|this| Self {
@@ -77,6 +80,7 @@ impl View {
             hurry: Arc::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
+            stop: CancellationToken::new(),
             this: this.clone(),
         });
         view.seeds.iter().for_each(|seed| view.meet(seed));
@@ -96,7 +100,8 @@ impl View {
             return peer.clone();
         }
         let peer = Arc::new(Peer::new(address, &self.dialer, &self.readers_dialer));
-        self.dialer.runtime.spawn(poll(self.this.clone(), peer.clone(), self.hurry.clone()));
+        let polling = poll(self.this.clone(), peer.clone(), self.hurry.clone());
+        self.dialer.runtime.spawn(self.stop.clone().run_until_cancelled_owned(polling));
         peers.insert(peer.address.clone(), peer.clone());
         peer
     }

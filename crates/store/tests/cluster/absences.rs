@@ -210,7 +210,7 @@ async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
         cluster.stop(node).await;
         cluster.stores[node].config.retention = Some(Duration::from_secs(1));
         cluster.run(node);
-        writer.store(1).await;
+        writer.store_unrivalled().await;
     }
     let old: Vec<_> = writer.stored.keys().copied().take(10).collect();
     for &trace in &old {
@@ -237,14 +237,27 @@ async fn a_node_without_a_quorum_does_not_say_which_revision_is_the_latest() {
     assert_eq!((&body["latest_revision"], &body["readable_revisions"]), (&serde_json::Value::Null, &1.into()));
 }
 
+#[tokio::test]
+async fn a_busy_node_without_a_quorum_still_serves_the_traces_that_it_has() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let (mut writer, trace) = (cluster.writer(), TraceId::from(0x5f0c_1e7a_9b3d_4c2e_8a6f_0b1d_2c3e_4f50));
+    let seal = Seal { trace, ..writer.seal() };
+    let name = seal.attempt.ticket.0.to_string();
+    assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    cluster.settle().await;
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.stores[0].faults.delays_pieces_with.set(trace.0.into()).unwrap();
+    assert_eq!(cluster.try_read(0, trace).await, Ok(vec![name]));
+}
+
 /// A snapshot says how far a shard has expired, but not which traces that was.
 #[tokio::test]
 async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
     let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(1)));
     cluster.found(1).await;
     let mut writer = cluster.writer();
-    writer.store(1).await;
-    let trace = *writer.stored.keys().next().unwrap();
+    let trace = writer.store_unrivalled().await;
     let has_trace = |log: &std::path::PathBuf| {
         std::fs::read(log).is_ok_and(|bytes| bytes.windows(16).any(|window| window == trace.0))
     };

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::TraceId;
 use backtrail_node::NodeConfig;
 use backtrail_store::{Config, admin};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -150,10 +150,17 @@ impl Cluster {
 
     /// Ends the node's tasks where they stand.
     pub async fn crash(&mut self, node: usize) {
-        let running = self.stores[node].running.take().unwrap();
-        tokio::task::spawn_blocking(|| drop(running.runtime)).await.unwrap();
-        let folder = std::fs::File::open(self.data(node)).unwrap();
-        until("the crashed node's files are closed", async || folder.try_lock().is_ok()).await;
+        self.crash_together(&[node]).await;
+    }
+
+    /// An end waits for the node's disk. One after the other, the cluster could get over the first before the second.
+    pub async fn crash_together(&mut self, nodes: &[usize]) {
+        let runtimes = nodes.iter().map(|&node| self.stores[node].running.take().unwrap().runtime);
+        try_join_all(runtimes.map(|runtime| tokio::task::spawn_blocking(|| drop(runtime)))).await.unwrap();
+        for &node in nodes {
+            let folder = std::fs::File::open(self.data(node)).unwrap();
+            until("the crashed node's files are closed", async || folder.try_lock().is_ok()).await;
+        }
     }
 
     pub async fn stop(&mut self, node: usize) {
@@ -369,6 +376,10 @@ impl Drop for Cluster {
 
 fn span_names((status, body): (u16, Value)) -> Read {
     if status != 200 {
+        if status == 503 {
+            // A test that fails shows this.
+            eprintln!("503: {body}");
+        }
         return Err((status, body["state"].as_str().unwrap_or_default().into()));
     }
     let each = |value: &Value, field: &str| value[field].as_array().unwrap().clone();

@@ -186,9 +186,7 @@ async fn a_removal_that_has_no_quorum_says_so_and_an_abandon_then_ends_the_stall
     let mut cluster = Cluster::start(5, |config| config.rebuild_after = Duration::from_secs(2)).await;
     let (mut writer, gone) = (cluster.writer(), pair_in_one_shard(&cluster).await);
     writer.store(10).await;
-    for node in gone {
-        cluster.crash(node).await;
-    }
+    cluster.crash_together(&gone).await;
     let removals = gone.map(|node| cluster.admin(Action::Remove { address: cluster.address(node) }));
     for removal in futures::future::join_all(removals).await {
         assert!(removal.unwrap_err().to_string().contains("`abandon`"));
@@ -355,9 +353,7 @@ async fn without_the_first_shards_nodes() -> (Cluster, Writer, Vec<usize>, Vec<u
     let places = cluster.places().await;
     let (holders, others): (Vec<_>, Vec<_>) =
         (0..6).partition(|&node| places[0].contains(&cluster.address(node).into()));
-    for &node in &holders {
-        cluster.crash(node).await;
-    }
+    cluster.crash_together(&holders).await;
     (cluster, writer, holders, others)
 }
 
@@ -369,8 +365,18 @@ async fn check_unmounted_shard_waits(was_holder: bool) {
     if !was_holder {
         cluster.crash(dead).await;
     }
+    until("one node has seen them all go", async || {
+        let stores = cluster.get(others[2], "/api/v1/cluster").await.1["stores"].take();
+        let is_down = |node: &usize| {
+            stores.as_array().unwrap().iter().any(|it| it["address"] == cluster.address(*node) && it["up"] == false)
+        };
+        holders.iter().all(is_down)
+    })
+    .await;
     for &node in &holders {
         std::fs::rename(cluster.data(node), unmounted(&cluster, node)).unwrap();
+        // A poll names its sender, so that one has not seen them start when it is told of the abandon.
+        cluster.stores[node].faults.delays_pieces_with.set(cluster.address(others[2]).into()).unwrap();
         cluster.run(node);
     }
     for &node in &holders {
@@ -431,9 +437,7 @@ async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is
         pair.iter().all(|&node| is_in(&places[*shard], node)) && !pair.iter().all(|&node| is_in(fleet, node))
     };
     let (pair, shard) = cases.find(stalls_only).unwrap();
-    for node in pair {
-        cluster.crash(node).await;
-    }
+    cluster.crash_together(&pair).await;
     for node in pair {
         until("it is lost", async || cluster.describe(node).await["standing"] == "lost").await;
     }

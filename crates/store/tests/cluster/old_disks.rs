@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use backtrail_model::TraceId;
+use backtrail_node::{Node, NodeConfig, Role};
+use backtrail_store::StoreClient;
 
 use crate::harness::{Cluster, copy, until};
 use crate::writer::Writer;
@@ -70,6 +72,18 @@ async fn a_coordinator_tells_a_copy_with_its_old_settings_that_the_cluster_has_g
     until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
     let trace = *writer.stored.last_key_value().unwrap().0;
     assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+}
+
+/// The tests of a copy that nobody calls rest on this.
+#[tokio::test]
+async fn a_coordinator_that_has_stopped_calls_no_node() {
+    let cluster = Cluster::plan(1, |_| {});
+    let node = std::net::TcpListener::bind(cluster.address(0)).unwrap();
+    node.set_nonblocking(true).unwrap();
+    let coordinator = Node::new(&NodeConfig::default(), Role::Coordinator).unwrap();
+    drop(StoreClient::start(&cluster.addresses(), &coordinator));
+    until("its tasks have ended", async || tokio::runtime::Handle::current().metrics().num_alive_tasks() == 0).await;
+    assert_eq!(node.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 /// No coordinator is left that knows of the growth, so the copy leads alone.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -28,6 +28,8 @@ pub struct Faults {
     pub packs: AtomicUsize,
     /// Reads by ID that a slow node passes on wait until this is cleared.
     pub holds_reads: AtomicBool,
+    /// Pieces with these bytes take a second longer, as some calls do where a node is short of CPU.
+    pub delays_pieces_with: OnceLock<Vec<u8>>,
     /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
     pub sticky_connections: AtomicUsize,
 }
@@ -81,6 +83,9 @@ async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults:
             if !relays.is_empty() && relays.iter().all(|relay| relay.packs.load(Relaxed) == 0) {
                 std::future::pending::<()>().await;
             }
+        }
+        if faults.delays_pieces_with.get().is_some_and(|mark| bytes.windows(mark.len()).any(|part| part == mark)) {
+            sleep(Duration::from_secs(1)).await;
         }
         let has_read = || bytes.windows(8).any(|path| path == b"/traces/");
         while faults.holds_packs.load(Relaxed) && has_pack(&bytes) || faults.holds_reads.load(Relaxed) && has_read() {

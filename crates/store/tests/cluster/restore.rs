@@ -268,6 +268,10 @@ async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they
     cluster.run(added);
     until("it has started", async || cluster.get(added, "/api/v1/cluster").await.0 == 200).await;
     (1..3).for_each(|node| cluster.run(node));
+    // A coordinator that met only the missed node would keep to it until the first node is back.
+    for node in 1..3 {
+        until("it has started", async || cluster.get(node, "/api/v1/cluster").await.1["id"].is_string()).await;
+    }
     let stored = writer.stored.clone();
     let mut writer = writer.restarted(&cluster);
     writer.stored = stored;

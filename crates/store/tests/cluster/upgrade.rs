@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 
 /// Whether `new` says all that `old` did. A later version may add fields.
 fn covers(new: &Value, old: &Value) -> bool {
@@ -28,6 +28,17 @@ fn lasting(path: &str, answer: Value) -> Value {
     serde_json::json!({"hosts": answer["hosts"].as_array().unwrap().iter().map(identity).collect::<Value>()})
 }
 
+/// A node leaves a trace's latest revision open while it takes its shard's leader for slow.
+async fn confirmed(cluster: &Cluster, node: usize, path: &str) -> Value {
+    let mut answer = Value::Null;
+    until("the leader confirms it", async || {
+        answer = cluster.answer(node, &format!("/api/v1/{path}")).await.1;
+        !answer.to_string().contains(r#""latest_revision":null"#)
+    })
+    .await;
+    answer
+}
+
 async fn opens_whole(version: &str) {
     // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
     let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
@@ -44,7 +55,7 @@ async fn opens_whole(version: &str) {
     }
     let check = async |cluster: &Cluster, node| {
         for (old, path) in &answers {
-            let new = cluster.answer(node, &format!("/api/v1/{path}")).await.1;
+            let new = confirmed(cluster, node, path).await;
             assert!(
                 covers(&new, old),
                 "{path} from node {node}:\n{:.3000}\nwas\n{:.3000}",
@@ -71,7 +82,7 @@ async fn opens_whole(version: &str) {
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
     for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
-        assert!(covers(&cluster.answer(0, &format!("/api/v1/{path}")).await.1, old), "{path} after the rebuild");
+        assert!(covers(&confirmed(&cluster, 0, path).await, old), "{path} after the rebuild");
     }
 }
 

@@ -165,6 +165,16 @@ impl Writer {
         assert!(sent.values().all(|trace| self.stored.contains_key(trace)), "both seals lost");
     }
 
+    /// For a short retention, under which a late rival would rightly win too.
+    pub async fn store_unrivalled(&mut self) -> TraceId {
+        let seal = self.seal();
+        let sent = BTreeMap::from([(seal.attempt.ticket, seal.trace)]);
+        let trace = seal.trace;
+        self.client.send(StoreRequest::Seal(seal.into()));
+        self.collect(sent).await;
+        trace
+    }
+
     pub async fn store(&mut self, count: usize) {
         let sent = self.send(count);
         self.collect(sent).await;

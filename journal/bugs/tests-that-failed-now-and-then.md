@@ -1,0 +1,12 @@
+# Tests that failed now and then
+
+**Found by** running every test program again and again, on a machine with ten times more work than cores. Two causes were bugs of their own:
+[an abandon](abandon-trusted-one-stale-view.md) and [a busy node's reads](busy-node-refused-its-own-traces.md).
+
+| test | cause | fix |
+| --- | --- | --- |
+| `known_issue_a_copy_with_its_old_settings_…` | A dropped store client went on polling, and so could tell the copy of the others. The failed run had no log, so this is the likely cause. | Its polls end with it: `a_coordinator_that_has_stopped_calls_no_node`. |
+| `a_store_of_…_opens_whole` | A node that takes a leader for slow gives a null `latest_revision`, as the API allows. | The test waits for the leader's word, and compares all as before. |
+| `restored_nodes_that_were_once_abandoned_…` | Its new coordinator could start before the restored nodes listened. One that meets only the missed node keeps to it until the witness is back. 5 of 12 runs hung. | The coordinator starts once they serve. |
+| `an_expired_trace_reads_expired_once_…` | With a retention of 1 s, the second of two rival seals can come after the first has expired, and wins too. | Such tests send one seal. |
+| `a_shard_without_a_quorum_keeps_its_places_…` | Two nodes were crashed in turn, so the shard could still have a leader when the first was given up. | They crash together. |
