@@ -32,6 +32,10 @@ impl Params {
         self.pairs.iter_mut().for_each(|(name, _)| *name = new_name(name));
     }
 
+    pub fn has_name_that_begins(&self, prefix: &str) -> bool {
+        self.pairs.iter().any(|(name, _)| name.starts_with(prefix))
+    }
+
     pub fn all(&mut self, name: &str) -> Vec<String> {
         self.pairs.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
     }

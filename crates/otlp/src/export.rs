@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use backtrail_model::proto::{Fields, Value};
+use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::{Source, Text};
 use tokio::sync::{mpsc, oneshot};
 
@@ -94,6 +95,11 @@ fn service_name<'a>(parts: impl Iterator<Item = &'a [u8]>) -> &'a [u8] {
     attributes.filter(|(key, _)| *key == b"service.name").last().map_or(UNKNOWN_SERVICE, |(_, name)| name)
 }
 
+/// Its labels would make each span a new one, so that a trace grew with every round.
+fn is_forwarded(resource: &Group) -> bool {
+    repeated(Fields::new(&resource.head), 1).filter_map(text_attribute).any(|(key, _)| key == VERDICT_KEY.as_bytes())
+}
+
 /// Stands for a source that is too large to keep.
 fn service_alone(resource: &Group) -> Source {
     Source { service: backtrail_rules::name(service_name(repeated(resource.children.clone(), 1))), ..Source::default() }
@@ -135,10 +141,14 @@ impl Outlet {
             let resource = Group::read(resource, &RESOURCE, 1)?;
             // An exporter that sends both fields has the same spans in each.
             let number = if repeated(resource.children.clone(), 2).next().is_some() { 2 } else { OLD_SCOPE_SPANS };
+            let is_forwarded = is_forwarded(&resource);
             for scope in repeated(resource.children.clone(), number) {
                 tokio::task::coop::consume_budget().await;
                 let scope = Group::read(scope, &SCOPE, 2)?;
                 let mut spans = repeated(scope.children.clone(), 2).peekable();
+                if is_forwarded {
+                    tally.reject(Rejection::Forwarded, spans.by_ref().count() as u64);
+                }
                 if spans.peek().is_none() {
                     continue;
                 }

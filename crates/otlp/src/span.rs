@@ -37,6 +37,8 @@ pub enum Rejection {
     TooLargeForPool,
     #[error("the agent's pool has no room for its resource and scope; raise --pool-size")]
     NoRoomForSource,
+    #[error("a Backtrail store has forwarded it, and would again: --forward-to must not lead back to an agent")]
+    Forwarded,
 }
 
 /// What [`append`] did.

@@ -66,6 +66,10 @@ fn query(mut params: Params) -> Result<Query, Failure> {
     let (service, operation) = (params.text("query.servicename")?, params.text("query.operationname")?);
     let mut terms = Terms { service, operation, ..Terms::default() };
     take_attributes(&mut params, "query.attributes", &mut terms)?;
+    // Other unknown names are passed over, as Jaeger does. This one is a filter, and would match everything.
+    if params.has_name_that_begins("query.attributes") {
+        return Err(Failure::bad(r#"give attributes as one JSON object: query.attributes={"key":"value"}"#));
+    }
     let (start, end) = (params.time_ns("query.starttimemin")?, params.time_ns("query.starttimemax")?);
     let (shortest, longest) = (params.duration_ns("query.durationmin")?, params.duration_ns("query.durationmax")?);
     let bounds = Bounds {

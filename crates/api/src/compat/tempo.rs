@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::{Source, TraceId};
 use backtrail_pack::Verdict;
 use serde_json::json;
@@ -40,7 +41,7 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
 
 fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Marked<Strict<R>>> {
     let verdict = Some(opened.outline.verdict).filter(|verdict| *verdict != Verdict::Complete);
-    let marks = [("backtrail.verdict", verdict.map(Verdict::name)), ("backtrail.warning", opened.loss_warning())];
+    let marks = [(VERDICT_KEY, verdict.map(Verdict::name)), ("backtrail.warning", opened.loss_warning())];
     let marks = marks.into_iter().filter_map(|(key, text)| Some((key, text?))).collect();
     NeverEmpty::new(opened, Marked { inner: Strict::new(opened, format), marks })
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::proto::{SpanHead, Value};
+use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::{Source, Text};
 use backtrail_pack::Verdict;
 
@@ -55,7 +56,7 @@ impl<R: Render> Warned<R> {
             write_attribute(span.to_mut(), 9, WARNINGS, (5, Value::Bytes(&list)));
         }
         if is_top {
-            write_attribute(span.to_mut(), 9, "backtrail.verdict", (1, Value::Bytes(self.verdict.name().as_bytes())));
+            write_attribute(span.to_mut(), 9, VERDICT_KEY, (1, Value::Bytes(self.verdict.name().as_bytes())));
         }
         self.inner.spans(source, &[&span], out);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::{Source, TraceId, TriggerNote};
 use backtrail_pack::Verdict;
 use bytes::Bytes;
@@ -61,7 +62,7 @@ impl Labelled {
         let gaps = text_array(warnings(&evidence.gaps).take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [
-            ("backtrail.verdict", text(outline.verdict.name())),
+            (VERDICT_KEY, text(outline.verdict.name())),
             ("backtrail.complete", (2, Value::Varint((outline.verdict == Verdict::Complete).into()))),
             ("backtrail.revision", (3, Value::Varint(opened.revision() as u64))),
             ("backtrail.class", text(outline.class.name())),

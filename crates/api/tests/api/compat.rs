@@ -97,6 +97,7 @@ async fn jaegers_third_api_speaks_otlp() {
         json!({"operations": [{"name": "quote", "spanKind": "internal"}]})
     );
     assert_eq!(node.get("/jaeger/api/v3/traces?query.service_name=none").await.1["error"]["httpCode"], 404);
+    assert_eq!(node.get("/jaeger/api/v3/traces?query.attributes%5Bk%5D=v").await.1["error"]["httpCode"], 400);
 }
 
 #[derive(Message)]

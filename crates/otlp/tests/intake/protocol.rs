@@ -57,6 +57,22 @@ async fn empty_requests_succeed() {
 }
 
 #[tokio::test]
+async fn spans_that_a_store_forwarded_are_not_taken_in_again() {
+    let intake = Harness::start().await;
+    let resource_spans = |key: &str, id: &str| {
+        let spans = [json!({"traceId": "ab".repeat(16), "spanId": id})];
+        let attributes = [json!({"key": key, "value": {"stringValue": "complete"}})];
+        json!({"resource": {"attributes": attributes}, "scopeSpans": [{"spans": spans}]})
+    };
+    let both = [resource_spans("backtrail.verdict", "0000000000000001"), resource_spans("verdict", "0000000000000002")];
+    let answer = intake.post(&[JSON], json!({"resourceSpans": both}).to_string()).await;
+    assert!(intake.take_spans().iter().map(|(_, span)| span.span_id[7]).eq([2]));
+    let partial = &serde_json::from_slice::<serde_json::Value>(&answer.body).unwrap()["partialSuccess"];
+    assert_eq!(partial["rejectedSpans"], "1");
+    assert!(partial["errorMessage"].as_str().unwrap().contains("--forward-to"));
+}
+
+#[tokio::test]
 async fn bad_ids_give_a_partial_success() {
     let intake = Harness::start().await;
     let body = request([
