@@ -19,5 +19,8 @@ which a paused agent did not take kept the process from ending, so such a write 
 **Afterwards.** A tester of the fixes saw that gap called `evicted`, in 24 of 64 traces, since the visit had its End and lacked records. A failure now takes its visit's unsent lines with it, and
 0 of 64 have that gap. They are sent again the usual way. Test: `a_failure_takes_its_visits_unsent_lines_with_it`, in both plug-ins.
 
-**Still open.** Only 48 KiB go with a failure. More might not fit in the socket's buffer, and then the request would wait or the failure itself be lost:
+Only 48 KiB go with the failure, since more might not fit in the socket's buffer, and the failure would be lost too. Up to 1 MiB more follow on a second connection, whole or not at all.
+Test: `what does not fit beside a failure follows it at once`, in both plug-ins.
+
+**Still open.** What the kernel does not take at once could only be saved by making the request wait for its agent, which may be paused:
 `known_issue_a_failure_takes_a_large_visits_unsent_lines_with_it`.

@@ -14,5 +14,12 @@ its generator ended it, and the application's own exporter got 0 of 10. And a co
 A collected generator could do that already, so the two are now one lock. Tests: `test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporter`,
 `test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread`.
 
+**Fix, for a span that has been freed.** The plug-in keeps a sketch of each open span inside a request, and records that once the span is gone. Node learns of this from a `FinalizationRegistry`, and also
+records all sketches when its event loop has run dry. In Python none of this runs in the application's threads: the link's thread reads each sketch's reference count. A weak reference would not do, since it dies
+before the collector runs a generator that still ends the span. A request's own span is left open, so that a dropped request still fires `still_open`.
+Tests: `test_a_span_that_is_dropped_unended…` and `test_a_span_that_the_collector_is_about_to_end…` in Python, `a span that is never ended…` in Node.
+
+**Cost.** One more small object for each such span. A sketch has the span's first name, and no status or links.
+
 **Still open.** A span that something still refers to looks like work that goes on after the response, and a stop that cuts such work short must fire. No fix is possible for those.
 See `test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open`.

@@ -12,4 +12,5 @@ is still missed; the roll call then finds its callee.
 **Tests.** `a call through a second copy of the propagator is counted` in `plugins/node/test/visits.test.js`.
 
 **Still open.** A bundled copy passes through no loader, and all that it calls of the API, exporters call too. So nothing tells its `inject` from a reading of the span. Counting calls by their `traceparent`
-in `http` and `fetch` would cover only those two, and the callee would still have no trail; that was not tried. Test: `a_call_through_a_bundled_copy_of_the_propagator_is_counted`.
+in `http` and `fetch` gains nothing, since their stock instrumentation injects again through the global propagator. Counting reads of a span's `traceState` would make a call of every export and log line,
+and each would be a false gap. So no fix is known. Test: `a_call_through_a_bundled_copy_of_the_propagator_is_counted`.

@@ -28,4 +28,4 @@ pub use links::{Link, links, received_links};
 pub use merger::{Merger, MergerConfig};
 pub use operations::{OTHER_OPERATIONS, name};
 pub use redact::Redactor;
-pub use routine::begins_response;
+pub use routine::{begins_response, request_name};

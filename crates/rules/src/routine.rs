@@ -38,3 +38,8 @@ fn is_probe_path(path: &str) -> bool {
 pub fn begins_response(span: &[u8]) -> bool {
     SpanHead::scan(span).kind == KIND_INTERNAL && has_http_status(span)
 }
+
+/// The name that this span gives to its visit's open request. A plug-in adds it if the route was not known at the Begin.
+pub fn request_name(span: &[u8]) -> Option<&[u8]> {
+    attribute::find(span, field::SPAN_ATTRIBUTES, "backtrail.names_request").map(|_| SpanHead::scan(span).name)
+}

@@ -59,9 +59,10 @@ function takeTrail(response) {
  * Reports each response to a traced request, and takes its trail off so that a proxying handler cannot pass it on.
  * A failure to connect is reported as a response with no trail, since that call can have no receiver running on.
  * @param {(tracestate: string, header: string, proxied: boolean) => void} onReply
+ * @param {(tracestate: string) => void} onUpgrade
  * @param {() => void} countLoss
  */
-function watchReplies(onReply, countLoss) {
+function watchReplies(onReply, onUpgrade, countLoss) {
   /** @type {(name: string, hook: (message: unknown) => void) => void} */
   const subscribe = (name, hook) => channels.subscribe(name, guarded(hook, countLoss));
   subscribe("http.client.response.finish", (message) => {
@@ -75,6 +76,19 @@ function watchReplies(onReply, countLoss) {
     // No channel tells of an upgrade, and a listener for one would keep its connection open.
     const noteUpgrade = () => void (request.res?.upgrade && onReply(String(request.getHeader("tracestate")), "", false));
     request.prependOnceListener("close", guarded(noteUpgrade, countLoss));
+  });
+  subscribe("undici:request:create", (message) => {
+    const { request } = /** @type {{request: {headers: unknown[], upgrade?: unknown}}} */ (message);
+    // No channel tells of this upgrade either. The method's name depends on the version.
+    for (const name of request.upgrade ? ["onUpgrade", "onRequestUpgrade"] : []) {
+      const [stock, note] = [Reflect.get(request, name), guarded(() => onUpgrade(undiciTracestate(request) ?? ""), countLoss)];
+      /** @type {(...answer: unknown[]) => unknown} */
+      const upgrade = (...answer) => {
+        queueMicrotask(note);
+        return stock.apply(request, answer);
+      };
+      if (stock) Object.defineProperty(request, name, { value: upgrade, configurable: true, writable: true });
+    }
   });
   subscribe("undici:request:headers", (message) => {
     // Names and values in turn, as strings or buffers.

@@ -15,6 +15,8 @@ const INTRODUCTION_LIFE_MS = 1000;
 const MAX_UNSENT_CHARACTERS = 16 << 20;
 // A failure takes this much of its visit with it, which an idle connection holds without waiting.
 const MAX_COMPANION_CHARACTERS = 48 << 10;
+// The rest follows on a connection of its own, which may not take it.
+const MAX_REST_CHARACTERS = 1 << 20;
 const KEY_FILE = "trail.key";
 // The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 const HEARTBEAT_TRACE = "f".repeat(32);
@@ -34,6 +36,8 @@ class Outbox {
   #dropped = { failures: 0, source: "" };
   /** Takes each failure at once. The agent counts a line once, though it comes by both ways. */
   hotline = new agent.Hotline();
+  /** Takes what did not fit beside a failure. */
+  overflow = new agent.Hotline();
   #hurry;
 
   /** @param {() => void} hurry Has the lines sent without waiting for the timer. */
@@ -58,8 +62,10 @@ class Outbox {
     this.#queue(line);
     if (!isFailure) return void this.#byVisit.set(visit, unsent.add(line));
     this.#byVisit.delete(visit);
-    let room = MAX_COMPANION_CHARACTERS;
-    this.hotline.post(requestOf([...[...unsent].filter(([, earlier]) => (room -= earlier.length) >= 0), line]));
+    const earlier = [...unsent];
+    this.hotline.post(requestOf([...takeFirst(earlier, MAX_COMPANION_CHARACTERS), line]));
+    const rest = takeFirst(earlier, MAX_REST_CHARACTERS);
+    if (rest.length > 0) this.overflow.post(requestOf(rest));
     this.#hurry();
   }
 
@@ -102,6 +108,16 @@ class Outbox {
     }
     for (const line of this.#lines.splice(0, count)) this.#forget(line);
   }
+}
+
+/**
+ * Removes and returns the first lines that fit in so many characters.
+ * @param {Line[]} lines
+ * @param {number} room
+ * @returns {Line[]}
+ */
+function takeFirst(lines, room) {
+  return lines.splice(0, lines.filter(([, span]) => (room -= span.length) >= 0).length);
 }
 
 /**
@@ -210,7 +226,7 @@ class Link {
       }
       this.#outbox.noteDrops();
       await this.#outbox.send(`http://${this.#address}/v1/traces`);
-      if (!this.#spool) await this.#outbox.hotline.keepOpen(this.#address);
+      for (const line of this.#spool ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.#address);
     } catch (error) {
       this.#introductionExpires = 0;
       this.#warn(`No Backtrail agent answers at ${this.#address}; still trying: ${error}`);

@@ -3,17 +3,19 @@
 
 const { randomBytes } = require("node:crypto");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
+const { guarded } = require("./guard.js");
 const otlp = require("./otlp.js");
 const outcome = require("./outcome.js");
 const { W3C_PARENT } = require("./propagators.js");
 const trail = require("./trail.js");
+const { Unended } = require("./unended.js");
 const { Visit } = require("./visit.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").Span} Span */
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
 /** @typedef {import("@opentelemetry/api").Context} Context */
-/** @typedef {{visit: Visit, number: number, spanId: string, dialled: string}} Call */
+/** @typedef {{visit: Visit, number: number, spanId: string, dialled: string, span: WeakRef<Span>}} Call */
 
 /**
  * A span's part in its visit. Without a visit, the span is left to the SDK's exporter.
@@ -39,6 +41,8 @@ class Processor {
   #awaited = new Map();
   /** @type {WeakMap<object, string>} By scope. */
   #sources = new WeakMap();
+  /** @type {Unended<{visit: Visit, role: string}>} It has no request's own span, since a request that is dropped has hung. */
+  #unended = new Unended(guarded(this.#recordUnended.bind(this), () => this.#link.countLoss()));
   #link;
   #hooks;
 
@@ -66,6 +70,7 @@ class Processor {
       const visit = this.#enter(above, span.name, span.startTime);
       const role = consumes ? "entry" : visit === above.visit ? "span" : "top";
       this.#places.set(span.spanContext(), { span, visit, role, server });
+      if (visit && !consumes) this.#unended.add(span, { visit, role });
       return;
     }
     const down = trailOf(parent, context);
@@ -107,6 +112,7 @@ class Processor {
     if (!place?.visit) return;
     const { visit, exchange, awaits } = place;
     place.exchange = undefined;
+    this.#unended.discard(span);
     let record = { role: "note", source: visit.begin.source, text: otlp.note(visit.begin.traceId), isFailure: false };
     try {
       if (awaits && outcome.isAnswered(span)) this.reply(awaits, "", false);
@@ -137,22 +143,45 @@ class Processor {
     const place = this.#places.get(request.spanContext());
     if (!place || outcome.hasFailed(place.span) || outcome.grpcFailure(place.span).error || !outcome.blamesServer(code)) return;
     const { name, endTime, attributes } = place.span;
-    const visit = this.#enter(place, name, endTime);
-    const own = { ...request.spanContext(), spanId: trail.SPAN_ID_MARK + randomBytes(6).toString("hex") };
-    const late = /** @type {ReadableSpan} */ (
-      /** @type {unknown} */ ({
-        name,
-        spanContext: () => own,
-        parentSpanContext: request.spanContext(),
-        kind: SpanKind.INTERNAL,
-        startTime: endTime,
-        endTime,
-        attributes: { ...attributes, "rpc.grpc.status_code": code },
-        ...{ events: [], links: [], droppedAttributesCount: 0, droppedEventsCount: 0, droppedLinksCount: 0 },
-      })
-    );
-    const text = otlp.unstamped(late, { error: type, message: "the call failed after its span had ended" });
-    visit?.endSpan(place.role, this.#sourceOf(place.span), text, place.role === "entry");
+    const late = { name, startTime: endTime, attributes: { ...attributes, "rpc.grpc.status_code": code } };
+    this.#addChild(place, place.role, late, { error: type, message: "the call failed after its span had ended" });
+  }
+
+  /**
+   * Tells the agent the name of a request that is still open, by one more span. No exporter gets that span.
+   * @param {Span} request
+   * @param {string} name
+   * @param {string | undefined} route
+   */
+  rename(request, name, route) {
+    const place = this.#places.get(request.spanContext());
+    // Redaction finds a value in a name by the span's own attributes. A status would make the request a stream.
+    const own = Object.entries(route ? { "http.route": route } : request.attributes).filter(([key]) => !key.endsWith("status_code"));
+    const attributes = { ...Object.fromEntries(own), "backtrail.names_request": true };
+    if (place) this.#addChild(place, "span", { name, startTime: request.startTime, attributes });
+  }
+
+  /**
+   * Records a span of the plug-in's own, which lasts no time.
+   * @param {Place} parent
+   * @param {string} role
+   * @param {Pick<ReadableSpan, "name" | "startTime" | "attributes">} fields
+   * @param {{error: string, message: string}} [failure]
+   */
+  #addChild(parent, role, fields, failure) {
+    const parentSpanContext = parent.span.spanContext();
+    const own = { ...parentSpanContext, spanId: trail.SPAN_ID_MARK + randomBytes(6).toString("hex") };
+    const text = otlp.unstamped(instant({ ...fields, spanContext: () => own, parentSpanContext }), failure);
+    this.#enter(parent, fields.name, fields.startTime)?.endSpan(role, this.#sourceOf(parent.span), text, role === "entry");
+  }
+
+  /**
+   * @param {{visit: Visit, role: string}} place
+   * @param {ReadableSpan} sketch
+   */
+  #recordUnended({ visit, role }, sketch) {
+    const text = otlp.unstamped(instant({ ...sketch, attributes: { ...sketch.attributes, "backtrail.unended": true } }));
+    visit.endSpan(role, this.#sourceOf(sketch), text, false);
   }
 
   /**
@@ -191,7 +220,7 @@ class Processor {
     if (place.awaits) this.#awaited.delete(place.awaits);
     if (span.kind === SpanKind.CLIENT && !span.ended && this.#awaited.size < MAX_AWAITED) {
       place.awaits = tracestate;
-      this.#awaited.set(tracestate, { visit, number, spanId, dialled });
+      this.#awaited.set(tracestate, { visit, number, spanId, dialled, span: new WeakRef(span) });
     }
     return tracestate;
   }
@@ -206,6 +235,16 @@ class Processor {
     const call = this.#awaited.get(tracestate);
     this.#awaited.delete(tracestate);
     call?.visit.reply(proxied ? { ...call, dialled: "" } : call, header, this.#link.crumb);
+  }
+
+  /**
+   * The same for an upgrade through undici, whose stock instrumentation does not end the call's span.
+   * @param {string} tracestate
+   */
+  upgrade(tracestate) {
+    const span = this.#awaited.get(tracestate)?.span.deref();
+    this.reply(tracestate, "", false);
+    if (span && !span.ended) span.end();
   }
 
   /**
@@ -234,6 +273,17 @@ class Processor {
     if (!resource.asyncAttributesPending) this.#sources.set(scope, source);
     return source;
   }
+}
+
+/**
+ * A span that ends as it starts.
+ * @param {Partial<ReadableSpan>} fields
+ * @returns {ReadableSpan}
+ */
+function instant(fields) {
+  const empty = { events: [], links: [], droppedAttributesCount: 0, droppedEventsCount: 0, droppedLinksCount: 0 };
+  const defaults = { ...empty, kind: SpanKind.INTERNAL, status: { code: SpanStatusCode.UNSET } };
+  return /** @type {ReadableSpan} */ ({ ...defaults, ...fields, endTime: fields.startTime });
 }
 
 /**

@@ -9,6 +9,7 @@ const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
+const { Names } = require("./names.js");
 const otlp = require("./otlp.js");
 const { Processor } = require("./processor.js");
 const { Propagators } = require("./propagators.js");
@@ -48,22 +49,31 @@ function recordAll(sampler) {
 }
 
 /**
- * Whether it is the SDK's own generator. A bundler changes the class's name, but not that one function makes both IDs at random.
+ * Whether it is the SDK's own generator. A bundler changes the class's name, but a provider with no options still has one.
  * @param {IdGenerator} generator
+ * @param {Provider} provider It may be of the application's own subclass.
  * @returns {boolean}
  */
-function isStock({ constructor, generateTraceId, generateSpanId }) {
-  const code = String(generateTraceId);
-  return constructor?.name === "RandomIdGenerator" || (code === String(generateSpanId) && /writeUInt32BE\(\(?Math\.random\(\)/.test(code));
+function isStock({ constructor }, provider) {
+  if (constructor?.name === "RandomIdGenerator") return true;
+  let base = Object.getPrototypeOf(provider);
+  while (Object.getPrototypeOf(base)?.getTracer) base = Object.getPrototypeOf(base);
+  try {
+    return new base.constructor().getTracer("backtrail")._idGenerator.constructor === constructor;
+  } catch {
+    return false;
+  }
 }
 
-/** @param {IdGenerator} generator */
-function markIds(generator) {
-  const isRandom = isStock(generator);
+/**
+ * @param {IdGenerator} generator
+ * @param {Provider} provider
+ */
+function markIds(generator, provider) {
   const stockGenerate = generator.generateSpanId.bind(generator);
   generator.generateSpanId = () => SPAN_ID_MARK + stockGenerate().slice(SPAN_ID_MARK.length);
   // The trace IDs of an application's own generator may mean something.
-  if (!isRandom) return;
+  if (!isStock(generator, provider)) return;
   const generateTraceId = generator.generateTraceId.bind(generator);
   generator.generateTraceId = () => {
     const random = generateTraceId();
@@ -80,7 +90,7 @@ function patchTracers(provider) {
   /** @type {(tracer: Tracer) => Tracer} */
   const patch = (tracer) => {
     if (!patched.has(tracer._sampler)) recordAll(tracer._sampler);
-    if (!patched.has(tracer._idGenerator)) markIds(tracer._idGenerator);
+    if (!patched.has(tracer._idGenerator)) markIds(tracer._idGenerator, provider);
     patched.add(tracer._sampler).add(tracer._idGenerator);
     return tracer;
   };
@@ -114,7 +124,7 @@ function install(provider, seesCalls) {
     process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x");
     return undefined;
   }
-  const [address, streams, takeExchange] = [agentAddress(), new Streams(), watchRequests()];
+  const [address, streams, names, takeExchange] = [agentAddress(), new Streams(), new Names(), watchRequests()];
   /** @type {Link} */
   const link = new Link(address, {
     source: () => otlp.source(resource, { name: "" }),
@@ -122,6 +132,7 @@ function install(provider, seesCalls) {
     onAgent() {
       for (const each of active._spanProcessors) skipCopies(each, address, (span) => processor.delivers(span));
       streams.mark();
+      names.update((...renamed) => processor.rename(...renamed));
     },
   });
   /** @type {Processor} */
@@ -132,7 +143,9 @@ function install(provider, seesCalls) {
       if (!exchange) return undefined;
       answerTrail(exchange, visit, link);
       exchange.body = watchBody(exchange);
-      if (visit.begin.entry) streams.watch(span, exchange.response);
+      if (!visit.begin.entry) return exchange;
+      streams.watch(span, exchange.response);
+      names.watch(span, exchange);
       return exchange;
     },
   });
@@ -163,7 +176,7 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   const countLoss = () => installed?.link.countLoss();
   const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
-  watchReplies((...reply) => installed?.processor.reply(...reply), countLoss);
+  watchReplies((...reply) => installed?.processor.reply(...reply), (call) => installed?.processor.upgrade(call), countLoss);
   watchGrpcHandlers({
     onStream: guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
     onLateFailure: guarded((span, code, type) => installed?.processor.failLate(span, code, type), countLoss),

@@ -128,18 +128,19 @@ test("failures that a full outbox drops are told to the agent once", async (t) =
 });
 
 /** The stamps that reach the agent from a process that has no folder, and is killed just after a visit has failed. */
-async function stampsBeforeKill(t, earlier = "earlier") {
+async function stampsBeforeKill(t, padding = 0, isAwaited = false) {
   const { agent } = await start(t, { mounted: false });
   const program = `
     const link = new (require("../src/link.js").Link)("${agent.address}", { source: () => ${JSON.stringify(SOURCE)}, seesCalls: () => true, onAgent() {} });
     link.flush().then(() => {
-      link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), earlier))});
+      link.outlet().write(${JSON.stringify(SOURCE)}, " ".repeat(${padding}) + ${JSON.stringify(otlp.stamped(otlp.note("1"), "earlier"))});
       link.outlet().write(${JSON.stringify(SOURCE)}, ${JSON.stringify(otlp.stamped(otlp.note("1"), "failure"))}, true);
       process.kill(process.pid, "SIGKILL");
     });`;
   assert.equal(require("node:child_process").spawnSync(process.execPath, ["-e", program], { cwd: __dirname }).signal, "SIGKILL");
   const deadline = AbortSignal.timeout(20_000);
   while (!(await agent.received()).map(stampOf).includes("failure")) deadline.throwIfAborted();
+  while (isAwaited && !(await agent.received()).map(stampOf).includes("earlier")) deadline.throwIfAborted();
   return (await agent.received()).map(stampOf);
 }
 
@@ -151,9 +152,12 @@ test("a failure takes its visit's unsent lines with it", async (t) => {
   assert.ok((await stampsBeforeKill(t)).includes("earlier"));
 });
 
-knownIssue("a_failure_takes_a_large_visits_unsent_lines_with_it", "only 48 KiB are hurried", async (t, issue) => {
-  const large = "x".repeat(50 << 10);
-  if (!(await stampsBeforeKill(t, large)).includes(large)) throw issue;
+test("what does not fit beside a failure follows it at once", async (t) => {
+  assert.ok((await stampsBeforeKill(t, 200 << 10, true)).includes("earlier"));
+});
+
+knownIssue("a_failure_takes_a_large_visits_unsent_lines_with_it", "only 1 MiB is hurried", async (t, issue) => {
+  if (!(await stampsBeforeKill(t, 2 << 20)).includes("earlier")) throw issue;
 });
 
 test("a failure that the agent does not read keeps no process from ending", async (t) => {

@@ -516,7 +516,7 @@ test("a response whose client resets its connection has not failed", async () =>
 });
 
 for (const [name, generator, expected] of [
-  ["the SDK's generator are marked though a bundler has renamed it", "new (class a extends RandomIdGenerator {})()", /^.{8}b7acb7ac/],
+  ["the SDK's generator are marked though a bundler has renamed it", 'new (Object.defineProperty(RandomIdGenerator, "name", { value: "a" }))()', /^.{8}b7acb7ac/],
   ["the application's generator are left alone", '{ generateTraceId: () => "1".repeat(32), generateSpanId: () => "1".repeat(16) }', /^1+$/],
 ]) {
   test(`the trace IDs of ${name}`, async () => {
@@ -529,6 +529,58 @@ for (const [name, generator, expected] of [
     assert.match((await runAlone(program)).stdout, expected);
   });
 }
+
+const LEAKING = `
+  require("../src/register.js");
+  const { ROOT_CONTEXT, trace } = require("@opentelemetry/api");
+  new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false, spanProcessors: [new (require("@opentelemetry/sdk-trace-base").NoopSpanProcessor)()] }).start();
+  const request = trace.getTracer("").startSpan("request");
+  globalThis.leaked = trace.getTracer("").startSpan("publish", {}, trace.setSpan(ROOT_CONTEXT, request)).setAttribute("topic", "parcels");
+  request.end();`;
+const COLLECTING = `
+  delete globalThis.leaked;
+  const isRecorded = () => require("./agent.js").spools(process.env.BACKTRAIL_DATA_DIR + "/rings")[0].bytes.includes("publish");
+  setInterval(() => (isRecorded() || process.uptime() > 20 ? process.exit() : gc()), 10);`;
+for (const [name, rest, isEnded] of [
+  ["is recorded once it has been collected", COLLECTING, true],
+  ["is recorded when its process runs out of work", "", true],
+  ["stays open if its process is made to exit", "process.exit();", false],
+]) {
+  test(`a span that is never ended ${name}`, async () => {
+    const last = (await runAlone(LEAKING + rest, "--expose-gc")).lines.at(-1);
+    const expected = isEnded ? [["span", "end 2"], "publish", ["topic", "backtrail.unended"]] : [["entry"], "request", []];
+    assert.deepEqual([outline(stampOf(last)), last.name, last.attributes.slice(0, -1).map(({ key }) => key)], expected);
+  });
+}
+
+test("a request that stays open tells its route once", async () => {
+  const naming = () => spooled().filter((span) => span.attributes.some(({ key }) => key === "backtrail.names_request"));
+  await exchange(async (_, response) => {
+    // As a framework's instrumentation does.
+    require("@opentelemetry/core").getRPCMetadata(context.active()).route = "/poll";
+    const deadline = performance.now() + 20_000;
+    while (naming().length === 0 && performance.now() < deadline) await require("node:timers/promises").setTimeout(50);
+    response.end();
+  });
+  assert.deepEqual([naming().map((span) => span.name), outlines().at(-1)], [["GET /poll"], ["entry", "end 2"]]);
+  assert.equal(exporter.getFinishedSpans().length, 1);
+});
+
+test("a call through undici that is answered by an upgrade has its reply, and ends", async () => {
+  const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
+  const other = require("node:net").createServer((socket) => socket.once("data", () => socket.end(head))).listen(0, "127.0.0.1");
+  await once(other, "listening");
+  // This loads the dispatcher that `fetch` and `WebSocket` share.
+  new Headers();
+  const request = { origin: `http://127.0.0.1:${other.address().port}`, path: "/", method: "GET", upgrade: "websocket" };
+  await new Promise((resolve, onError) => {
+    const onUpgrade = (_status, _headers, socket) => resolve(socket.on("error", () => {}).destroy());
+    globalThis[Symbol.for("undici.globalDispatcher.1")].dispatch(request, { onConnect() {}, onUpgrade, onError });
+  });
+  other.close();
+  await new Promise(setImmediate);
+  assert.deepEqual(outlines().at(-1), ["entry", "reply indirect", "end 3"]);
+});
 
 knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no file of its own is loaded", async (_, issue) => {
   const path = Object.keys(require.cache).find((path) => /W3CTraceContextPropagator\.c?js$/.test(path));

@@ -189,6 +189,17 @@ def test_a_failure_takes_its_visits_unsent_lines_with_it(agent):
     assert stamps(agent)[-2:] == ["earlier", "failure"] and "other" not in stamps(agent)
 
 
+def test_what_does_not_fit_beside_a_failure_follows_it_at_once(agent):
+    agent.mounted = False
+    link = link_to(agent)
+    link.outlet().write(SOURCE, " " * (200 << 10) + otlp.stamped(otlp.note(1), "earlier"))
+    link.outlet().write(SOURCE, otlp.stamped(otlp.note(1), "failure"), is_failure=True)
+    deadline = time.monotonic() + 20
+    while not {"earlier", "failure"} <= set(stamps(agent)):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
 def test_failures_that_a_full_outbox_drops_are_told_to_the_agent_in_one_note_however_often_that_is_sent():
     outbox, bodies = Outbox(), []
 

@@ -409,6 +409,19 @@ def test_an_aiohttp_body_that_raises_fails_its_request_unless_its_client_has_lef
     assert sdk.spooled()[-1]["status"]["code"] == status
 
 
+def test_an_aiohttp_response_whose_head_cannot_be_sent_fails_its_request(sdk):
+    async def answer():
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            response = aiohttp.web.Response()
+        request = make_mocked_request("GET", "/", writer=Mock(write_headers=AsyncMock(side_effect=ValueError)))
+        request.transport.is_closing.return_value = False
+        await response.prepare(request)
+
+    with pytest.raises(ValueError):
+        asyncio.run(answer())
+    assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == ("entry", 2)
+
+
 def test_a_file_on_disk_is_left_to_the_server(sdk):
     start_django(sdk)
     with open(__file__, "rb") as file:

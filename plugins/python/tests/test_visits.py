@@ -10,7 +10,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import INBOUND, SIGNATURE, TRAIL, KnownIssue, outlines, stamps
+from conftest import INBOUND, SIGNATURE, TRAIL, KnownIssue, outline, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.propagators.composite import CompositePropagator
@@ -120,8 +120,7 @@ def test_only_a_request_that_stays_open_after_its_response_began_is_marked_as_a_
     cases = [(responded, 1), ({}, 1), (responded, time.time_ns() + 10**12)]
     spans = [sdk.tracer.start_span("GET", None, SpanKind.SERVER, status, start_time=start) for status, start in cases]
     for _ in range(2):
-        sdk.processor.process().link._introduction_expires = 0
-        sdk.processor.force_flush()
+        meet_agent(sdk)
     (mark,) = sdk.exporter.get_finished_spans()
     assert (mark.parent, mark.kind, mark.attributes["http.response.status_code"]) == (
         spans[0].context,
@@ -325,12 +324,73 @@ def test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread(sdk, 
     ender.join()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is never ended cannot be told from running work")
+def meet_agent(sdk):
+    """Does what the link's thread does once a second."""
+    sdk.processor.process().link._introduction_expires = 0
+    sdk.processor.force_flush()
+
+
+def spooled_in(sdk, request):
+    return [span for span in sdk.spooled() if int(span["traceId"], 16) == request.context.trace_id]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_span_that_is_dropped_unended_is_recorded_for_the_agent_alone_and_ends_its_visit(sdk, is_late):
+    with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER) as request:
+        held = [] if is_late else [sdk.tracer.start_span("publish")]
+    held = held or [sdk.tracer.start_span("publish", set_span_in_context(request))]
+    held[0].set_attribute("topic", "parcels")
+    meet_agent(sdk)
+    assert "publish" not in [span.get("name") for span in spooled_in(sdk, request)]
+    held.clear()
+    for _ in range(2):
+        meet_agent(sdk)
+    (publish,) = (span for span in spooled_in(sdk, request) if span.get("name") == "publish")
+    *keys, stamp = publish["attributes"]
+    assert [pair["key"] for pair in keys] == ["topic", "backtrail.unended"]
+    assert outline(stamp["value"]["stringValue"]) == (["top", "end 1"] if is_late else ["span", "end 2"])
+    assert int(publish["parentSpanId"], 16) == request.context.span_id
+    assert "publish" not in [span.name for span in sdk.exporter.get_finished_spans()]
+
+
+def test_a_span_that_the_collector_is_about_to_end_is_not_taken_for_dropped(sdk):
+    def ending(span):
+        try:
+            yield
+        finally:
+            meet_agent(sdk)
+            span.end()
+
+    with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER) as request:
+        cycle = [ending(sdk.tracer.start_span("rows"))]
+        cycle.append(cycle)
+        next(cycle[0])
+        del cycle
+        gc.collect()
+    assert [(span["name"], len(span["attributes"])) for span in spooled_in(sdk, request)[1:]] == [
+        ("rows", 1),
+        ("request", 1),
+    ]
+
+
+def test_a_request_that_stays_open_tells_its_new_name_once(sdk):
+    with sdk.tracer.start_as_current_span("GET", kind=SpanKind.SERVER, start_time=1) as request:
+        for name in ("GET", "GET /poll", "GET /poll"):
+            request.update_name(name)
+            meet_agent(sdk)
+    _, naming, own = spooled_in(sdk, request)
+    assert (naming["name"], naming["attributes"][0]["key"]) == ("GET /poll", "backtrail.names_request")
+    assert outline(own["attributes"][-1]["value"]["stringValue"]) == ["entry", "end 2"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is still held cannot be told from running work")
 def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk):
     leaked = []
     with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER):
         leaked.append(sdk.tracer.start_span("publish"))
-    if not outlines(sdk)[-1][-1].startswith("end"):
+    is_open = not outlines(sdk)[-1][-1].startswith("end")
+    leaked[0].end()
+    if is_open:
         raise KnownIssue
 
 

@@ -31,6 +31,8 @@ struct Survey {
     operation: Text,
     /// The operation as it may leave the host.
     shown_operation: Text,
+    /// A span has named the request, so a Begin that was sent again or carried round the log has an older name.
+    is_renamed: bool,
     age_ms: Option<u64>,
     has_end: bool,
     /// A visit that has begun its response, like an event stream, is open on purpose.
@@ -207,6 +209,7 @@ impl Agent {
         let (pool, now) = (&mut self.pool, self.now);
         let mut extents: Vec<u64> = pool.log.extents(self.settings.key.hash(trace)).collect();
         extents.reverse();
+        let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
         let mut spans_left = 0_usize;
         extents.retain(|&extent| {
             spans_left = if pool.log.is_structural(extent) { 1 + SPAN_EXTENTS } else { spans_left.saturating_sub(1) };
@@ -221,16 +224,22 @@ impl Agent {
                         survey.age_ms = survey.age_ms.or(Some(now.age_of(&record, now.ms)));
                         if let Some(held) = self.sources.named(record.header.source, came_ms) {
                             survey.service = held.source.service.chars().take(128).collect();
-                            let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
-                            survey.operation = cut(operation);
-                            survey.shown_operation = cut(&self.judge.bare_name(operation, self.judge.redactor()));
+                            if !survey.is_renamed {
+                                survey.operation = cut(operation);
+                                survey.shown_operation = cut(&self.judge.bare_name(operation, self.judge.redactor()));
+                            }
                         }
                     }
                     Body::End { .. } => survey.has_end = true,
                     _ if survey.is_responding => {}
                     body => {
-                        survey.is_responding =
-                            span_of(&self.templates, body).is_some_and(|span| backtrail_rules::begins_response(&span))
+                        let Some(span) = span_of(&self.templates, body) else { continue };
+                        survey.is_responding = backtrail_rules::begins_response(&span);
+                        if let Some(name) = backtrail_rules::request_name(&span) {
+                            survey.is_renamed = true;
+                            survey.operation = cut(name);
+                            survey.shown_operation = cut(&self.judge.redactor().name(name, &span));
+                        }
                     }
                 }
             }

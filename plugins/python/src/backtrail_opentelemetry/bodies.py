@@ -185,17 +185,20 @@ class _Watcher:
         kind.__call__, kind._get_otel_send = call, wrap
 
     def patch_aiohttp(self, module: ModuleType) -> None:
-        """It sends a body after the span's end, in the request's own task."""
-        stock_write, stock_end = module.Response.write_eof, module.StreamResponse.write_eof
+        """It sends a response after the span's end, in the request's own task. Before that, the handler gets errors."""
+        stock_end = module.StreamResponse.write_eof
 
-        @functools.wraps(stock_write)
-        async def write_eof(response: Any, *args: Any, **kwargs: Any) -> Any:
-            try:
-                return await stock_write(response, *args, **kwargs)
-            except Exception as error:
-                if (span := LAST_REQUEST.get()) and is_awaited(response):
-                    self._processor.fail_late(span, error)
-                raise
+        def failing(stock: Callable[..., Any]) -> Callable[..., Any]:
+            @functools.wraps(stock)
+            async def send(response: Any, *args: Any, **kwargs: Any) -> Any:
+                try:
+                    return await stock(response, *args, **kwargs)
+                except Exception as error:
+                    if (span := LAST_REQUEST.get()) and not span.is_recording() and is_awaited(response):
+                        self._processor.fail_late(span, error)
+                    raise
+
+            return send
 
         @functools.wraps(stock_end)
         async def end(response: Any, data: Any = b"") -> Any:
@@ -207,7 +210,9 @@ class _Watcher:
                 self._check_length(span, 0, promised)
             return await stock_end(response, data)
 
-        module.Response.write_eof, module.StreamResponse.write_eof = write_eof, end
+        module.StreamResponse.write_eof = end
+        module.StreamResponse.prepare = failing(module.StreamResponse.prepare)
+        module.Response.write_eof = failing(module.Response.write_eof)
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY

@@ -20,6 +20,8 @@ _MAX_HURRIED = 16
 _ANSWER_WAIT_MS = 2000
 # A failure takes this much of its visit with it, which a new connection holds without waiting.
 _MAX_COMPANION_BYTES = 48 << 10
+# The rest follows on a connection of its own, which may not take it.
+_MAX_REST_BYTES = 1 << 20
 _POST = b"POST /v1/traces HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
 
 #: A source, and a stamped span.
@@ -74,15 +76,11 @@ class Outbox:
             note = otlp.note(int.from_bytes(os.urandom(16), "big"))
             self._queue((source, otlp.stamped(note, f"dropped {failures}")))
 
-    def _companions(self, visit: int) -> Iterator[_Line]:
-        """The visit's first unsent lines. They stay queued, and the agent takes each once."""
+    def _unsent_of(self, visit: int) -> deque[_Line]:
+        """They stay queued, and the agent takes each once."""
         with self._lock:
             newer, older = (lines.pop(visit, []) for lines in self._by_visit)
-        room = _MAX_COMPANION_BYTES
-        for line in older + newer:
-            if (room := room - len(line[1])) < 0:
-                return
-            yield line
+        return deque(older + newer)
 
     def _hurry(self, line: _Line, visit: int) -> bool:
         """Hands a line and its visit's earlier ones to the kernel, where they outlive this process, without waiting.
@@ -91,15 +89,13 @@ class Outbox:
         """
         if (agent := self.agent) is None or len(self._hurried) >= _MAX_HURRIED:
             return False
-        body = _body([*self._companions(visit), line])
-        request = _POST % (len(body), body)
-        with contextlib.suppress(OSError), socket.socket(agent[0]) as stream:
-            stream.setblocking(False)
-            stream.connect_ex(agent[1])
-            if stream.send(request, socket.MSG_NOSIGNAL) == len(request):
-                self._hurried.append((line, Descriptor(stream.detach())))
-                return True
-        return False
+        earlier = self._unsent_of(visit)
+        if (connection := _post_at_once(agent, [*_take_first(earlier, _MAX_COMPANION_BYTES), line])) is None:
+            return False
+        self._hurried.append((line, connection))
+        if (rest := list(_take_first(earlier, _MAX_REST_BYTES))) and (overflow := _post_at_once(agent, rest)):
+            overflow.close()
+        return True
 
     def send(self, post: Callable[[bytes], object]) -> None:
         """Keeps the lines if `post` fails, but drops each that the agent refuses, since it would hold up all others."""
@@ -126,6 +122,23 @@ class Outbox:
         for _ in lines:
             with self._lock:
                 self._bytes -= len(self._lines.popleft()[1])
+
+
+def _take_first(lines: deque[_Line], room: int) -> Iterator[_Line]:
+    while lines and (room := room - len(lines[0][1])) >= 0:
+        yield lines.popleft()
+
+
+def _post_at_once(agent: tuple[int, Any], lines: list[_Line]) -> Descriptor | None:
+    """Returns the connection, if the kernel has taken the whole request."""
+    body = _body(lines)
+    request = _POST % (len(body), body)
+    with contextlib.suppress(OSError), socket.socket(agent[0]) as stream:
+        stream.setblocking(False)
+        stream.connect_ex(agent[1])
+        if stream.send(request, socket.MSG_NOSIGNAL) == len(request):
+            return Descriptor(stream.detach())
+    return None
 
 
 def _body(lines: list[_Line]) -> bytes:

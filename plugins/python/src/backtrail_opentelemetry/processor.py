@@ -84,6 +84,9 @@ class Processor(SpanProcessor):
         def is_counting() -> bool:
             on_agent()
             streams.mark()
+            for request, name in streams.renamed():
+                self._rename(request, name)
+            self._record_unended()
             return self._propagates_w3c()
 
         self._textmap: TextMapPropagator | None = None
@@ -139,10 +142,12 @@ class Processor(SpanProcessor):
             visit = self._open(begin) if self._propagates_w3c() else None
             role = "entry" if entry else "top"
             if entry and request:
-                self.streams.requests[id(span)] = span
+                self.streams.watch(span)
         else:
             visit = above.visit and self._enter(above.visit, span, span.start_time)
             role = "entry" if consumes else "span" if visit is above.visit else "top"
+            if visit and parent and not consumes:
+                visit.process.unended.add(span, parent.span_id, (visit, role))
         vars(own)[_PLACE] = Place(visit, role, request, sys.exc_info()[1])
 
     @guarded
@@ -158,6 +163,8 @@ class Processor(SpanProcessor):
         own = span.get_span_context()
         if (place := place_of(own)) is None:
             return
+        if place.visit:
+            place.visit.process.unended.discard(span)
         error, place.older_error = outcome.ending_error(place.older_error), None
         is_request = place.request is not None and place.request.span_id == own.span_id
         if place.request and is_request:
@@ -197,26 +204,51 @@ class Processor(SpanProcessor):
     @guarded
     def fail_late(self, request: AnySpan, error: BaseException) -> None:
         """Fails a request whose span has ended, by one more span of the same name. No exporter gets that span."""
-        parent = request.get_span_context()
-        place = place_of(parent)
+        place = place_of(request.get_span_context())
         if not (isinstance(request, Span) and place and place.visit) or outcome.has_failed(request):
             return
-        if visit := self._enter(place.visit, request, request.end_time):
+        start_ns = request.end_time or request.start_time
+        self._add_child(request, place.role, request.name, (start_ns, time.time_ns()), {}, error)
+
+    @guarded
+    def _rename(self, request: Span, name: str) -> None:
+        """Tells the agent the name of a request that is still open, by one more span."""
+        times = request.start_time, request.start_time
+        self._add_child(request, "span", name, times, {"backtrail.names_request": True}, None)
+
+    def _add_child(
+        self,
+        request: Span,
+        role: str,
+        name: str,
+        times_ns: tuple[int | None, int | None],
+        marks: dict[str, bool],
+        error: BaseException | None,
+    ) -> None:
+        parent = request.get_span_context()
+        place, pairs = place_of(parent), otlp.attributes_of(request).copy().items()
+        if place and place.visit and (visit := self._enter(place.visit, request, times_ns[0])):
             own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
             # Redaction finds a value in a name by the span's own attributes.
             left_out = (otlp.ATTRIBUTE, *outcome.STATUS_KEYS)
-            attributes = {key: value for key, value in otlp.attributes_of(request).items() if key not in left_out}
+            attributes = {key: value for key, value in pairs if key not in left_out}
             span = ReadableSpan(
-                request.name,
+                name,
                 own,
                 parent,
                 request.resource,
-                BoundedAttributes(attributes=attributes),
-                start_time=request.end_time or request.start_time,
-                end_time=time.time_ns(),
+                BoundedAttributes(attributes=attributes | marks),
+                start_time=times_ns[0],
+                end_time=times_ns[1],
                 instrumentation_scope=request.instrumentation_scope,
             )
-            self._record(visit, place.role, span, own, error)
+            self._record(visit, role, span, own, error)
+
+    @guarded
+    def _record_unended(self) -> None:
+        for (visit, role), span in self._process.unended.take_freed():
+            if span.context:
+                self._record(visit, role, span, span.context, None)
 
     def _record(
         self, visit: Visit, role: str, span: ReadableSpan, context: SpanContext, error: BaseException | None
@@ -232,6 +264,7 @@ class Processor(SpanProcessor):
 
     def shutdown(self) -> None:
         if self._process.pid == os.getpid():
+            self._record_unended()
             self._process.link.stop()
 
     def force_flush(self, timeout_millis: int = 30000) -> bool:

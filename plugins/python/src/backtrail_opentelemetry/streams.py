@@ -1,7 +1,8 @@
-"""Tells the agent which of the requests that stay open are streams, so that it does not take them for hung."""
+"""Tells the agent about the requests that stay open: which are streams, and so have not hung, and their new names."""
 
 import time
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
 from opentelemetry.context import Context
@@ -13,6 +14,8 @@ from .outcome import HTTP_STATUS_KEYS
 
 # Younger requests are left alone, so that an ordinary response gets no extra span.
 _STREAM_AGE_NS = 1_000_000_000
+# The attribute of a span object that has the name by which the agent knows its request.
+_KNOWN_NAME = "_backtrail_known_name"
 
 
 class Streams:
@@ -30,11 +33,25 @@ class Streams:
         statuses = map(otlp.attributes_of(span).get, HTTP_STATUS_KEYS)
         return next(filter(None, statuses), 200 if span in self.sending else None)
 
-    def mark(self) -> None:
+    def watch(self, span: Span) -> None:
+        vars(span)[_KNOWN_NAME] = span.name
+        self.requests[id(span)] = span
+
+    def _old_requests(self) -> Iterator[Span]:
         for reference in self.requests.valuerefs():
             span = reference()
-            if span is None or not span.is_recording() or time.time_ns() < (span.start_time or 0) + _STREAM_AGE_NS:
-                continue
+            if span is not None and span.is_recording() and time.time_ns() >= (span.start_time or 0) + _STREAM_AGE_NS:
+                yield span
+
+    def renamed(self) -> Iterator[tuple[Span, str]]:
+        """Some instrumentations name a span by its route only once it has begun."""
+        for span in self._old_requests():
+            if (name := span.name) != vars(span)[_KNOWN_NAME]:
+                vars(span)[_KNOWN_NAME] = name
+                yield span, name
+
+    def mark(self) -> None:
+        for span in self._old_requests():
             if status := self.status_of(span):
                 self.requests.pop(id(span), None)
                 parent = set_span_in_context(span, Context())

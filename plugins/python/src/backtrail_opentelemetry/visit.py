@@ -9,6 +9,7 @@ from . import otlp, trail
 from .link import Link
 from .outbox import Outbox
 from .spool import Spool
+from .unended import Unended
 
 
 class Process:
@@ -18,6 +19,8 @@ class Process:
         self.pid = os.getpid()
         self.link = link
         self.lock = link.lock
+        #: With each span's visit and role. It has no request's own span, since a request that is dropped has hung.
+        self.unended: Unended[tuple[Visit, str]] = Unended()
         # Marked, because a visit's ID is the parent of its late work, which is not complete without it.
         self.visit_ids = itertools.count(trail.SPAN_ID_MARK << 48 | int.from_bytes(os.urandom(6), "big") >> 1)
 

@@ -64,6 +64,21 @@ fn a_request_that_has_begun_its_response_is_a_stream_and_has_not_hung() {
 }
 
 #[test]
+fn an_open_request_goes_by_the_name_that_a_later_span_gives_it() {
+    let named = |trace, name: &[u8; 9]| {
+        let span = [b"\x2a\x09", &name[..], b"\x4a\x1d\x0a\x17backtrail.names_request\x12\x02\x10\x01"].concat();
+        record(trace, 1, 0, Body::Span(&span))
+    };
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.set_rules(Rules::parse("[[ignore]]\noperation = 'GET /poll'\ntriggers = ['still_open']").unwrap());
+    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), begin(2, 1, AUTOMATIC_ENTRY)]);
+    rig.record(&[named(1, b"GET /poll"), named(2, b"GET /rate"), begin(2, 1, AUTOMATIC_ENTRY)]);
+    rig.wait(HORIZON_MS / 2 - 1);
+    rig.wait(2_001);
+    assert_eq!(causes(&mut rig), [(id(2), Class::Slow, "still_open rates GET /rate".into())]);
+}
+
+#[test]
 fn a_pool_with_little_history_fires_before_it_evicts_the_request() {
     let mut rig = Rig::new(1 << 20);
     for second in 0..20 {
