@@ -11,15 +11,13 @@ one. It now tells them apart by ID. A stored note has no ID, and stands for one 
 that is not listed now makes a revision, also one that comes while a seal is in flight. A revision lists 32, so this cannot use up a trace's revisions. It costs a
 read of the store and a small seal for each late trigger. The tests are the two that follow the first in `headlines.rs`.
 
-**Still open,** each with a test that is expected to fail:
+**The count.** Two limits still left triggers out: a revision's 32, and a host's 8 while its room for pins is half taken, of which a read said nothing. Higher limits would only move them, so a revision now counts its triggers.
+An offer says how many it stands for, and is made once more at its release if that rose. Offering it at each rise broke the bound on a flood's offers. Offers are repeated freely, so the seal keeps a hash of each one's ID with its highest number, and any coordinator can go on from that.
+A highest sequence number for each host was dropped, since offers are read by rank and not in order.
 
-| what is left out | test |
-| --- | --- |
-| Triggers past a revision's 32nd. | `known_issue_a_revision_lists_all_of_forty_triggers` |
-| Triggers past the eighth that is pending on a host whose room for pins is half taken. Each costs the room of a pin, which another trace needs more. With room, a host offers 32: `every_trigger_of_a_trace_is_offered_to_be_listed`. | `known_issue_a_host_that_is_short_of_pins_offers_every_trigger_of_a_trace` |
-
-Higher limits would only move these. They need a count that agents send and that a seal stores, which changes the pack's format, and was not tried.
-A read does say when the list is full (`a_full_list_of_triggers_says_that_there_may_be_more`).
+It costs pack format 6, about 11 bytes a trace, and a revision for a late trigger past the 32nd. Counting stops at 4,096 IDs or after revision 256, so that it cannot use up a trace's revisions, and a read then says that there may be more.
+The tests are `a_revision_counts_each_trigger_that_it_has_no_room_to_list_once`, `counting_triggers_does_not_use_up_a_traces_revisions`, `triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted`
+and `a_read_counts_the_triggers_and_says_when_there_may_be_more`. They replace two known issues' tests, which asked for longer lists.
 
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

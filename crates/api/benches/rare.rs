@@ -91,6 +91,7 @@ fn seal(number: u64, source: &Arc<Source>) -> Seal {
         headline: Headline { start_unix_ns, duration_ns, spans: 1, hosts: 1, ..Headline::default() },
         as_of_unix_us: 0,
         watched_until_unix_us: 0,
+        trigger_count: Default::default(),
         skeleton: Vec::new(),
     }
 }

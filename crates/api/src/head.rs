@@ -118,6 +118,7 @@ pub(crate) struct Head<'a> {
     watched_until: Option<String>,
     gaps: Vec<ShownGap<'a>>,
     triggers: Vec<ShownTrigger<'a>>,
+    trigger_count: u64,
     may_have_more_triggers: bool,
 }
 
@@ -173,7 +174,8 @@ impl<'a> Head<'a> {
             watched_until: known(opened.evidence.watched_until_unix_us),
             gaps: opened.evidence.gaps.iter().map(gap).collect(),
             triggers: opened.evidence.triggers.iter().map(trigger).collect(),
-            may_have_more_triggers: opened.evidence.triggers.len() >= TriggerNote::MOST_LISTED,
+            trigger_count: opened.evidence.trigger_count.total(&opened.evidence.triggers),
+            may_have_more_triggers: !opened.evidence.trigger_count.is_exact(),
         }
     }
 }

@@ -15,6 +15,7 @@ mod seal;
 pub mod tier;
 pub mod trail;
 mod trigger;
+mod trigger_count;
 pub mod work;
 
 pub use by_reason::ByReason;
@@ -29,3 +30,4 @@ pub use trigger::{
     Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Rank, Refusal, RefusalReason,
     RefusedTriggers, StoredBy, Trigger, TriggerId, related_traces,
 };
+pub use trigger_count::TriggerCount;

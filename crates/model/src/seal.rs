@@ -239,6 +239,7 @@ pub struct Seal {
     pub gaps: Vec<Gap>,
     /// The first is the trigger that stored the trace.
     pub triggers: Vec<TriggerNote>,
+    pub trigger_count: crate::TriggerCount,
     /// Given in a first revision, whose commit the ledger counts.
     pub stored_by: Option<crate::StoredBy>,
     pub headline: Headline,

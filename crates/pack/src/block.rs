@@ -9,7 +9,7 @@
 
 use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Gap, Headline, SpanGroup, TriggerNote};
+use backtrail_model::{Gap, Headline, SpanGroup, TriggerCount, TriggerNote};
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{Compressor, decompress, take_stream};
@@ -30,6 +30,7 @@ const MOST_FETCHED: usize = 64;
 pub struct Evidence {
     pub gaps: Vec<Gap>,
     pub triggers: Vec<TriggerNote>,
+    pub trigger_count: TriggerCount,
     pub headline: Headline,
     pub as_of_unix_us: u64,
     pub watched_until_unix_us: u64,

@@ -2,24 +2,15 @@
 //!
 //! Postcard names no fields, so these types must keep exactly the fields that 0.4.0 had, in their order.
 
-use backtrail_model::{Gap, RootCause, Text, TriggerNote, Wait};
+use backtrail_model::{RootCause, Text, Wait};
 use serde::Deserialize;
 
 pub const VERSION: u8 = 4;
 
-#[derive(Deserialize)]
-pub struct Evidence {
-    gaps: Vec<Gap>,
-    triggers: Vec<TriggerNote>,
-    headline: Headline,
-    as_of_unix_us: u64,
-    watched_until_unix_us: u64,
-    #[serde(with = "serde_bytes")]
-    skeleton: Vec<u8>,
-}
+pub type Evidence = crate::format_5::Evidence<Headline>;
 
 #[derive(Deserialize)]
-struct Headline {
+pub struct Headline {
     service: Text,
     operation: Text,
     start_unix_ns: u64,
@@ -31,9 +22,9 @@ struct Headline {
     cause: Option<Box<RootCause>>,
 }
 
-impl From<Evidence> for crate::Evidence {
-    fn from(Evidence { gaps, triggers, headline, as_of_unix_us, watched_until_unix_us, skeleton }: Evidence) -> Self {
-        let headline = backtrail_model::Headline {
+impl From<Headline> for backtrail_model::Headline {
+    fn from(headline: Headline) -> Self {
+        Self {
             service: headline.service,
             operation: headline.operation,
             start_unix_ns: headline.start_unix_ns,
@@ -44,7 +35,6 @@ impl From<Evidence> for crate::Evidence {
             longest_wait: headline.longest_wait,
             cause: headline.cause,
             clock_ahead_ns: 0,
-        };
-        Self { gaps, triggers, headline, as_of_unix_us, watched_until_unix_us, skeleton }
+        }
     }
 }

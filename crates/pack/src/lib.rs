@@ -19,6 +19,7 @@ mod directory;
 mod format_2;
 mod format_3;
 mod format_4;
+mod format_5;
 mod hex;
 mod listing;
 mod note;

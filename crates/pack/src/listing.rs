@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item, format_3, format_4};
+use crate::{Content, Evidence, Item, format_3, format_4, format_5};
 
 #[derive(Deserialize)]
 pub struct Listing<E = Evidence> {
@@ -28,6 +28,7 @@ impl Listing {
         match version {
             ..=format_3::VERSION => Self::take_former::<format_3::Evidence>(bytes),
             format_4::VERSION => Self::take_former::<format_4::Evidence>(bytes),
+            format_5::VERSION => Self::take_former::<format_5::Evidence>(bytes),
             _ => postcard::take_from_bytes(bytes).ok(),
         }
     }
@@ -93,7 +94,13 @@ impl Lister {
         self.entry += 1;
         let evidence = item.seal().map(|seal| {
             let times = (seal.as_of_unix_us, seal.watched_until_unix_us);
-            (&seal.gaps, &seal.triggers, &seal.headline, times, serde_bytes::Bytes::new(&seal.skeleton))
+            (
+                &seal.gaps,
+                (&seal.triggers, &seal.trigger_count),
+                &seal.headline,
+                times,
+                serde_bytes::Bytes::new(&seal.skeleton),
+            )
         });
         plain::append(&(evidence, item.spans().len()), &mut self.entries);
     }

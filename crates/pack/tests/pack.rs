@@ -144,6 +144,7 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
         headline: Headline { spans: trace, ..Headline::default() },
         as_of_unix_us: trace + 5,
         watched_until_unix_us: trace + 9,
+        trigger_count: backtrail_model::TriggerCount::Exact(vec![(trace.to_le_bytes(), 40)]),
         stored_by: None,
         round: None,
         skeleton: trace.to_le_bytes().into(),
@@ -191,8 +192,8 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
                 );
                 assert_eq!((&evidence.gaps, &evidence.skeleton), (&seal.gaps, &seal.skeleton));
                 assert_eq!(
-                    (evidence.as_of_unix_us, evidence.watched_until_unix_us),
-                    (seal.as_of_unix_us, seal.watched_until_unix_us)
+                    (evidence.as_of_unix_us, evidence.watched_until_unix_us, &evidence.trigger_count),
+                    (seal.as_of_unix_us, seal.watched_until_unix_us, &seal.trigger_count)
                 );
             }
             (Item::Chunk(chunk), None) => {

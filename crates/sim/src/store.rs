@@ -87,12 +87,12 @@ impl Store {
                 if is_written {
                     let mut spans = spans_of(&seal.spans);
                     spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
-                    let Seal { triggers, gaps, headline, skeleton, .. } = (**seal).clone();
+                    let Seal { triggers, trigger_count, gaps, headline, skeleton, .. } = (**seal).clone();
                     let mut skeletons =
                         self.latest.remove(&seal.trace).map_or(Vec::new(), |(_, prior)| prior.skeletons);
                     let revision = seal.base + 1;
                     skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
-                    let prior = Prior { revision, age_ms: 0, triggers, gaps, headline, skeletons };
+                    let prior = Prior { revision, age_ms: 0, triggers, trigger_count, gaps, headline, skeletons };
                     self.latest.insert(seal.trace, (now, prior));
                     self.shard.commits.extend(seal.stored_by.map(|by| (seal.trace, by)));
                     let (trace, class, sealer) = (seal.trace, seal.class, seal.attempt.sealer);

@@ -172,6 +172,7 @@ mod tests {
                 headline,
                 as_of_unix_us: 0,
                 watched_until_unix_us: 0,
+                trigger_count: Default::default(),
                 stored_by: None,
                 round: None,
                 skeleton,

@@ -139,8 +139,9 @@ pub struct Offer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferReason {
-    /// A trigger that fired here. Each pending trigger is offered, even while the trace has a subscriber.
-    Fired { trigger: Trigger, cause: Cause },
+    /// A trigger that fired here. Each pending trigger is offered, even while the trace has a subscriber. It also stands
+    /// for `repeats` later ones that the host had no room to keep apart, and is offered again at its release if that rose.
+    Fired { trigger: Trigger, cause: Cause, repeats: u32 },
     /// Every subscriber vanished two seconds ago without a release. `trigger` is from the last `Ask`.
     Orphaned { trigger: Trigger },
     /// Records that no acknowledged revision has, of a trace that was stored or is watched. They are offered at once,

@@ -83,6 +83,7 @@ pub struct Prior {
     /// The time since that revision was committed.
     pub age_ms: u64,
     pub triggers: Vec<backtrail_model::TriggerNote>,
+    pub trigger_count: backtrail_model::TriggerCount,
     pub gaps: Vec<backtrail_model::Gap>,
     pub headline: backtrail_model::Headline,
     /// Those of the revisions that [`Prior::chain`] gives, in that order.

@@ -1,10 +1,10 @@
 //! What each pin needs next: an offer, a timer, a turn on a link, or its end.
 
-use backtrail_model::{Trigger, TriggerId};
+use backtrail_model::{Epoch, HostId, Trigger, TriggerId};
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
-use super::pin::Offered;
+use super::pin::{Offered, Pending};
 use super::watch::LateLoss;
 
 /// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
@@ -22,6 +22,15 @@ const LONGEST_LATE_MS: u64 = 15_000;
 
 fn retry_ms(offered: Offered) -> u64 {
     offered.at_ms + (FIRST_RETRY_MS << offered.repeats.min(MOST_DOUBLINGS))
+}
+
+impl Pending {
+    pub(super) fn offer(&mut self, host: HostId, epoch: Epoch) -> OfferReason {
+        (self.offered, self.offered_repeats) = (true, self.repeats);
+        let id = TriggerId { host, epoch, sequence: self.sequence };
+        let trigger = Trigger { id, class: self.class, kind: self.cause.kind(), unix_us: self.unix_us };
+        OfferReason::Fired { trigger, cause: self.cause.clone(), repeats: self.repeats }
+    }
 }
 
 impl Agent {
@@ -123,10 +132,7 @@ impl Agent {
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
-            let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
-            let trigger = Trigger { id, class: pending.class, kind: pending.cause.kind(), unix_us: pending.unix_us };
-            offer(OfferReason::Fired { trigger, cause: pending.cause.clone() }, pending.since_ms);
-            pending.offered = true;
+            offer(pending.offer(self.host, self.pool.epoch), pending.since_ms);
         }
         match (pin.pending.is_empty(), pin.asked) {
             // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.

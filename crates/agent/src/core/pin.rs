@@ -34,6 +34,8 @@ pub struct Pending {
     pub cause: Cause,
     #[serde(skip)]
     pub offered: bool,
+    #[serde(skip)]
+    pub offered_repeats: u32,
 }
 
 /// One extent of the piece.

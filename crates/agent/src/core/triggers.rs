@@ -1,7 +1,7 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
 use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
-use backtrail_wire::link::{Outcome, ToCoordinator};
+use backtrail_wire::link::{Offer, Outcome, ToCoordinator};
 
 use super::Agent;
 use super::pin::{Offered, Pending, Pin, Subscription};
@@ -45,7 +45,16 @@ impl Agent {
         if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause)) {
             return self.refuse(trace, class, RefusalReason::PinSpace, 1);
         }
-        let pending = Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false };
+        let pending = Pending {
+            sequence,
+            class,
+            unix_us,
+            since_ms: self.now.ms,
+            repeats: 0,
+            cause,
+            offered: false,
+            offered_repeats: 0,
+        };
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         pin.pending.reserve_exact(1);
         pin.pending.push(pending);
@@ -128,6 +137,13 @@ impl Agent {
                 self.links.set_offered(pin, None, now_ms);
                 // The revision may have been sealed before it heard of an eviction.
                 let unstored = pin.unstored || pin.evicted;
+                // A flood of triggers gets one more offer for each revision, so that the next counts them.
+                let is_uncounted = |it: &&mut Pending| it.offered && it.repeats > it.offered_repeats;
+                for pending in pin.pending.iter_mut().filter(is_uncounted).filter(|it| it.cause.related_to.is_none()) {
+                    let reason = pending.offer(self.host, self.pool.epoch);
+                    let offer = Offer { trace, reason, waited_ms: 0, crumbs: pin.crumbs[..].into() };
+                    self.links[link].out.push(ToCoordinator::Offer(Box::new(offer)));
+                }
                 // No coordinator has heard of a trigger that has just fired, so no revision lists it.
                 self.settle(hash, by, |pending| {
                     pending.class <= class && (pending.offered || pending.cause.related_to.is_some())

@@ -149,6 +149,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
         triggers: vec![TriggerNote { host: "host-0".into(), class: Class::Error, unix_us: START_NS / 1000, cause }],
         as_of_unix_us: 0,
         watched_until_unix_us: 0,
+        trigger_count: Default::default(),
         headline: Headline {
             service: "gateway".into(),
             operation: "quote".into(),

@@ -39,7 +39,7 @@ import { setNow } from "./now.js";
 
 /**
  * @typedef {Summary & {latest_revision: number | null, readable_revisions?: number, maybe_lost_revisions?: boolean,
- *   gaps: Gap[], triggers: Trigger[], origin_unix_ns: string,
+ *   gaps: Gap[], triggers: Trigger[], trigger_count: number, may_have_more_triggers: boolean, origin_unix_ns: string,
  *   spans: Row[], sources: Source[], more_spans?: boolean, as_of: string | null, watched_until: string | null}} Outline
  */
 

@@ -87,7 +87,8 @@ export function findings(trace, tree, select) {
 }
 
 /** @param {Outline} trace */
-function triggerCard({ triggers }) {
+function triggerCard({ triggers, trigger_count, may_have_more_triggers }) {
+  const unlisted = trigger_count - triggers.length;
   const own = triggers.filter((trigger) => !trigger.related_to);
   const bringers = [...new Set(triggers.flatMap((trigger) => trigger.related_to ?? []))];
   return (
@@ -96,6 +97,7 @@ function triggerCard({ triggers }) {
       "plain",
       "Kept because",
       ...own.map(triggerLine),
+      unlisted > 0 && h("div", {}, `and ${may_have_more_triggers ? "at least " : ""}${unlisted} more`),
       bringers.length > 0 && h("div", {}, "related to ", h("span", { class: "list" }, ...bringers.map(otherTrace))),
     )
   );

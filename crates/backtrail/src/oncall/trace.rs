@@ -51,6 +51,10 @@ struct Heading {
     #[serde(default)]
     maybe_lost_revisions: bool,
     triggers: Vec<Trigger>,
+    #[serde(default)]
+    trigger_count: usize,
+    #[serde(default)]
+    may_have_more_triggers: bool,
 }
 
 #[derive(Deserialize)]
@@ -219,7 +223,8 @@ fn explain(id: TraceId, absence: &Value) -> String {
     }
 }
 
-fn introduce(Heading { summary, latest_revision, maybe_lost_revisions, triggers }: &Heading, gaps: usize) -> String {
+fn introduce(heading: &Heading, gaps: usize) -> String {
+    let Heading { summary, latest_revision, maybe_lost_revisions, triggers, .. } = heading;
     let verdict = match &*summary.verdict {
         _ if summary.span_count == 0 => "NO SPANS".into(),
         "complete" => "complete".into(),
@@ -249,8 +254,9 @@ fn introduce(Heading { summary, latest_revision, maybe_lost_revisions, triggers 
         lines.push(format!("Longest wait: {} in {service} {operation}", text::duration(*duration_ns)));
     }
     if let Some((first, others)) = triggers.split_first() {
-        let at_least = if triggers.len() >= backtrail_model::TriggerNote::MOST_LISTED { "at least " } else { "" };
-        let others = if others.is_empty() { String::new() } else { format!(", and {at_least}{} more", others.len()) };
+        let at_least = if heading.may_have_more_triggers { "at least " } else { "" };
+        let more = others.len().max(heading.trigger_count.saturating_sub(1));
+        let others = if more == 0 { String::new() } else { format!(", and {at_least}{more} more") };
         lines.push(format!("Kept by {}{others}", first.describe()));
     }
     match latest_revision {

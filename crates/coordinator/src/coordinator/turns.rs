@@ -93,7 +93,7 @@ mod tests {
         let offer = |sequence: u64| {
             let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
             let (trigger, cause) = (Trigger { id, class: Class::Error, kind: 0, unix_us: 1 }, Cause::default());
-            let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause });
+            let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause, repeats: 0 });
             ToCoordinator::Offer(Box::new(Offer { trace, reason, waited_ms: 0, crumbs: Default::default() }))
         };
         let messages = [hello].into_iter().chain((1..=BURST as u64).map(offer)).collect();

@@ -133,10 +133,10 @@ impl Turn<'_> {
         // An ask pins a trace on a host that holds nothing of it, too.
         let holds_records = !(matches!(reason, OfferReason::Orphaned { .. }) && crumbs.is_empty());
         let has_lost_late_work = reason == OfferReason::LateAndLost;
-        let (trigger, cause) = match reason {
-            OfferReason::Fired { trigger, cause } => (Some(trigger), cause),
-            OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default()),
-            OfferReason::Late | OfferReason::LateAndLost => (None, Cause::default()),
+        let (trigger, cause, count) = match reason {
+            OfferReason::Fired { trigger, cause, repeats } => (Some(trigger), cause, repeats.saturating_add(1)),
+            OfferReason::Orphaned { trigger } => (Some(trigger), Cause::default(), 0),
+            OfferReason::Late | OfferReason::LateAndLost => (None, Cause::default(), 0),
         };
         let ticket = match self.find_or_admit(trace, trigger, waited_ms) {
             Ok(ticket) => ticket,
@@ -149,7 +149,7 @@ impl Turn<'_> {
             return shared.send(host, ToAgent::Release { trace, ticket: None, outcome: Outcome::Later });
         }
         if let Some(trigger) = trigger {
-            collection.add_trigger(trigger, cause, shared);
+            collection.add_trigger(trigger, cause, count, shared);
         }
         // The host may have evicted its late work before it could pin it.
         collection.is_recheck |= trigger.is_none();
@@ -161,11 +161,11 @@ impl Turn<'_> {
     }
 
     /// Lists a trigger whose origin has been told that its trace is stored.
-    pub(super) fn list_late_trigger(&mut self, trace: TraceId, trigger: Trigger, cause: Cause) {
+    pub(super) fn list_late_trigger(&mut self, trace: TraceId, (trigger, cause, count): (Trigger, Cause, u32)) {
         if let Some(collection) =
             self.find_or_admit(trace, Some(trigger), 0).ok().and_then(|ticket| self.table.touch(ticket))
         {
-            collection.add_trigger(trigger, cause, &mut self.shared);
+            collection.add_trigger(trigger, cause, count, &mut self.shared);
         }
     }
 
@@ -183,7 +183,7 @@ impl Turn<'_> {
         if collection.phase == Phase::Sealing {
             return self.shared.defer(Effect::PutBack(trigger.id));
         }
-        collection.add_trigger(trigger, *cause, &mut self.shared);
+        collection.add_trigger(trigger, *cause, 1, &mut self.shared);
         collection.triggers.manual.push(trigger.id);
         collection.is_recheck = true;
     }

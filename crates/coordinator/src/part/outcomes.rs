@@ -78,7 +78,7 @@ impl Turn<'_> {
                 }
                 let (trace, unlisted) = (collection.trace, std::mem::take(&mut collection.triggers.after_seal));
                 self.finish_stored(ticket);
-                unlisted.into_iter().for_each(|(trigger, cause)| self.list_late_trigger(trace, trigger, cause));
+                unlisted.into_iter().for_each(|late| self.list_late_trigger(trace, late));
             }
             SealResult::Conflict if collection.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
             SealResult::Conflict => {

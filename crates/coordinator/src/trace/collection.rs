@@ -199,15 +199,12 @@ impl Collection {
         shared.output.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
     }
 
-    pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, shared: &mut Shared) {
+    pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, count: u32, shared: &mut Shared) {
         // Its pins were made for a lower rank, which hosts give up first.
         if trigger.rank() > self.triggers.rank() {
             self.hold_at = self.hold_at.min(shared.now);
         }
-        if self.phase == Phase::Sealing {
-            self.triggers.put_off(trigger, &cause);
-        }
-        self.triggers.add(trigger, cause);
+        self.triggers.add(trigger, cause, count, self.phase == Phase::Sealing);
         self.place_triggers(shared);
     }
 

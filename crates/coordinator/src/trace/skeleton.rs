@@ -208,6 +208,7 @@ impl Collection {
         let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence: 0 };
         let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
         self.triggers.build_on(first, prior.triggers);
+        self.triggers.count_on(prior.trigger_count);
         self.is_recheck |= base.gaps.iter().any(super::seal::may_close);
         // A seal that lost its race has kept its deadline through the winner, so the next gets a last call of its own.
         (self.awaited, self.closing, self.weight) = (None, None, base.weight);

@@ -1,8 +1,11 @@
 //! The triggers of one trace.
 
-use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerId, TriggerNote};
+use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
 
 use crate::fleet::Fleet;
+
+/// A trace's triggers are counted up to this revision, so that counting cannot use up its revisions.
+const LAST_COUNTING_REVISION: u32 = 256;
 
 #[derive(Debug)]
 pub(crate) struct Triggers {
@@ -16,8 +19,11 @@ pub(crate) struct Triggers {
     ids: Vec<Option<TriggerId>>,
     /// Those whose origin has yet to be found in the roster, and put in the walk.
     pub unplaced: Vec<(Trigger, Cause)>,
-    /// Those that came while a seal was in flight, which cannot list them.
-    pub after_seal: Vec<(Trigger, Cause)>,
+    /// Those that came while a seal was in flight, which cannot list or count them, each with its count.
+    pub after_seal: Vec<(Trigger, Cause, u32)>,
+    pub count: TriggerCount,
+    /// The count differs from the stored one.
+    is_count_unstored: bool,
     /// How many of the notes are stored.
     stored: usize,
     /// Those from the query API that wait for this collection.
@@ -34,12 +40,22 @@ impl Triggers {
             ids: Vec::new(),
             unplaced: Vec::new(),
             after_seal: Vec::new(),
+            count: TriggerCount::default(),
+            is_count_unstored: false,
             stored: 0,
             manual: Vec::new(),
         }
     }
 
-    pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause) {
+    /// The trigger stands for `count` in all, or zero if only its origin could say.
+    pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause, count: u32, is_sealing: bool) {
+        let is_counted = cause.related_to.is_none() && self.count.add(trigger.id, count);
+        self.is_count_unstored |= is_counted;
+        let is_unlisted = || self.notes.len() < TriggerNote::MOST_LISTED && !self.ids.contains(&Some(trigger.id));
+        if is_sealing && (is_counted || is_unlisted()) {
+            self.after_seal.retain(|(known, _, less)| known.id != trigger.id || *less > count);
+            self.after_seal.push((trigger, cause.clone(), count));
+        }
         self.first.get_or_insert(trigger);
         self.highest = self.highest.filter(|highest| highest.rank() >= trigger.rank()).or(Some(trigger));
         self.class = self.class.max(trigger.class);
@@ -77,15 +93,24 @@ impl Triggers {
         self.add_note(Some(trigger.id), TriggerNote { host, class: trigger.class, unix_us: trigger.unix_us, cause });
     }
 
-    pub(crate) fn put_off(&mut self, trigger: Trigger, cause: &Cause) {
-        if self.notes.len() < TriggerNote::MOST_LISTED && !self.ids.contains(&Some(trigger.id)) {
-            self.after_seal.push((trigger, cause.clone()));
-        }
+    /// Whether a trigger is listed or counted here that the stored revision lacks. Being related is worth no revision.
+    pub(crate) fn has_unstored(&self) -> bool {
+        self.is_count_unstored || self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
     }
 
-    /// Whether a trigger is listed here that the stored revision lacks. Being related is worth no revision.
-    pub(crate) fn has_unstored(&self) -> bool {
-        self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
+    /// Goes on from the count of a stored revision.
+    pub(crate) fn count_on(&mut self, mut stored: TriggerCount) {
+        self.is_count_unstored = stored.merge(&self.count);
+        self.count = stored;
+    }
+
+    /// The count for the revision that follows `base`.
+    pub(crate) fn count_after(&self, base: u32) -> TriggerCount {
+        let mut count = self.count.clone();
+        if self.is_count_unstored && base >= LAST_COUNTING_REVISION {
+            count.stop();
+        }
+        count
     }
 
     /// Puts a stored revision's triggers before these.

@@ -14,8 +14,11 @@ pub fn crowd(rig: &mut Rig, class: Class) {
 fn flood(rig: &mut Rig, class: Class, traces: u64) {
     for sequence in 1..=traces {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
-        let reason =
-            OfferReason::Fired { trigger: Trigger { id, class, kind: 0, unix_us: 1 }, cause: Cause::default() };
+        let reason = OfferReason::Fired {
+            repeats: 0,
+            trigger: Trigger { id, class, kind: 0, unix_us: 1 },
+            cause: Cause::default(),
+        };
         let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: Default::default() };
         rig.send(7, ToCoordinator::Offer(Box::new(offer)));
     }

@@ -9,12 +9,20 @@ use crate::rig::{Rig, Via};
 
 /// Offers triggers of host 0 that share their class, cause and instant, as those of one export do.
 fn fire_together(rig: &mut Rig, sequences: impl IntoIterator<Item = u64>) {
-    for sequence in sequences {
-        let id = TriggerId { host: HostId::of("host-0"), epoch: rig.hosts[0].info.epoch, sequence };
-        let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
-        rig.offer(0, OfferReason::Fired { trigger, cause: Cause { rule: "failed".into(), ..Cause::default() } });
-    }
+    sequences.into_iter().for_each(|sequence| fire(rig, sequence, 0));
     rig.run(1000);
+}
+
+fn fire(rig: &mut Rig, sequence: u64, repeats: u32) {
+    let id = TriggerId { host: HostId::of("host-0"), epoch: rig.hosts[0].info.epoch, sequence };
+    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+    rig.offer(0, OfferReason::Fired { trigger, cause: Cause { rule: "failed".into(), ..Cause::default() }, repeats });
+}
+
+/// The latest revision's count, and whether it is exact.
+fn counted(rig: &Rig) -> (u64, bool) {
+    let seal = &rig.revisions.last().expect("the trace is stored").1;
+    (seal.trigger_count.total(&seal.triggers), seal.trigger_count.is_exact())
 }
 
 fn listed(rig: &Rig) -> usize {
@@ -88,10 +96,29 @@ fn a_trigger_that_comes_while_the_seal_is_in_flight_is_listed() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: triggers past 32 are not listed")]
-fn known_issue_a_revision_lists_all_of_forty_triggers() {
+fn a_revision_counts_each_trigger_that_it_has_no_room_to_list_once() {
     let mut rig = chain(Via::Direct);
     fire_together(&mut rig, 1..=40);
-    assert!(listed(&rig) >= 32);
-    assert_eq!(listed(&rig), 40, "KNOWN ISSUE: triggers past 32 are not listed");
+    assert_eq!((listed(&rig), counted(&rig)), (32, (40, true)));
+
+    let revisions = rig.revisions.len();
+    rig.replace_coordinator();
+    fire_together(&mut rig, (1..=40).rev());
+    assert_eq!(rig.revisions.len(), revisions);
+
+    rig.held_seals = Some(Vec::new());
+    fire_together(&mut rig, [41]);
+    fire_together(&mut rig, [42]);
+    fire(&mut rig, 1, 100);
+    rig.run(1000);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(1000);
+    assert_eq!((listed(&rig), counted(&rig)), (32, (142, true)));
+}
+
+#[test]
+fn counting_triggers_does_not_use_up_a_traces_revisions() {
+    let mut rig = chain(Via::Direct);
+    (1..=300).for_each(|sequence| fire_together(&mut rig, [sequence]));
+    assert_eq!((rig.revisions.len(), counted(&rig)), (257, (257, false)));
 }

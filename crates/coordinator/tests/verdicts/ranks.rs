@@ -74,7 +74,7 @@ fn a_trace_that_was_refused_as_a_related_one_is_taken_as_a_slow_one() {
     let mut rig = finished_request(Settings::default());
     let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence: 1 };
     let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
-    rig.offer(2, OfferReason::Fired { trigger, cause: Cause::related_to(1.into()) });
+    rig.offer(2, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     rig.send(2, ToCoordinator::GaveUp { trace: TRACE, rank: Rank::Related });
     rig.run(200);
     assert_eq!(rig.core.stats().refused, [1, 0, 0]);
@@ -89,7 +89,7 @@ fn a_traces_own_slow_trigger_is_listed_however_many_related_ones_came_first() {
     for sequence in 1..=40 {
         let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence };
         let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: sequence };
-        rig.offer(2, OfferReason::Fired { trigger, cause: Cause::related_to(1.into()) });
+        rig.offer(2, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     }
     rig.fire(0, Class::Slow);
     rig.run(200);

@@ -358,7 +358,7 @@ impl Rig {
         let HostInfo { name, epoch, .. } = &self.hosts[host].info;
         let id = TriggerId { host: HostId::of(name), epoch: *epoch, sequence: self.now_ms };
         let trigger = Trigger { id, class, kind: 0, unix_us: self.now_ms };
-        self.send_offer(host, OfferReason::Fired { trigger, cause: Cause::default() }, waited_ms);
+        self.send_offer(host, OfferReason::Fired { repeats: 0, trigger, cause: Cause::default() }, waited_ms);
     }
 
     pub fn offer(&mut self, host: usize, reason: OfferReason) {
@@ -531,10 +531,19 @@ impl Rig {
                 self.prior_reads += 1;
                 let revision = self.revisions.len() as u32;
                 let skeleton = |number: u32| self.revisions[number as usize - 1].1.skeleton.clone().into();
-                let prior = self.revisions.last().cloned().map(|(at, Seal { triggers, gaps, headline, .. })| {
-                    let skeletons = Prior::chain(revision).map(skeleton).collect();
-                    Box::new(Prior { revision, age_ms: self.now_ms - at, triggers, gaps, headline, skeletons })
-                });
+                let prior =
+                    self.revisions.last().cloned().map(|(at, Seal { triggers, trigger_count, gaps, headline, .. })| {
+                        let skeletons = Prior::chain(revision).map(skeleton).collect();
+                        Box::new(Prior {
+                            revision,
+                            age_ms: self.now_ms - at,
+                            triggers,
+                            trigger_count,
+                            gaps,
+                            headline,
+                            skeletons,
+                        })
+                    });
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {

@@ -213,6 +213,7 @@ fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
     for sequence in 1..=400 {
         let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence };
         let reason = OfferReason::Fired {
+            repeats: 0,
             trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
             cause: <_>::default(),
         };

@@ -84,6 +84,7 @@ impl Workload {
             headline,
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
+            trigger_count: Default::default(),
             stored_by: None,
             round: None,
             skeleton,

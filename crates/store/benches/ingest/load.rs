@@ -85,6 +85,7 @@ impl Load {
             triggers: Vec::new(),
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
+            trigger_count: Default::default(),
             headline: Headline { spans: self.spans.into(), hosts: HOSTS, ..Default::default() },
             stored_by: None,
             round: None,

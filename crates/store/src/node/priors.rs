@@ -68,7 +68,7 @@ fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<
     };
     let mut chain = chain(revisions).map(evidence).collect::<Result<Vec<_>, _>>()?;
     let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
-    let Evidence { gaps, triggers, headline, .. } = chain.swap_remove(0);
+    let Evidence { gaps, triggers, trigger_count, headline, .. } = chain.swap_remove(0);
     let age_ms = now_us.saturating_sub(latest.committed_unix_us) / 1000;
-    Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, gaps, headline, skeletons }))
+    Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, trigger_count, gaps, headline, skeletons }))
 }

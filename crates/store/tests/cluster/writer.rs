@@ -107,6 +107,7 @@ impl Writer {
             triggers: Vec::new(),
             as_of_unix_us: 0,
             watched_until_unix_us: 0,
+            trigger_count: Default::default(),
             headline: Headline { spans: 1, ..Default::default() },
             stored_by: None,
             round: None,

@@ -327,28 +327,32 @@ fn late_work_stays_pinned_when_a_waiting_collection_is_refused_after_another_has
     assert_eq!(rig.offers().last().unwrap().1.reason, OfferReason::Late);
 }
 
-/// How many of a trace's 32 triggers are offered, by a host that has so many other pins.
-fn triggers_offered_beside(other_pins: u64) -> usize {
+/// How many of a trace's triggers are offered by a host that has so many other pins, and how many they stand for.
+fn triggers_offered_beside(other_pins: u64, fired: u64) -> (usize, u32) {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (2..2 + other_pins).for_each(|trace| rig.ask(0, trace, Class::Error));
-    (0..32).for_each(|_| rig.fire(1, Class::Error));
-    assert_eq!(rig.counts(Class::Error).fired, 32);
-    let mut offered: Vec<_> = rig.offers().iter().map(|(_, offer)| trigger_of(offer).id.sequence).collect();
-    offered.sort_unstable();
-    offered.dedup();
-    assert!(offered.len() >= 8);
-    offered.len()
+    (0..fired).for_each(|_| rig.fire(1, Class::Error));
+    assert_eq!(rig.counts(Class::Error).fired, fired);
+    let mut offers = rig.offers();
+    rig.store(1, Class::Error, None);
+    offers.extend(rig.offers());
+    let count = |(_, offer): &(_, Offer)| match offer.reason {
+        OfferReason::Fired { trigger, repeats, .. } => (trigger.id.sequence, 1 + repeats),
+        _ => panic!("{offer:?}"),
+    };
+    let offered: std::collections::BTreeMap<_, _> = offers.iter().map(count).collect();
+    (offered.len(), offered.values().sum())
 }
 
 #[test]
 fn every_trigger_of_a_trace_is_offered_to_be_listed() {
-    assert_eq!(triggers_offered_beside(0), 32);
+    assert_eq!(triggers_offered_beside(0, 32), (32, 32));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a crowded host offers only 8 triggers")]
-fn known_issue_a_host_that_is_short_of_pins_offers_every_trigger_of_a_trace() {
-    assert_eq!(triggers_offered_beside(50), 32, "KNOWN ISSUE: a crowded host offers only 8 triggers");
+fn triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted() {
+    assert_eq!(triggers_offered_beside(0, 40), (32, 40));
+    assert_eq!(triggers_offered_beside(50, 32), (8, 32));
 }
 
 #[test]

@@ -8,7 +8,7 @@ const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
 
 fn causes(rig: &mut Rig) -> Vec<(TraceId, Class, String)> {
     let describe = |(_, offer): (usize, Offer)| match offer.reason {
-        OfferReason::Fired { trigger, cause } if offer.waited_ms == 0 => {
+        OfferReason::Fired { trigger, cause, .. } if offer.waited_ms == 0 => {
             Some((offer.trace, trigger.class, format!("{} {} {}", cause.rule, cause.service, cause.operation)))
         }
         _ => None,
