@@ -69,6 +69,13 @@ impl Agreement {
         }
     }
 
+    /// With a retention of at least this.
+    pub fn keeping(self, least: Duration) -> Self {
+        let more = least.saturating_sub(self.retention);
+        let expired_before_us = self.expired_before_us.saturating_sub(micros(more));
+        Self { retention: self.retention + more, expired_before_us, ..self }
+    }
+
     pub fn dissent(&self, opinion: &Opinion) -> Dissent {
         let nearest_us = self.unix_us.clamp(opinion.earliest_us, opinion.latest_us);
         Dissent {

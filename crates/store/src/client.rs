@@ -247,9 +247,12 @@ impl Shared {
         }
         self.packs_in_flight.inc();
         let receipts: Vec<_> = writes.iter().map(Write::receipt).collect();
+        // A seal is acknowledged only if its shard has its chunks, which it cannot tell of a body in another shard.
+        let may_go_apart = matches!(writes[0], Write::Seal(_));
         let pack = self.pack(writes, effort).await;
         self.pack_bytes.inc_by(pack.len() as u64);
-        let results = match self.write_apart(shard, &pack).await {
+        let apart = OptionFuture::from(may_go_apart.then(|| self.write_apart(shard, &pack)));
+        let results = match apart.await.flatten() {
             Some(results) => results,
             None => self.insist(shard, Request::Write(shard), Some(pack)).await,
         };

@@ -24,7 +24,7 @@ pub enum Kind {
     /// The age of the oldest entry that the peer, a voter, has yet to acknowledge to its leader. It shows a narrow link
     /// or a slow disk, and a node that is still catching up.
     Replication,
-    /// The age of the oldest entry that waits for the node's own disk. The peer is the node itself.
+    /// The age of the oldest entry that waits for the node's own disk, or how overdue a read of it is. The peer is the node itself.
     Disk,
 }
 

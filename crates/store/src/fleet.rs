@@ -146,9 +146,11 @@ impl Fleet {
     pub fn remove_host(&mut self, id: HostId, unix_ms: u64) {
         let is_in_fleet = self.hosts.get(&id).is_some_and(|host| !host.deregistered);
         self.sync(&Sync { departed: vec![id], ..Sync::default() }, unix_ms);
-        if let Some(host) = self.hosts.get_mut(&id).filter(|host| is_in_fleet && !host.expired) {
-            host.expired = true;
-            self.books.end((id, host.info.epoch), unix_ms, false);
+        if let Some(host) = self.hosts.get_mut(&id).filter(|_| is_in_fleet) {
+            match std::mem::replace(&mut host.expired, true) {
+                true => self.books.prolong((id, host.info.epoch), unix_ms),
+                false => self.books.end((id, host.info.epoch), unix_ms, false),
+            }
         }
     }
 

@@ -96,6 +96,10 @@ impl Layout {
         self.bars.iter().filter(|(_, bar)| bar.is_abandoned).map(|(address, _)| address)
     }
 
+    pub fn is_leaving(&self, address: &str) -> bool {
+        self.members.get(address) == Some(&Standing::Leaving)
+    }
+
     pub fn is_abandoned(&self, address: &str) -> bool {
         self.bars.get(address).is_some_and(|bar| bar.is_abandoned)
     }
@@ -127,7 +131,7 @@ impl Layout {
 
     /// Whether a node must not run on such a folder. One that is being removed runs on, to hand over its replicas.
     pub fn shuts_out(&self, address: &str, joined: u64) -> bool {
-        let is_leaving = self.members.get(address) == Some(&Standing::Leaving) && !self.is_abandoned(address);
+        let is_leaving = self.is_leaving(address) && !self.is_abandoned(address);
         self.is_barred(address, joined) && !is_leaving
     }
 
@@ -141,7 +145,7 @@ impl Layout {
     pub fn take_in(&mut self, address: &str, joined: u64) {
         let bar = self.bars.get(address);
         // Versions before 0.5.0 set no bar when they removed a node.
-        let is_leaving = bar.is_none() && self.members.get(address) == Some(&Standing::Leaving);
+        let is_leaving = bar.is_none() && self.is_leaving(address);
         if !is_leaving && !self.is_barred(address, joined) {
             self.members.insert(address.into(), Standing::Active);
             self.bars.entry(address.into()).and_modify(|bar| bar.is_abandoned = false);

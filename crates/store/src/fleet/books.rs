@@ -186,6 +186,13 @@ impl Books {
         }
     }
 
+    /// An expired host may have gone on serving until this time.
+    pub(super) fn prolong(&mut self, origin: Origin, unix_ms: u64) {
+        if let Some(end) = self.accounts.get_mut(&origin).and_then(|account| account.end.as_mut()) {
+            end.unix_ms = unix_ms;
+        }
+    }
+
     /// The pool is alive, although its host may have expired.
     pub(super) fn resume(&mut self, origin: Origin) {
         self.accounts.entry(origin).and_modify(|account| account.end = None);
@@ -224,10 +231,9 @@ impl Fleet {
     /// For each trace: pending if a trigger for it is, whether manual or a host's, or else refused if a refusal has
     /// yet to reach its shard.
     pub fn absences(&self, traces: &[TraceId]) -> Vec<Absence> {
-        let mut found: HashMap<_, _> = traces.iter().map(|&trace| (trace, Absence::Unknown)).collect();
-        for (_, Row { trace, origin, refused, .. }) in self.books.refused.since(0) {
-            found.entry(trace).and_modify(|absence| *absence = Absence::Refused(refused.describe(trace, origin)));
-        }
+        let refusal = |trace| self.books.refused.latest(trace).map(|row| row.refused.describe(trace, row.origin));
+        let absence = |&trace| (trace, refusal(trace).map_or(Absence::Unknown, Absence::Refused));
+        let mut found: HashMap<_, _> = traces.iter().map(absence).collect();
         let live = self.books.accounts.values().filter(|account| account.end.is_none());
         for trace in live.flat_map(Account::uncovered).map(|trigger| trigger.trace).chain(self.triggered()) {
             found.entry(trace).and_modify(|absence| *absence = Absence::Pending);

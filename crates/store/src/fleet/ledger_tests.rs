@@ -205,6 +205,18 @@ fn a_silent_host_is_a_blind_spot_until_it_is_heard_and_a_lost_pool_for_one_reten
 }
 
 #[test]
+fn a_silent_host_is_a_blind_spot_up_to_its_removal() {
+    let mut rig = Rig::new();
+    rig.report(2, &[], &[1]);
+    (0..400).for_each(|_| rig.sync(Sync::default()));
+    let (before, ledger) = (rig.fleet.blind_spots(rig.unix_ms, 10_000), rig.fleet.view(0).hosts[0].status.ledger);
+    rig.fleet.remove_host(HostId::of(&before.stretches[0].0), rig.unix_ms);
+    assert_eq!(rig.fleet.blind_spots(rig.unix_ms, 10_000), before);
+    assert_eq!(rig.fleet.view(0).hosts[0].status.ledger, ledger);
+    assert_eq!(rig.fleet.blind_spots(rig.unix_ms + 10_001, 10_000), <_>::default());
+}
+
+#[test]
 fn refusals_that_a_snapshot_leaves_out_are_a_blind_spot_and_no_tally_passes_them_unnoticed() {
     let mut rig = Rig::new();
     rig.report(70_000, &[], &Vec::from_iter(0..70_000));

@@ -112,6 +112,8 @@ pub fn sift<E>(
 pub(super) struct Queue {
     first_number: u64,
     rows: VecDeque<Row>,
+    /// The number of each trace's last row. A store that is short of room keeps the queue full, and any read may ask.
+    latest: foldhash::HashMap<TraceId, u64>,
 }
 
 impl Queue {
@@ -124,14 +126,23 @@ impl Queue {
     }
 
     pub fn add(&mut self, row: Row) {
+        self.latest.insert(row.trace, self.next_number());
         self.rows.push_back(row);
         self.drop_before(self.next_number().saturating_sub(MOST_QUEUED as u64));
     }
 
     pub fn drop_before(&mut self, number: u64) {
         let first = number.clamp(self.first_number, self.next_number());
-        self.rows.drain(..(first - self.first_number) as usize);
+        for (row, number) in self.rows.drain(..(first - self.first_number) as usize).zip(self.first_number..) {
+            if self.latest.get(&row.trace) == Some(&number) {
+                self.latest.remove(&row.trace);
+            }
+        }
         self.first_number = first;
+    }
+
+    pub fn latest(&self, trace: TraceId) -> Option<Row> {
+        self.since(*self.latest.get(&trace)?).next().map(|(_, row)| row)
     }
 
     /// Each row from this number on, with its number.
@@ -150,8 +161,8 @@ impl Serialize for Queue {
 
 impl<'de> Deserialize<'de> for Queue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (first_number, rows) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { first_number, rows })
+        let (first_number, rows): (u64, VecDeque<Row>) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { first_number, latest: rows.iter().map(|row| row.trace).zip(first_number..).collect(), rows })
     }
 }
 
@@ -164,4 +175,15 @@ fn a_full_queue_forgets_its_oldest_rows_and_a_snapshot_keeps_their_numbers() {
     assert_eq!((queue.since(0).next(), queue.rows.len()), (Some((2, row)), MOST_QUEUED));
     let restored: Queue = postcard::from_bytes(&crate::encode(&queue)).unwrap();
     assert_eq!((restored.next_number(), restored.rows.len()), (queue.next_number(), MOST_SAVED));
+}
+
+#[test]
+fn a_traces_latest_row_is_found_until_it_is_dropped() {
+    let refused = Refused::WithOrigin(0, Class::Slow);
+    let row = |(trace, count): (u128, u32)| Row { trace: trace.into(), origin: (HostId(1), Epoch(1)), refused, count };
+    let mut queue = Queue::default();
+    [(1, 10), (2, 20), (1, 30), (3, 40)].into_iter().for_each(|it| queue.add(row(it)));
+    queue.drop_before(2);
+    assert_eq!([1, 2, 3].map(|trace| queue.latest(trace.into()).map(|row| row.count)), [Some(30), None, Some(40)]);
+    assert_eq!(postcard::from_bytes::<Queue>(&crate::encode(&queue)).unwrap(), queue);
 }

@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
+use super::retention::least_retention;
 use crate::agreement::{Agreement, Dissent, Opinion, micros};
 use crate::beat::{self, BEAT};
 use crate::blocking;
@@ -86,7 +87,7 @@ impl TimeMemory {
     }
 }
 
-/// The opinion of each member that was heard from lately, by address, and what they agree on.
+/// The opinion of each member that was heard from lately, by address, and what those that stay agree on.
 pub struct Poll {
     pub opinions: BTreeMap<String, Opinion>,
     pub agreement: Agreement,
@@ -117,9 +118,12 @@ impl Context {
         let mut opinions: BTreeMap<String, Opinion> = others.filter_map(heard).collect();
         let (own_us, steady_us) = (self.wall_clock.unix_us(), self.wall_clock.steady_us());
         let own = Opinion { earliest_us: own_us, latest_us: own_us, retention: self.retention() };
-        let all: Vec<Opinion> = [own].into_iter().chain(opinions.values().copied()).collect();
+        let staying = opinions.iter().filter(|(node, _)| layout.as_ref().is_some_and(|it| !it.is_leaving(node)));
+        let all: Vec<Opinion> = [own].into_iter().chain(staying.map(|(_, opinion)| *opinion)).collect();
         opinions.insert(self.address.clone(), own);
         let agreement = Agreement::of(&all, || self.expected_us(&opinions, steady_us));
+        let least = layout.and_then(|layout| least_retention(&layout, &opinions, agreement.retention));
+        let agreement = agreement.keeping(least.unwrap_or_default());
         if agreement.is_confirmed {
             let memory = &mut *self.time.lock();
             memory.confirmed_offset_us = Some(agreement.unix_us as i64 - steady_us);

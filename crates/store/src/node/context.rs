@@ -19,6 +19,7 @@ use super::clock::TimeMemory;
 use super::members::Members;
 use super::metrics::Metrics;
 use super::notes::Notes;
+use super::reads::Reads;
 use crate::delays::{Delay, Kind};
 use crate::fleet::Dispatcher;
 use crate::gathering::Gathering;
@@ -74,6 +75,7 @@ pub struct Context {
     pub dispatcher: Mutex<Dispatcher>,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
+    pub reads: Reads,
     pub api: Mutex<Option<Api>>,
     /// The API's routes, for the requests that slow nodes pass on.
     pub router: Mutex<Option<axum::Router>>,
@@ -112,6 +114,7 @@ impl Context {
             dispatcher: <_>::default(),
             syncs: <_>::default(),
             notes: <_>::default(),
+            reads: <_>::default(),
             api: <_>::default(),
             router: <_>::default(),
         })
@@ -135,7 +138,7 @@ impl Context {
             least.entry(follower).and_modify(|least: &mut Duration| *least = time.min(*least)).or_insert(time);
         }
         let replication = least.into_iter().map(|(follower, time)| (Kind::Replication, follower, time));
-        let disk = replicas.iter().map(|replica| replica.log.unwritten_for()).max();
+        let disk = replicas.iter().map(|replica| replica.log.unwritten_for()).chain([self.reads.overdue()]).max();
         let all = round_trips.chain(replication).chain(disk.map(|time| (Kind::Disk, self.id, time)));
         all.map(|(kind, peer, time)| Delay { kind, peer, time }).collect()
     }

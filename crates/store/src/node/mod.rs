@@ -11,6 +11,7 @@ mod notes;
 mod priors;
 pub mod proxy;
 mod readers;
+mod reads;
 mod retention;
 mod store;
 mod tally;

@@ -1,9 +1,11 @@
 //! The retention of a node that was given none. A default must never outvote what the cluster was told, so the layout
 //! keeps the last retention that the nodes agreed on.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
+use crate::agreement::Opinion;
 use crate::layout::{Layout, Standing};
 
 /// For a cluster that was never told a retention.
@@ -24,13 +26,21 @@ impl Context {
         layout.active().filter_map(|address| self.view.peer(address).fresh()?.given_retention)
     }
 
-    /// The record becomes shorter only when a majority of all the members was given that much or less.
     pub(super) fn retention_to_record(&self, layout: &Layout) -> Option<Duration> {
-        let (agreed, recorded) = (self.poll_clocks().agreement.retention, layout.retention.unwrap_or(DEFAULT));
-        let counts = |(node, standing): &(&String, &Standing)| **standing == Standing::Active || layout.is_placed(node);
-        let for_less = self.given_retentions(layout).filter(|given| *given <= agreed).count();
-        let is_due =
-            agreed > recorded || (agreed < recorded && 2 * for_less > layout.members.iter().filter(counts).count());
-        if is_due { Some(agreed) } else { layout.retention }
+        Some(self.poll_clocks().agreement.retention).filter(|agreed| layout.retention.is_some() || *agreed != DEFAULT)
     }
+}
+
+/// The recorded retention, unless a majority of all the members wants `median` or less. The median is only of those that
+/// answer, so a node that is down could otherwise shorten it.
+pub fn least_retention(layout: &Layout, opinions: &BTreeMap<String, Opinion>, median: Duration) -> Option<Duration> {
+    let recorded = Some(layout.retention.unwrap_or(DEFAULT)).filter(|recorded| *recorded > median)?;
+    let has_say = |(node, standing): &(&String, &Standing)| match standing {
+        Standing::Active => true,
+        Standing::Lost => layout.is_placed(node) && !layout.is_abandoned(node),
+        Standing::Leaving => false,
+    };
+    let voters = || layout.members.iter().filter(has_say);
+    let for_less = voters().filter(|(node, _)| opinions.get(*node).is_some_and(|it| it.retention <= median));
+    (2 * for_less.count() <= voters().count()).then_some(recorded)
 }

@@ -10,7 +10,6 @@ use backtrail_pack::Directory;
 use foldhash::HashMap;
 
 use super::Replica;
-use crate::blocking;
 use crate::disk::index::{self, Index};
 use crate::shard::{self, Catalog, History, Horizon, Key};
 
@@ -21,7 +20,7 @@ impl Replica {
         read: impl FnOnce(&Index, Horizon) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let replica = self.clone();
-        blocking(move || replica.read_index(read)).await
+        self.context.reads.run(move || replica.read_index(read)).await
     }
 
     fn read_index<T>(&self, read: impl FnOnce(&Index, Horizon) -> io::Result<T>) -> Result<T, Unavailable> {

@@ -110,7 +110,7 @@ impl Replica {
             return Ok(entries);
         }
         let replica = self.clone();
-        blocking(move || replica.log.read(range)).await
+        self.context.reads.run(move || replica.log.read(range)).await
     }
 
     pub async fn copy_of(self: &Arc<Self>, id: LogId) -> Result<Copy, Unavailable> {

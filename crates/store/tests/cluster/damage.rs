@@ -206,6 +206,36 @@ async fn a_folder_that_was_open_to_other_users_is_closed_to_them() {
     }
 }
 
+/// Has every read of a segment hang, until the result is dropped.
+fn hang_reads(cluster: &Cluster, log: PathBuf) -> impl Drop + use<> {
+    struct Hang([PathBuf; 2]);
+    impl Drop for Hang {
+        fn drop(&mut self) {
+            // The writer stays for a read that had found the pipe before it was removed.
+            std::fs::remove_file(&self.0[0]).unwrap();
+            std::mem::forget(std::fs::File::options().read(true).write(true).open(&self.0[1]).unwrap());
+        }
+    }
+    let [aside, pipe] = ["aside", "pipe"].map(|name| cluster.dir.path().join(name));
+    // Opening a pipe waits until it has a writer.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    std::fs::hard_link(&pipe, &aside).unwrap();
+    std::fs::rename(&aside, &log).unwrap();
+    Hang([log, pipe])
+}
+
+#[tokio::test]
+async fn a_leader_whose_reads_hang_is_replaced() {
+    let (mut cluster, writer) = six_packs(3).await;
+    let (leader, trace) = (cluster.leader().await, writer.stored.first_key_value().unwrap().0);
+    let emptied = (leader + 1) % 3;
+    let _hang = hang_reads(&cluster, record_with(&cluster, leader, 0, &trace.0).unwrap().0);
+    cluster.crash(emptied).await;
+    cluster.wipe(emptied);
+    cluster.run(emptied);
+    until("the emptied node has caught up", async || cluster.get(emptied, "/ready").await.0 == 200).await;
+}
+
 #[tokio::test]
 async fn a_node_whose_reads_hang_answers_from_the_other_replicas() {
     let (mut cluster, writer) = six_packs(3).await;
@@ -213,16 +243,8 @@ async fn a_node_whose_reads_hang_answers_from_the_other_replicas() {
     cluster.run(2);
     cluster.settle().await;
     let (&trace, name) = writer.stored.first_key_value().unwrap();
-    let ((log, _), [aside, pipe]) =
-        (record_with(&cluster, 2, 0, &trace.0).unwrap(), ["aside", "pipe"].map(|name| cluster.dir.path().join(name)));
-    // Opening a pipe waits until it has a writer.
-    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
-    std::fs::hard_link(&pipe, &aside).unwrap();
-    std::fs::rename(&aside, &log).unwrap();
+    let _hang = hang_reads(&cluster, record_with(&cluster, 2, 0, &trace.0).unwrap().0);
     let read = tokio::time::timeout(PATIENCE, cluster.read(2, trace, "1")).await;
-    std::fs::remove_file(&log).unwrap();
-    let _writer = std::fs::File::options().read(true).write(true).open(pipe).unwrap();
-    drop(cluster);
     assert_eq!(read.unwrap(), Ok(vec![name.clone()]));
 }
 

@@ -123,6 +123,36 @@ async fn one_short_retention_is_outvoted_and_a_second_makes_a_majority() {
     await_expiry(&cluster, &writer).await;
 }
 
+/// The first half of the nodes has a short retention, and so many of those are removed and left running. The last node then
+/// goes down, and one that has never heard it gives the cluster's retention.
+async fn retention_without_the_last_node(nodes: usize, removed: usize) -> u64 {
+    let mut cluster = Cluster::plan(nodes, ten_minutes);
+    cluster.stores[..nodes / 2].iter_mut().for_each(|store| store.config.retention = Some(Duration::from_secs(60)));
+    cluster.found(1).await;
+    let remove = |node| cluster.admin(backtrail_store::admin::Action::Remove { address: cluster.address(node) });
+    futures::future::try_join_all((0..removed).map(remove)).await.unwrap();
+    let (teller, mut told) = (nodes - 2, Value::Null);
+    cluster.crash(nodes - 1).await;
+    cluster.crash(teller).await;
+    cluster.run(teller);
+    until("it has heard the others", async || {
+        told = cluster.get(teller, "/api/v1/cluster").await.1;
+        told["stores"].as_array().into_iter().flatten().filter(|store| store["up"] == true).count() == nodes - 1
+    })
+    .await;
+    told["retention_seconds"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a_node_that_is_down_does_not_turn_a_tie_into_a_shorter_retention() {
+    assert!(retention_without_the_last_node(4, 0).await >= 600);
+}
+
+#[tokio::test]
+async fn removed_nodes_that_still_run_have_no_say_in_the_retention() {
+    assert!(retention_without_the_last_node(6, 3).await >= 600);
+}
+
 async fn await_expiry(cluster: &Cluster, writer: &Writer) {
     for node in cluster.up() {
         for &trace in writer.stored.keys() {

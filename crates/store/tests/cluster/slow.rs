@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use backtrail_model::Ticket;
+use backtrail_model::{Chunk, Seal, Ticket};
 use backtrail_wire::store::{StoreReply, StoreRequest};
 use futures::future::join_all;
 
 use crate::harness::{Cluster, copy, until};
 use crate::relay::has_pack;
-use crate::writer::Writer;
+use crate::writer::{Writer, spans};
 
 #[tokio::test]
 async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
@@ -49,6 +49,30 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     until("it leads again", &leads).await;
     writer.store(3).await;
     cluster.check_at_once(&cluster.up(), &writer.stored).await;
+}
+
+/// An abandon could otherwise take a seal's chunks from another shard before the seal is acknowledged.
+#[tokio::test]
+async fn chunks_stay_in_their_own_shard_beside_a_slow_node() {
+    const BYTES: usize = 100_000;
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let mut writer = cluster.writer();
+    cluster.stores[0].faults.is_far.store(true, Relaxed);
+    cluster.stores[0].faults.holds_packs.store(true, Relaxed);
+    until("seals are placed apart", async || {
+        let seal = writer.seal();
+        writer.commit(seal).await;
+        cluster.total("placed_traces_total").await >= 4
+    })
+    .await;
+    let before = cluster.total("placed_bytes_total").await;
+    for _ in 0..12 {
+        let Seal { trace, attempt, class, .. } = writer.seal();
+        let chunk = Chunk { trace, attempt, class, index: 0, spans: spans("chunk", BYTES) };
+        assert!(matches!(writer.ask(StoreRequest::Chunk(chunk)).await, StoreReply::Chunk { result: Ok(()), .. }));
+    }
+    assert!(cluster.total("placed_bytes_total").await - before < BYTES as u64);
 }
 
 /// Writes rival seals until dozens have won whose spans are in the shard that node 0 is not in, and says how many.
@@ -126,7 +150,7 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
     let found = cluster.answer(1, "/api/v1/traces?limit=1000").await.1["traces"].take();
     assert_eq!(found.as_array().unwrap().len(), kept.min(1000));
     assert_eq!(cluster.answer(1, "/api/v1/kinds").await.1["total"], kept);
-    let again = backtrail_model::Seal { trace, ..writer.seal() };
+    let again = Seal { trace, ..writer.seal() };
     assert_eq!(writer.commit(again).await, backtrail_wire::store::SealResult::Committed);
     assert!(cluster.read(1, trace, "1").await.is_ok());
 }
