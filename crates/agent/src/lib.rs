@@ -8,7 +8,7 @@ mod core;
 mod pool;
 mod shell;
 
-pub use crate::core::{Agent, Batch, Feed, Now, Settings};
+pub use crate::core::{Agent, Batch, Feed, Now, Renewal, Settings};
 pub use backtrail_ring::Fired;
 pub use config::Config;
 pub use pool::{MIN_POOL_BYTES, Memory, Unusable};

@@ -36,6 +36,7 @@ use backtrail_wire::link::{ToAgent, ToCoordinator};
 pub use links::SILENT_AFTER_MS;
 use links::{Links, Owed};
 use pins::Pins;
+pub use renewal::Renewal;
 use report::Reports;
 use saved::{Changes, Totals};
 use sources::Sources;

@@ -1,4 +1,4 @@
-//! Taking the host's name back from a second agent that has used it.
+//! Going on under a new epoch, after a restore or after a second agent has used the host's name.
 //!
 //! The fleet counts a pool as lost once another has registered under its name, and never takes its epoch again. So the
 //! pool goes on under a new epoch. It keeps its records and triggers, and vouches for nothing from before that moment.
@@ -7,18 +7,36 @@ use backtrail_model::{Epoch, Ledger};
 
 use super::{Agent, Now};
 
-impl Agent {
-    /// As [`Agent::renew`], for a pool that may be an older copy. Its open visits may have ended since.
-    pub fn renew_copy(&mut self, epoch: Epoch, now: Now) {
-        self.totals.rewound_ms = now.ms;
-        self.renew(epoch, now);
-    }
+/// Why a pool takes a new epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Renewal {
+    /// Another pool has had its name. The store took no report of this one meanwhile.
+    Superseded,
+    /// The machine has gone back to an earlier state, with its processes.
+    Snapshot,
+    /// The pool alone may have gone back, so its open visits may have ended since.
+    Copy,
+}
 
+impl Agent {
     /// Commits the new epoch. Only an agent that is opened afterwards may use the pool.
-    pub fn renew(&mut self, epoch: Epoch, now: Now) {
+    pub fn renew(&mut self, why: Renewal, epoch: Epoch, now: Now) {
+        let pending = || self.pins.all.values().flat_map(|pin| &pin.pending);
+        if why == Renewal::Copy {
+            self.totals.rewound_ms = now.ms;
+        }
+        // The lost part of the pool has most likely reported its pending triggers, so they keep their IDs and their counts there.
+        if why != Renewal::Superseded {
+            self.totals.former_epochs.push((self.totals.next_trigger, self.pool.epoch));
+        }
+        let mut start = 0;
+        self.totals.former_epochs.retain(|&(end, _)| {
+            let sequences = std::mem::replace(&mut start, end)..end;
+            pending().any(|pending| sequences.contains(&pending.sequence))
+        });
         // The store keeps the old epoch's counts, so the new one begins with what has no reported outcome.
         let mut ledger = Ledger::default();
-        for pending in self.pins.all.values().flat_map(|pin| &pin.pending) {
+        for pending in pending().filter(|pending| self.totals.former_epoch(pending.sequence).is_none()) {
             ledger[pending.class as usize].fired += 1 + u64::from(pending.repeats);
         }
         for refused in &self.reports.refusals {

@@ -130,7 +130,7 @@ impl Agent {
         let is_watched = |hash| self.ending(hash).is_some() || self.was_called(hash);
         let is_late = |hash, pin: &Pin| pin.unstored && is_watched(hash) && !self.visits.is_running(pin.trace);
         let has_late_work = !self.unpinned.is_empty() || self.pins.all.iter().any(|(&hash, pin)| is_late(hash, pin));
-        !has_late_work && self.totals.ledger.iter().all(|counts| counts.pending() == 0)
+        !has_late_work && self.pins.all.values().all(|pin| pin.pending.is_empty())
     }
 
     /// Sends a last status and deregisters the host. Call it only if [`Self::may_say_goodbye`].

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
+use backtrail_model::{Epoch, Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
 use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
@@ -22,6 +22,8 @@ pub struct Totals {
     pub receipt: u64,
     pub ledger: Ledger,
     pub next_trigger: u64,
+    /// Pending triggers that an earlier epoch has counted: each such epoch, oldest first, after the first sequence number past it.
+    pub former_epochs: Vec<(u64, Epoch)>,
     pub status_sequence: u64,
     /// The refusals that were listed for the store, and how many of them it has acknowledged.
     pub refusals_made: u64,
@@ -40,6 +42,13 @@ pub struct Totals {
     pub steps: Box<Steps>,
 }
 
+impl Totals {
+    /// The epoch that has counted this trigger, unless that is the present one.
+    pub fn former_epoch(&self, sequence: u64) -> Option<Epoch> {
+        self.former_epochs.iter().find(|&&(end, _)| sequence < end).map(|&(_, epoch)| epoch)
+    }
+}
+
 /// What the next commit must write.
 #[derive(Debug, Default)]
 pub struct Changes {
@@ -52,6 +61,7 @@ pub struct Changes {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
 enum Entry<'a> {
     /// Every commit has one.
     Totals {

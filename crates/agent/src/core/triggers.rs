@@ -38,6 +38,7 @@ impl Agent {
         let most = if is_roomy { MOST_PENDING } else { MOST_PENDING_CROWDED };
         if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= most)
             && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.cause.rank(pending.class) == rank)
+            && self.totals.former_epoch(earlier.sequence).is_none()
         {
             earlier.repeats += 1;
             return self.pins.changed(hash);
@@ -68,12 +69,20 @@ impl Agent {
         self.list_refusal(RefusedTriggers { trace, class, reason, count });
     }
 
+    /// A trigger of an earlier epoch is counted again here, since that one may never have reported it.
+    fn refuse_pending(&mut self, trace: TraceId, pending: &Pending, reason: RefusalReason) {
+        if self.totals.former_epoch(pending.sequence).is_some() {
+            self.totals.ledger[pending.class as usize].fired += 1 + u64::from(pending.repeats);
+        }
+        self.refuse(trace, pending.class, reason, 1 + pending.repeats);
+    }
+
     /// Turns the pins that lost their room into refusals.
     pub(super) fn refuse_given_up(&mut self) {
         while let Some(mut pin) = self.pins.given_up.pop() {
             self.reports.pins_given_up += 1;
             for pending in &pin.pending {
-                self.refuse(pin.trace, pending.class, RefusalReason::PinSpace, 1 + pending.repeats);
+                self.refuse_pending(pin.trace, pending, RefusalReason::PinSpace);
             }
             if let Some(asked) = pin.asked.filter(|_| pin.pending.is_empty()) {
                 self.refuse(pin.trace, asked.class, RefusalReason::PinSpace, 0);
@@ -183,7 +192,7 @@ impl Agent {
                     self.links.set_offered(pin, None, now_ms);
                 }
                 for pending in refused {
-                    self.refuse(trace, pending.class, reason, 1 + pending.repeats);
+                    self.refuse_pending(trace, &pending, reason);
                 }
                 if is_over && !is_owed {
                     self.doubt_ending(hash);
@@ -221,9 +230,11 @@ impl Agent {
     fn settle(&mut self, hash: u64, by: Option<TriggerId>, is_covered: impl Fn(&Pending) -> bool) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         pin.pending.retain(|pending| {
-            let id = TriggerId { host: self.host, epoch: self.pool.epoch, sequence: pending.sequence };
+            let former = self.totals.former_epoch(pending.sequence);
+            let id =
+                TriggerId { host: self.host, epoch: former.unwrap_or(self.pool.epoch), sequence: pending.sequence };
             let ends = by == Some(id) || is_covered(pending);
-            if ends {
+            if ends && former.is_none() {
                 let (counts, stored) = (&mut self.totals.ledger[pending.class as usize], u64::from(by == Some(id)));
                 counts.stored += stored;
                 counts.merged += 1 + u64::from(pending.repeats) - stored;

@@ -15,7 +15,7 @@ use super::progress_file::ProgressFile;
 use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
 use super::told::Told;
-use crate::{Agent, Batch, Feed, Now};
+use crate::{Agent, Batch, Feed, Now, Renewal};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
 const LONGEST_SILENCE_MS: u64 = 15_000;
@@ -101,8 +101,8 @@ impl Host {
         } else {
             tracing::warn!("another agent has run under this name, so the pool takes a new epoch");
         }
-        // A snapshot restores the processes with the pool, so its open visits really are open.
-        self.agent.renew(Epoch(rand::random()), now);
+        let why = if self.is_rewound { Renewal::Snapshot } else { Renewal::Superseded };
+        self.agent.renew(why, Epoch(rand::random()), now);
         self.progress.update(&self.agent);
     }
 

@@ -41,7 +41,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Agent, Config, Now, Settings, Unusable};
+use crate::{Agent, Config, Now, Renewal, Settings, Unusable};
 
 /// After this long, one connected coordinator is enough to be ready.
 const ALL_LINKS_MS: u64 = 2_000;
@@ -142,7 +142,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     let mut agent = Agent::open(settings.clone(), memory, now());
     if agent.replaced().is_none() && !progress.vouches_for(&agent) {
         tracing::warn!("the pool may be an older copy, so it takes a new epoch");
-        agent.renew_copy(Epoch(rand::random()), now());
+        agent.renew(Renewal::Copy, Epoch(rand::random()), now());
         agent = Agent::open(settings, agent.into_memory(), now());
     }
     progress.update(&agent);

@@ -365,3 +365,28 @@ fn a_trigger_that_fires_just_before_its_traces_release_is_still_offered() {
     rig.release(owner, 1, Outcome::Stored { class: Class::Error, by: None, taken: 0 });
     assert!(matches!(rig.offers()[..], [(_, Offer { reason: OfferReason::Fired { .. }, .. })]));
 }
+
+#[test]
+fn a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted_again() {
+    let ids = |rig: &mut Rig| {
+        std::collections::BTreeSet::from_iter(
+            rig.offers().iter().map(|(_, offer)| (offer.trace, trigger_of(offer).id.epoch.0)),
+        )
+    };
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let first = rig.agent.epoch().0;
+    [1, 2].into_iter().for_each(|trace| rig.fire(trace, Class::Error));
+    for (why, epoch, trace) in [(Renewal::Copy, 5, 3), (Renewal::Snapshot, 6, 4)] {
+        rig.agent.renew(why, Epoch(epoch), rig.now);
+        rig = rig.restart();
+        rig.fire(trace, Class::Error);
+    }
+    assert_eq!(ids(&mut rig), [(id(1), first), (id(2), first), (id(3), 5), (id(4), 6)].into());
+    [1, 3, 4].into_iter().for_each(|trace| drop(rig.store(trace, Class::Error, None)));
+    assert_eq!((rig.counts(Class::Error).fired, rig.counts(Class::Error).pending()), (1, 0));
+    assert!(!rig.agent.may_say_goodbye());
+    let outcome = Outcome::Refused { class: Class::Error, reason: RefusalReason::Overload };
+    rig.receive(owners(2)[0], ToAgent::Release { trace: id(2), ticket: None, outcome });
+    let counts = rig.counts(Class::Error);
+    assert_eq!((counts.fired, counts.refused_total(), counts.pending()), (2, 1, 0), "no refusal goes uncounted");
+}

@@ -322,7 +322,7 @@ fn in_an_older_copy(records: &[Vec<u8>]) -> Rig {
     let mut rig = Rig::new(8 * MIN_POOL_BYTES);
     rig.record(records);
     rig.wait(1);
-    rig.agent.renew_copy(Epoch(5), rig.now);
+    rig.agent.renew(Renewal::Copy, Epoch(5), rig.now);
     rig.restart()
 }
 
