@@ -35,6 +35,8 @@ That tester also showed that an alias inside a visible route gave its value away
 A tester of the clients found `GET /users/lovelace` beside a hidden `http.target` of `/users/lovelace?tab=1`, since WSGI names a span by the decoded path, and values were looked for whole. A hidden URL's path is now looked for too,
 and a span with a hidden path has none in its name but its route: `a_hidden_path_does_not_leave_in_another_form`.
 
+That tester's hand-made spans also leaked a value in capitals and with escapes. Both sides are now compared without those: `a_hidden_value_does_not_leave_in_another_spelling`. A value that is cut short, hashed or otherwise encoded cannot be told.
+
 **Unfinished visits.** A visit that is running or has crashed has a name and no attributes. Making an alias of every such name would hide the operation of every crash and hang. So the agent learns which names
 ended with nothing hidden in them, and only those leave. With redaction on it decodes each visit's top span for that. An operation that has not yet ended once under this agent, or that is renamed before it ends, is an alias in a crash or a hang.
 Tests: `a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`, `an_unfinished_visit_keeps_a_name_that_a_finished_one_has_shown_to_be_plain`.

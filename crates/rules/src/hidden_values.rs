@@ -6,7 +6,8 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 
 use crate::names::is_boundary;
-use crate::redact::SHORTEST_REPEATED;
+use crate::redact::{MOST_COMPARED, SHORTEST_REPEATED};
+use crate::spelling::{Spelt, plain_bytes};
 
 /// A longer value is looked for only in its own span.
 const LONGEST: usize = 256;
@@ -23,19 +24,30 @@ fn hash(bytes: &[u8], is_whole: bool) -> u64 {
 
 impl HiddenValues {
     pub fn insert(&mut self, value: &[u8]) {
+        let value = &plain_bytes(value);
         if (SHORTEST_REPEATED..=LONGEST).contains(&value.len()) && self.0.len() < MOST_HASHES {
             self.0.extend([hash(&value[..SHORTEST_REPEATED], false), hash(value, true)]);
         }
     }
 
-    /// The values that are in `text` as whole words or numbers.
-    pub fn repeated_in<'a>(&self, text: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        let starts = text.windows(SHORTEST_REPEATED).enumerate();
-        let starts = starts.filter(|&(start, head)| is_boundary(text, start) && self.0.contains(&hash(head, false)));
-        starts.flat_map(move |(start, _)| {
-            let ends =
-                (start + SHORTEST_REPEATED..=text.len().min(start + LONGEST)).filter(|&end| is_boundary(text, end));
-            ends.map(move |end| &text[start..end]).filter(|part| self.0.contains(&hash(part, true)))
-        })
+    /// The parts of `text` that spell a value, as whole words or numbers. It is all of a text that takes too long to search.
+    pub fn repeated_in<'a>(&self, text: &'a [u8]) -> Vec<&'a [u8]> {
+        let (spelt, mut found, mut compared) = (Spelt::new(text), Vec::new(), 0);
+        for (start, head) in spelt.plain.windows(SHORTEST_REPEATED).enumerate() {
+            if !is_boundary(text, spelt.place_of(start..start + 1).start) || !self.0.contains(&hash(head, false)) {
+                continue;
+            }
+            for end in start + SHORTEST_REPEATED..=spelt.plain.len().min(start + LONGEST) {
+                let place = spelt.place_of(start..end);
+                if is_boundary(text, place.end) {
+                    compared += end - start;
+                    found.extend(self.0.contains(&hash(&spelt.plain[start..end], true)).then(|| &text[place]));
+                }
+            }
+            if compared > MOST_COMPARED {
+                return vec![text];
+            }
+        }
+        found
     }
 }

@@ -18,7 +18,7 @@ mod pattern;
 mod plain_names;
 mod redact;
 mod routine;
-mod url_path;
+mod spelling;
 
 pub use callee::Callee;
 pub use failure::{failure, failure_label, has_failed, is_status_key};

@@ -3,12 +3,14 @@
 //! The rest of the name stays, and equal values have equal aliases, so operations can still be told apart.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use backtrail_model::ClusterKey;
 use backtrail_model::proto::{Fields, Value, write_field};
 
 use crate::attribute::field;
 use crate::redact::MOST_COMPARED;
+use crate::spelling::Spelt;
 
 /// A shorter value must stand alone in a name, since `ate` is in `GET /rates` by chance.
 const SHORTEST_INSIDE_A_WORD: usize = 6;
@@ -97,10 +99,12 @@ fn without<'a>(
     alias: impl Fn(&[u8]) -> Vec<u8>,
 ) -> Cow<'a, [u8]> {
     let route = route.and_then(|route| memchr::memmem::find(name, route).map(|start| start..start + route.len()));
-    let mut is_hidden = Vec::new();
+    if values.is_empty() {
+        return name.into();
+    }
+    let (spelt, mut is_hidden) = (Spelt::new(name), Vec::new());
     for value in values.iter().filter(|value| !is_method(value)) {
-        for start in memchr::memmem::find_iter(name, value) {
-            let end = start + value.len();
+        for Range { start, end } in spelt.repeats_of(value) {
             if route.as_ref().is_some_and(|route| route.start <= start && end <= route.end) {
                 continue;
             }

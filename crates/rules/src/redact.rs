@@ -17,7 +17,7 @@ use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
 use crate::pattern::Pattern;
 use crate::routine::KIND_INTERNAL;
-use crate::url_path;
+use crate::spelling::{self, Spelt};
 
 /// Values nested deeper than this many messages are not searched, so they are hidden.
 const MAX_DEPTH: u32 = 64;
@@ -329,16 +329,20 @@ impl<'a> Search<'a> {
             unread.extend(items(field::ARRAY));
             unread.extend(items(field::MAP).flat_map(|pair| attribute::repeated(pair, field::VALUE)));
             let text = attribute::text(value);
-            let paths = url_path::forms(&text).into_iter().map(Cow::Owned);
-            texts.extend(paths.chain([text]).filter(|text| text.len() >= SHORTEST_REPEATED));
+            let path = spelling::path_of(&text).map(|path| Cow::Owned(path.to_vec()));
+            texts.extend(path.into_iter().chain([text]).filter(|text| text.len() >= SHORTEST_REPEATED));
         }
         texts
     }
 
     fn is_repeated_in(&self, message: &[u8]) -> bool {
         let texts = self.hidden_texts();
+        let is_repeated = || {
+            let message = Spelt::new(message);
+            texts.iter().any(|text| !message.repeats_of(text).is_empty())
+        };
         texts.len().saturating_mul(message.len()) > MOST_COMPARED
-            || texts.iter().any(|text| memchr::memmem::find(message, text).is_some())
+            || !texts.is_empty() && is_repeated()
             || self.redactor.others_in(message).next().is_some()
     }
 

@@ -177,6 +177,16 @@ async fn panics_and_broken_streams_fail_the_visit_and_a_cancelled_one_is_slow() 
 }
 
 #[tokio::test]
+async fn a_panic_that_an_outer_layer_catches_is_no_cancellation() {
+    let mut host = Host::new("host-0");
+    let handler =
+        tower::service_fn(async |_: Request<Body>| -> Result<Response<Body>, String> { panic!("on purpose") });
+    let response = ServerLayer::new(host.recorder.clone()).layer(handler).oneshot(Request::default());
+    assert!(futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(response)).await.is_err());
+    assert_eq!(Vec::from_iter(host.drain().triggers.iter().map(|fired| fired.class)), [Class::Error]);
+}
+
+#[tokio::test]
 async fn a_call_that_is_cancelled_has_no_reply_and_is_no_error() {
     let mut host = Host::new("host-0");
     let (_silent, address) = listen().await;

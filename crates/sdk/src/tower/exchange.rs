@@ -71,6 +71,8 @@ pub struct Exchange {
     side: Side,
     pub grpc: bool,
     is_head: bool,
+    /// It stays set after a panic that an outer layer has caught.
+    pub is_in_handler: bool,
 }
 
 impl Exchange {
@@ -109,7 +111,7 @@ impl Exchange {
                 span.attribute("http.route", route);
             }
         }
-        Self { span, side, grpc, is_head: request.method() == Method::HEAD }
+        Self { span, side, grpc, is_head: request.method() == Method::HEAD, is_in_handler: false }
     }
 
     /// Ends the span with an error in place of a response.
@@ -163,7 +165,7 @@ impl Exchange {
     /// Hedges and timeouts cancel calls on purpose. A user who gave up at the entry has still waited too long.
     #[cold]
     fn cancel(&mut self) {
-        if std::thread::panicking() {
+        if self.is_in_handler || std::thread::panicking() {
             fail_as(&mut self.span, "panic", "panicked");
         } else {
             self.span.attribute("backtrail.cancelled", true).fire_at_entry(Class::Slow, "cancelled");

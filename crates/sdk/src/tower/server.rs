@@ -194,7 +194,10 @@ where
         let this = self.project();
         this.exchange.span.prefetch();
         Local::prefetch();
-        let result = ready!(this.exchange.span.in_scope(|| this.future.poll(task)));
+        this.exchange.is_in_handler = true;
+        let polled = this.exchange.span.in_scope(|| this.future.poll(task));
+        this.exchange.is_in_handler = false;
+        let result = ready!(polled);
         let mut response = result.inspect_err(|error| this.exchange.fail(OTHER, error))?;
         // A handler that passes on another service's response must not pass on its trail.
         let (trail, headers) = (this.settings.reply_trail(&this.exchange.span), response.headers_mut());

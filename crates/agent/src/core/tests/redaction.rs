@@ -274,3 +274,24 @@ fn a_hidden_path_does_not_leave_in_another_form() {
         [wrap(&[5], b"GET /users/{id} page"), text("http.route", "/users/{id}"), text("http.target", "/users/ada?a")];
     assert!(leaves("http.target", &failed_span(&routed.concat(), b""), "GET /users/{id} page"));
 }
+
+#[test]
+fn a_hidden_value_does_not_leave_in_another_spelling() {
+    let user = pair(&[9], "user.name", &wrap(&[1], b"Ada \"L\"@lovelace"));
+    for spelling in ["ADA \"L\"@LOVELACE", "Ada+%22L%22%40lovelace", "Ada \\\"L\\\"@lovelace"] {
+        let text = format!("mail to {spelling} now").into_bytes();
+        for is_own in [true, false] {
+            let mut redactor = backtrail_rules::Redactor::from(vec!["user.name".into()]);
+            let mut attributes = wrap(&[5], &text);
+            if is_own {
+                attributes.extend(&user)
+            } else {
+                redactor.learn(&user)
+            }
+            let mut out = Vec::new();
+            redactor.records(&record(1, 1, 0, Body::Span(&failed_span(&attributes, &text))), &mut out);
+            let out = String::from_utf8_lossy(&out).to_lowercase();
+            assert!(out.contains("mail to redacted~") && !out.contains("lovelace"), "{spelling} {is_own}: {out}");
+        }
+    }
+}
