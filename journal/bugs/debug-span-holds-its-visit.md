@@ -8,6 +8,6 @@ stayed `running`.
 **Cause.** `tracing`'s registry closes a span only after its children, and tells a layer nothing when the span's own handles are gone.
 
 **Fix.** None. Ending the parent at a time limit would cut short a real task that waits in a DEBUG child. Filtering such spans out would
-lose the tasks that run in them. The gap is honest, and the manual says to give such a span no parent.
+lose the tasks that run in them. Releasing the child's hold on its parent would make the registry release it twice, and would change what other layers see. The gap is honest, and the manual says to give such a span no parent.
 
 **Tests.** `known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open` in `crates/sdk/tests/layers.rs`.

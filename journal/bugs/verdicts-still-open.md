@@ -27,7 +27,7 @@ pass for links to two. Doubting every such count would leave no batch `complete`
 
 **An heir can doubt a trace for a pool that was lost after its watch.** Found by a tester of the fixes. Only a later seal shows that the dead coordinator saw the watch end, and a host tells only of its latest loss, which may hide one from within the watch.
 
-**Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have.
+**Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have. Counting IDs up in each process was weighed, and not tried: 2,000 processes would still collide in one such trace in 70,000, and a fork that the library does not see would repeat every ID.
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
 

@@ -132,7 +132,10 @@ impl Agent {
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
-            offer(pending.offer(self.host, self.totals.former_epoch(pending.sequence).unwrap_or(self.pool.epoch)), pending.since_ms);
+            offer(
+                pending.offer(self.host, self.totals.former_epoch(pending.sequence).unwrap_or(self.pool.epoch)),
+                pending.since_ms,
+            );
         }
         match (pin.pending.is_empty(), pin.asked) {
             // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.

@@ -149,7 +149,8 @@ impl Agent {
                 // A flood of triggers gets one more offer for each revision, so that the next counts them.
                 let is_uncounted = |it: &&mut Pending| it.offered && it.repeats > it.offered_repeats;
                 for pending in pin.pending.iter_mut().filter(is_uncounted).filter(|it| it.cause.related_to.is_none()) {
-                    let reason = pending.offer(self.host, self.pool.epoch);
+                    let epoch = self.totals.former_epoch(pending.sequence).unwrap_or(self.pool.epoch);
+                    let reason = pending.offer(self.host, epoch);
                     let offer = Offer { trace, reason, waited_ms: 0, crumbs: pin.crumbs[..].into() };
                     self.links[link].out.push(ToCoordinator::Offer(Box::new(offer)));
                 }
