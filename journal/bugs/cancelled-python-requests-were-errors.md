@@ -6,8 +6,11 @@
 
 **Cause.** Any `BaseException` that ended an HTTP span passed for a worker's abort.
 
-**Fix.** If the request's own task was cancelled, it fires `cancelled` before its response, and nothing after that, as in Node and Rust. A `CancelledError` from some other task is still a failure.
+**Fix.** A request that is cancelled after its client has left fires `cancelled` before its response, and nothing after that, as in Node and Rust. ASGI tells of the client by a disconnect message,
+and aiohttp by a connection that the server did not close itself.
 
-**Test.** `test_a_request_whose_server_cancels_it_has_not_failed`.
+**Wrong guess.** That any cancellation of the request's own task means that its client has left. A tester of the fix showed that a deadline or a stopping server then broke off a stream, and nothing fired.
 
-**Cost.** Python 3.10 does not say which task was cancelled, so there both count as the server's doing.
+**Test.** `test_a_request_that_is_cancelled_has_failed_unless_its_client_has_left`.
+
+**Cost.** An ASGI server that cancels an application which has not read the disconnect makes that request an error.

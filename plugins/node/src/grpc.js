@@ -13,6 +13,8 @@ const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
 const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
 // A handler whose client has left gets this long to answer, and is then taken to have stopped.
 const ANSWER_WAIT_MS = 5000;
+// What a pipeline or a write gives for a call that its client has closed.
+const CLOSED_STREAM = /^ERR_STREAM_(PREMATURE_CLOSE|DESTROYED|UNABLE_TO_PIPE)$/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
@@ -99,7 +101,7 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
   const noteError = (error) => {
     const { code, name } = Object(error);
     // A handler that aborts its work because its client has left has not failed.
-    if (isLeft && name !== "AbortError") fail(error, Number.isInteger(code) ? code : UNKNOWN);
+    if (isLeft && name !== "AbortError" && !CLOSED_STREAM.test(String(code))) fail(error, Number.isInteger(code) ? code : UNKNOWN);
   };
   if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
   watchEncoding(call, () => fail(undefined, INTERNAL));

@@ -132,7 +132,7 @@ function install(provider, seesCalls) {
     onAgent() {
       for (const each of active._spanProcessors) skipCopies(each, address, (span) => processor.delivers(span));
       streams.mark();
-      names.update((...renamed) => processor.rename(...renamed));
+      guarded(() => names.update((...renamed) => processor.rename(...renamed)), () => link.countLoss())();
     },
   });
   /** @type {Processor} */

@@ -153,7 +153,7 @@ test("a failure takes its visit's unsent lines with it", async (t) => {
 });
 
 test("what does not fit beside a failure follows it at once", async (t) => {
-  assert.ok((await stampsBeforeKill(t, 200 << 10, true)).includes("earlier"));
+  assert.ok((await stampsBeforeKill(t, 60 << 10, true)).includes("earlier"));
 });
 
 knownIssue("a_failure_takes_a_large_visits_unsent_lines_with_it", "only 1 MiB is hurried", async (t, issue) => {

@@ -467,6 +467,19 @@ for (const [kind, fail] of [
   });
 }
 
+test("a gRPC stream whose pipeline breaks since its client has left has not failed", async () => {
+  const { promises, Readable } = require("node:stream");
+  let broken, leave;
+  const handler = (call) => {
+    const rows = new Readable({ objectMode: true, read() {} });
+    rows.once("data", leave).push(Buffer.alloc(1));
+    broken = promises.pipeline(rows, call).catch((error) => call.emit("error", error));
+  };
+  await callGrpc(handler, true, new Promise((resolve) => (leave = resolve)));
+  await broken;
+  assert.deepEqual([outlines().at(-1).at(-1), spooled().flatMap((span) => span.status?.code ?? [])], ["end 1", [0]]);
+});
+
 test("a gRPC stream is marked once it has sent a message", async () => {
   const isMarked = () => exporter.getFinishedSpans().some((span) => span.name === "http send");
   const handler = async (call) => {

@@ -192,7 +192,7 @@ def test_a_failure_takes_its_visits_unsent_lines_with_it(agent):
 def test_what_does_not_fit_beside_a_failure_follows_it_at_once(agent):
     agent.mounted = False
     link = link_to(agent)
-    link.outlet().write(SOURCE, " " * (200 << 10) + otlp.stamped(otlp.note(1), "earlier"))
+    link.outlet().write(SOURCE, " " * (60 << 10) + otlp.stamped(otlp.note(1), "earlier"))
     link.outlet().write(SOURCE, otlp.stamped(otlp.note(1), "failure"), is_failure=True)
     deadline = time.monotonic() + 20
     while not {"earlier", "failure"} <= set(stamps(agent)):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import socket
 import threading
 import wsgiref.util
 from concurrent.futures import ThreadPoolExecutor
@@ -542,21 +543,56 @@ def test_an_asgi_body_that_is_ended_early_since_its_client_has_left_has_not_fail
     assert sdk.spooled()[-1]["status"]["code"] == 0
 
 
-@pytest.mark.parametrize(
-    ("has_begun", "is_own_task", "expected"),
-    [(True, True, ("entry", 0)), (False, True, ("cancelled", 0)), (False, False, ("entry", 2))],
-)
-def test_a_request_whose_server_cancels_it_has_not_failed(sdk, has_begun, is_own_task, expected):
-    async def handle():
-        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
-            if has_begun:
-                await prepare_aiohttp()
-            awaited = asyncio.get_running_loop().create_future()
-            (asyncio.current_task() if is_own_task else awaited).cancel()
-            await awaited
+def cancel_asgi(sdk, has_begun, has_left):
+    async def app(_, receive, send):
+        if has_begun:
+            await send({"type": "http.response.start", "status": 200})
+        await receive()
+        asyncio.current_task().cancel()
+        await asyncio.sleep(0)
 
+    scope = {"type": "http", "method": "GET", "path": "/", "scheme": "http", "server": ("rates", 80), "headers": []}
+    receive = AsyncMock(return_value={"type": "http.disconnect" if has_left else "http.request"})
     with pytest.raises(asyncio.CancelledError):
-        asyncio.run(handle())
+        asyncio.run(traced(sdk, app)(scope, receive, AsyncMock()))
+
+
+def cancel_aiohttp(sdk, has_begun, has_left):
+    began, ended = asyncio.Event(), asyncio.Event()
+
+    async def handle(request):
+        with contextlib.ExitStack() as stack:
+            stack.callback(ended.set)
+            stack.enter_context(sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER))
+            if has_begun:
+                await aiohttp.web.StreamResponse().prepare(request)
+            began.set()
+            await asyncio.Event().wait()
+
+    async def run():
+        handlers = aiohttp.web.Server(handle, handler_cancellation=True)
+        async with await asyncio.get_running_loop().create_server(handlers, "127.0.0.1", 0) as server:
+            with socket.create_connection(server.sockets[0].getsockname()) as client:
+                client.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+                await began.wait()
+                client.close() if has_left else await handlers.shutdown(0.001)
+                await ended.wait()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("has_begun", "has_left", "expected"),
+    [
+        (True, True, ("entry", 0)),
+        (False, True, ("cancelled", 0)),
+        (True, False, ("entry", 2)),
+        (False, False, ("entry", 2)),
+    ],
+)
+@pytest.mark.parametrize("cancel", [cancel_asgi, cancel_aiohttp])
+def test_a_request_that_is_cancelled_has_failed_unless_its_client_has_left(sdk, cancel, has_begun, has_left, expected):
+    cancel(sdk, has_begun, has_left)
     assert (outlines(sdk)[-1][0], sdk.spooled()[-1]["status"]["code"]) == expected
 
 

@@ -14,6 +14,7 @@ from typing import Any
 
 from opentelemetry.trace import Span
 
+from . import clients
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, Processor
 
@@ -113,16 +114,9 @@ class _Watcher:
                 yield chunk
         self._check_length(span, sent, promised)
 
-    def _count_asgi(self, method: object, receive: Any, send: Any, spans: list[Span]) -> tuple[Any, Any]:
+    def _count_asgi(self, method: object, send: Any, spans: list[Span]) -> Any:
         """Not every server refuses a short body. A middleware may end one early because its client has left."""
         sent = promised = 0
-        has_left = False
-
-        async def watched_receive() -> Any:
-            nonlocal has_left
-            message = await receive()
-            has_left = has_left or message.get("type") == "http.disconnect"
-            return message
 
         async def counting_send(message: Mapping[str, Any]) -> Any:
             nonlocal sent, promised
@@ -135,11 +129,11 @@ class _Watcher:
                 promised = 0
             elif promised:
                 sent += _size(message.get("body", b""))
-                if spans and not (message.get("more_body") or has_left):
+                if spans and not (message.get("more_body") or clients.has_left()):
                     self._check_length(spans[0], sent, promised)
             return await send(message)
 
-        return watched_receive, counting_send
+        return counting_send
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
@@ -174,9 +168,9 @@ class _Watcher:
             own: list[Span] = []
             spans.set(own)
             if scope.get("type") == "http":
-                receive, send = self._count_asgi(scope.get("method"), receive, send, own)
+                send = self._count_asgi(scope.get("method"), send, own)
             try:
-                return await stock_call(middleware, scope, receive, send)
+                return await stock_call(middleware, scope, clients.watch_asgi(receive), send)
             except Exception as error:
                 for span in own:
                     self._processor.fail_late(span, error)

@@ -74,20 +74,6 @@ def interruption(span: ReadableSpan, error: BaseException | None) -> BaseExcepti
     return error if code in _GRPC_OK and not has_client_left else None
 
 
-def is_cancelled(span: ReadableSpan, error: BaseException | None) -> bool:
-    """Whether the server has cancelled an HTTP request's task, as it does when the client leaves.
-
-    A handler that has only awaited some other cancelled task has failed. Python 3.10 cannot tell the two apart.
-    """
-    if not isinstance(error, asyncio.CancelledError) or not otlp.attributes_of(span).keys().isdisjoint(
-        _GRPC_STATUS_KEYS
-    ):
-        return False
-    with contextlib.suppress(RuntimeError):
-        return bool(getattr(asyncio.current_task(), "cancelling", lambda: True)())
-    return False
-
-
 def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
     """Whether a client span's call can have no receiver that is still running."""
     attributes = otlp.attributes_of(span)

@@ -1,5 +1,6 @@
 """The span processor, which sorts spans into visits and records them."""
 
+import asyncio
 import contextlib
 import logging
 import os
@@ -19,7 +20,7 @@ from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
 from opentelemetry.trace import Span as AnySpan
 from opentelemetry.trace import SpanContext, SpanKind, get_current_span
 
-from . import otlp, outcome, trail
+from . import clients, otlp, outcome, trail
 from .guard import guarded
 from .link import Link
 from .streams import Streams
@@ -175,7 +176,7 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if is_request and outcome.is_cancelled(span, error):
+        if is_request and isinstance(error, asyncio.CancelledError) and clients.has_left():
             error = None
             if place.role == "entry" and not (self.streams.status_of(span) or outcome.has_failed(span)):
                 place.role = "cancelled"

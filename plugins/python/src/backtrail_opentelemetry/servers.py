@@ -12,7 +12,7 @@ from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, replies, rpc, websockets
+from . import bodies, clients, replies, rpc, websockets
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
 
@@ -22,6 +22,7 @@ _START_SPAN = "_start_internal_or_server_span"
 def install(processor: Processor) -> None:
     tornado_contexts = replies.install(processor)
     bodies.install(processor)
+    clients.install()
     rpc.install(processor)
     websockets.install(processor, tornado_contexts)
     _read_every_requests_headers()
