@@ -16,6 +16,9 @@ The walk stops at a call that names a missing callee if the next span is a step 
 **Wrong guesses.** Timing alone cannot do it: a cache that fails and is passed over just before the end looks the same as the query, and only the length of its parent differs.
 Stopping at every unanswered call would blame the callee for a request that failed while it was being signed, so the steps of connecting are listed by name.
 
+The first version let the new failures compete with calls to other services. A tester of that change showed a caught cache timeout, and a log sink that was down, taking the place of the callee that had failed the request.
+Calls to other services now come first, as they did: `a_failure_beside_a_failed_callee_under_framework_spans_does_not_take_its_place`.
+
 **Tests.** `a_query_or_a_handler_that_fails_under_framework_spans_is_the_cause` and `a_call_that_could_not_connect_names_its_callee`. Both failed without the fix.
 
 **Cost.** Up to three more nodes in the digest of a piece that has a failure. Kinds that were stored under the old cause do not merge with the new ones.

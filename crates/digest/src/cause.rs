@@ -97,8 +97,8 @@ impl<'a> Inquiry<'a> {
     }
 
     /// Many frameworks put spans that never fail between a server span and its work. So a visit that gives only a status
-    /// code is explained by a failure in its second half: that of a call to another service, or of a span whose parent
-    /// took over half of the visit, as a framework's does.
+    /// code is explained by a failure in its second half: that of a call to another service, or else of a span whose
+    /// parent took over half of the visit, as a framework's does.
     fn failed_dependency(&self, visit: &Node) -> Option<&'a Node> {
         if !visit.failure.as_ref()?.is_bare() || !visit.is(role::TOP) || visit.is_running() {
             return None;
@@ -111,19 +111,22 @@ impl<'a> Inquiry<'a> {
                 && span.is_part_of(visit)
                 && span.duration_ns > visit.duration_ns / 2
         };
-        let explains = |span: &&Node| {
-            let has_called =
-                || span.is(role::CALLS) && (failed_child(nodes, span).is_some() || self.missing_callee(span).is_some());
+        let failures = nodes.iter().filter(|span| {
             span.failure.is_some()
                 && !span.is(role::TOP)
                 && span.is_part_of(visit)
                 && span.end_unix_ns() >= middle_unix_ns
-                && (has_called() || nodes.iter().any(|parent| parent.id == span.parent && is_framework(parent)))
+        });
+        let has_called = |span: &&Node| {
+            span.is(role::CALLS) && (failed_child(nodes, span).is_some() || self.missing_callee(span).is_some())
         };
-        let [call, other] = [true, false]
-            .map(|is_call| decisive(nodes.iter().filter(explains).filter(|span| span.is(role::CALLS) == is_call)));
-        let is_caught = |call: &Node| other.is_some_and(|other| !passes_up(nodes, call, other));
-        call.filter(|call| !is_caught(call)).or(other)
+        decisive(failures.clone().filter(has_called)).or_else(|| {
+            let local = failures.filter(|span| nodes.iter().any(|up| up.id == span.parent && is_framework(up)));
+            let query = decisive(local.clone().filter(|span| span.is(role::CALLS)));
+            // It may be the handler's span, which has failed for the query's reason or for one of its own.
+            let other = decisive(local.filter(|span| !span.is(role::CALLS)));
+            query.filter(|query| other.is_none_or(|other| passes_up(nodes, query, other))).or(other)
+        })
     }
 
     /// A callee that answered with an error was running, though its spans are lost. If a visit with no known parent

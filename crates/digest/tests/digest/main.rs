@@ -159,6 +159,14 @@ fn a_query_or_a_handler_that_fails_under_framework_spans_is_the_cause() {
 }
 
 #[test]
+fn a_failure_beside_a_failed_callee_under_framework_spans_does_not_take_its_place() {
+    let rates = || call(server("rates", "lookup", 5, 30).failed("no tariff")).http_500();
+    for beside in [client("get", 4, 27).failed("timeout"), inner("audit", 44, 46).failed("full")] {
+        failed_quote([express(48, None, [rates(), beside])]).blames(Basis::Failure, "rates lookup: no tariff");
+    }
+}
+
+#[test]
 fn a_call_that_could_not_connect_names_its_callee() {
     let refused = |to_ms| {
         let connect = inner("tcp.connect", 46, 47).failed("ECONNREFUSED");
