@@ -10,4 +10,4 @@ had lost its pool meanwhile, and was in no gap.
 **Test.** `a_loose_root_does_not_date_its_request_since_its_export_may_have_been_held_up`.
 
 **Cost.** Such a trace lists each host that has ever lost a pool or a record, or has one gap for them all where they are over 64.
-A host that was removed counts as such a loss, as a tester of forwarding found: `known_issue_a_removed_host_is_not_listed_for_a_later_request_that_enters_at_a_stock_sdk`.
+A host that was removed counted as such a loss, until [that was fixed](needless-gaps-and-wrong-reasons.md).

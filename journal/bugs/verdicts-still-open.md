@@ -10,7 +10,7 @@ could be `complete`. The span comes in revision 2.
 are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent `complete` once any host has evicted anything.
 
 **A pool that was lost before its host joined can leave that host unnamed, behind a second loss.** [Every host is named](first-pool-taken-on-trust.md) where a caller is missing that nothing names. Here the missing caller's host
-is known, and the caller's own caller is not even known to exist. Harsh seed 80004479 shows the same for a callee whose caller was evicted. Naming every host would add a gap to each trace whose entry's host has crashed.
+is known, and the caller's own caller is not even known to exist. Naming every host would add a gap to each trace whose entry's host has crashed.
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
@@ -23,10 +23,6 @@ A review tried removing it all, which cured the waits but took the seeds with an
 **Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. A stripped message beside a database call may belong to either, so the trace is `unverified`. Two bare links to one message
 pass for links to two. Doubting every such count would leave no batch `complete`, and the roll call still finds every visit that has begun.
 
-**The gap for a first export stays if its coordinator dies within 7 s.** Found by a tester of the fixes. An heir would have to judge each such trace of several minutes again, which after an overload would crowd out those that wait for a host.
-
-**An heir can doubt a trace for a pool that was lost after its watch.** Found by a tester of the fixes. Only a later seal shows that the dead coordinator saw the watch end, and a host tells only of its latest loss, which may hide one from within the watch.
-
 **Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have. Counting IDs up in each process was weighed, and not tried: 2,000 processes would still collide in one such trace in 70,000, and a fork that the library does not see would repeat every ID.
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
@@ -34,7 +30,7 @@ pass for links to two. Doubting every such count would leave no batch `complete`
 **A finished visit can be `running` until the next revision.** Found by the simulator. A host that gives up its pin as a later revision is sealed, or whose piece misses the deadline, has a claim that is not yet read.
 The history check showed the same of a host that came back just then. That one is now `unreachable`.
 
-**A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a loss errs late.
+**A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a drop errs late. Only a host whose every answer is slow still shows it.
 The same holds, by up to a minute, where the entry's first record was evicted. The doubt is needless, and hides nothing.
 
 **A stall at the end of the wait for a new stock SDK can give a gap.** Found by a tester of the fixes. The roll call that counts begins 5.4 s after the trigger, and the seal is due at 7 s.

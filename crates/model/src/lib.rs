@@ -23,8 +23,8 @@ pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
 pub use seal::{
-    Attempt, Basis, Chunk, Compact, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
-    TriggerNote, Wait, Watch,
+    Attempt, Awaits, Basis, Chunk, Compact, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup,
+    Ticket, TriggerNote, Wait, Watch,
 };
 pub use trigger::{
     Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Rank, Refusal, RefusalReason,

@@ -122,6 +122,14 @@ pub struct Gap {
 }
 
 impl Gap {
+    /// Stored gaps are known by this text, so it must not change.
+    pub const FIRST_EXPORT: &str =
+        "a stock SDK that has never exported may have had a part, and the seal could not wait for it";
+
+    pub fn awaits_export(&self) -> bool {
+        self.detail == Self::FIRST_EXPORT
+    }
+
     /// Whether it is for a host that was silent, so that the host's return can close it or give it a better reason.
     pub fn awaits_host(&self) -> bool {
         self.reason == GapReason::Unreachable || self.cause == Some(Doubt::Unreachable)
@@ -258,16 +266,28 @@ pub struct Seal {
 pub struct Watch {
     pub round: u64,
     pub until_unix_s: u64,
-    /// The revision has a gap that may close with no new record, such as a silent host's, and is to be judged again.
-    pub awaits_host: bool,
+    pub awaits: Awaits,
+}
+
+/// Why a revision is to be judged again, though no new record may come. The first two are stored as `false` and `true` were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaits {
+    Nothing,
+    /// It has a gap for a silent host, or for a running visit.
+    Host,
+    /// It was sealed before a new stock SDK's first export was due.
+    Export,
 }
 
 impl Seal {
     pub fn watch(&self) -> Option<Watch> {
-        Some(Watch {
-            round: self.round?,
-            until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000),
-            awaits_host: self.gaps.iter().any(|gap| gap.awaits_host() || gap.reason == GapReason::Running),
-        })
+        let awaits = if self.gaps.iter().any(|gap| gap.awaits_host() || gap.reason == GapReason::Running) {
+            Awaits::Host
+        } else if self.gaps.iter().any(Gap::awaits_export) {
+            Awaits::Export
+        } else {
+            Awaits::Nothing
+        };
+        Some(Watch { round: self.round?, until_unix_s: self.watched_until_unix_us.div_ceil(1_000_000), awaits })
     }
 }

@@ -122,7 +122,13 @@ impl Case<'_> {
         open.extend(
             callers.filter(|crumb| is_owned(crumb) || (shape.has_root && is_live(crumb))).map(Obligation::Caller),
         );
-        open.extend(absent.filter(is_owned).map(Obligation::Named));
+        // An ID that was made inside the fleet has one root, so a pool that has lost nothing since then had no part.
+        let is_dated = self.began_inside && shape.has_root && !has_loose_spans;
+        let had_no_part = |crumb: &Crumb| {
+            let answer = fresh_roll.and_then(|roll| roll.answer(crumb.host)).filter(|_| is_dated && is_live(crumb));
+            answer.is_some_and(|it| it.loss(since).is_none() && !it.has_stock_sdk) && !is_evicting(crumb.host)
+        };
+        open.extend(absent.filter(|crumb| is_owned(crumb) && !had_no_part(crumb)).map(Obligation::Named));
         // A marked parent is inside the fleet whatever its crumb says: the roster may have forgotten that host or pool.
         let disowned = shape.orphans.iter().filter(|begin| begin.caller.is_some_and(|crumb| !is_owned(&crumb)));
         let is_lost = |span: &u64| is_marked(*span) && shape.outside_parents.binary_search(span).is_ok();
@@ -141,7 +147,8 @@ impl Case<'_> {
 
         // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
-        let may_lack_entry = !shape.has_root && (has_stock_sdks || open.iter().any(Obligation::may_hide_entry));
+        let lacks_caller = !shape.has_root && open.iter().any(Obligation::may_hide_entry);
+        let may_lack_entry = lacks_caller || (!shape.has_root && has_stock_sdks);
         // An exporter can hold a span for as long as its agent is away, so the span's arrival does not date the request.
         let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
@@ -153,6 +160,14 @@ impl Case<'_> {
             if is_undated || is_stored_empty { self.began_by.min(self.newcomers_since) } else { self.began_by };
         new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));
         let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
+        // No verdict covers a host that is out of the roster, so an old departure counts only where a caller is missing.
+        if lists_all && !lacks_caller {
+            let left_long_before = |host| {
+                let vanished_at = self.roll.and_then(|roll| roll.answer(host)?.vanished_at);
+                vanished_at.is_some_and(|at| at < self.before_birth.lost)
+            };
+            search.doubts.retain(|&(host, doubt)| !(doubt == Doubt::Unreachable && left_long_before(host)));
+        }
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }

@@ -108,6 +108,7 @@ impl Store {
             }
             StoreRequest::Sync(sync) => {
                 let sync = &mut sync.clone();
+                Dispatcher::screen_goodbyes(&self.fleet, sync);
                 self.dispatcher.screen(&self.fleet, sync);
                 self.fleet.sync(sync, (crate::UNIX_US + now) / MS);
                 self.tally();

@@ -445,6 +445,21 @@ mod tests {
     }
 
     #[test]
+    fn a_goodbye_is_ignored_once_its_host_has_another_pool_or_a_later_status() {
+        for (epoch, sequence, is_stale) in [(2, 5, false), (2, 6, false), (2, 4, true), (1, 9, true)] {
+            let fleet = &mut Fleet::default();
+            [register(1), register(2), report(2, 5, 0, 0)].iter().for_each(|sync| fleet.sync(sync, 0));
+            let id = HostId::of(&register(2).registered[0].name);
+            let mut sync = Sync { departed: vec![id], ..Sync::default() };
+            sync.vitals.goodbyes.push((id, Epoch(epoch), sequence));
+            Dispatcher::screen_goodbyes(fleet, &mut sync);
+            fleet.sync(&sync, 0);
+            let rejoined = Dispatcher::default().answer(fleet, &sync, 0).rejoined;
+            assert_eq!((fleet.roster()[0].departed, rejoined == [id]), (!is_stale, is_stale));
+        }
+    }
+
+    #[test]
     fn a_new_pool_registers_at_the_second_try_however_fast_the_roster_changes() {
         let (fleet, dispatcher) = (&mut Fleet::default(), &mut Dispatcher::default());
         screened(fleet, dispatcher, 1, 0);

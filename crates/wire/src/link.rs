@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, Crumb, HostId, HostInfo, HostStatus, OpenTriggers, Rank, RefusalReason, Sketch, Source, Text,
-    Threshold, Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, Crumb, Fingerprint, HostId, HostInfo, HostStatus, OpenTriggers, Rank, RefusalReason, Sketch, Source,
+    Text, Threshold, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_span::Template;
 use bytes::Bytes;
@@ -100,11 +100,7 @@ pub enum ToCoordinator {
     },
     /// The host is leaving the fleet for good, and the coordinator answers roll calls in its place. An agent that will
     /// restart does not send it.
-    Goodbye {
-        /// The [`backtrail_model::Fingerprint`]s of the traces that it holds or remembers evicting, in order.
-        fingerprints: Bytes,
-        losses: Losses,
-    },
+    Goodbye(Box<Goodbye>),
     /// The pool has committed this transaction. It leaves with other messages, so about once in [`HEARTBEAT_MS`] or more often.
     Progress {
         transaction: u64,
@@ -120,6 +116,27 @@ pub struct Hello {
     pub horizon_ms: u64,
     /// Where `info.uncounted` is set: the services that may be using a stock SDK.
     pub stock_services: Vec<Text>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Goodbye {
+    /// The [`Fingerprint`]s of the traces that it holds or remembers evicting, in order. Those whose
+    /// records are all stored are left out.
+    pub fingerprints: Bytes,
+    pub losses: Losses,
+    /// As in a [`RollAnswer`]. If not, it may hold late work that it has not offered.
+    pub has_kept_watches: bool,
+    /// The host may have joined again by the time that a paused or cut-off coordinator reads this.
+    pub sent_at_ms: u64,
+    /// Of its last status.
+    pub status_sequence: u64,
+}
+
+impl Goodbye {
+    pub fn lists(&self, wanted: Fingerprint) -> bool {
+        let (listed, _) = self.fingerprints.as_chunks::<{ Fingerprint::BYTES }>();
+        listed.binary_search_by_key(&Some(wanted), |one| Fingerprint::read_all(one).next()).is_ok()
+    }
 }
 
 /// Asks the coordinator to collect a trace. It answers with an `Ask`, or with a `Release` that has no ticket.
@@ -196,7 +213,7 @@ impl Piece {
     }
 }
 
-/// Batches of [`backtrail_model::Fingerprint`]s, by class or by rank. The host pins each trace that it holds.
+/// Batches of [`Fingerprint`]s, by class or by rank. The host pins each trace that it holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollCall {
     pub round: u64,

@@ -126,7 +126,7 @@ pub struct Sync {
     pub vitals: Vitals,
 }
 
-/// What the fleet's leader weighs a coordinator by.
+/// What the fleet's leader weighs a coordinator by, and screens its sync with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub identity: Identity,
@@ -138,6 +138,8 @@ pub struct Vitals {
     pub delay_ms: u32,
     /// The traces that it has lately been finishing.
     pub traces_per_s: u32,
+    /// For each host in [`Sync::departed`], the pool that said goodbye and the sequence number of its last status.
+    pub goodbyes: Vec<(HostId, Epoch, u64)>,
     /// The newest table that it has, from which a new leader carries on.
     pub tier: Arc<Tier>,
 }
@@ -171,6 +173,8 @@ pub struct Synced {
     pub tier: Arc<Tier>,
     /// In every answer to the one coordinator that was chosen at the latest death of another.
     pub succession: Option<Succession>,
+    /// The hosts whose goodbyes in this sync were ignored, since they have joined again.
+    pub rejoined: Vec<HostId>,
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.
@@ -183,6 +187,8 @@ pub struct Succession {
     pub since_unix_ms: u64,
     /// The hosts that are away or lately were, each with the time since when.
     pub away_since_unix_ms: Vec<(HostId, u64)>,
+    /// Some of the dead processes, each with the last sync that this leader had from it.
+    pub last_syncs_unix_ms: Vec<(u64, u64)>,
 }
 
 /// A seal whose trace the fleet was told to watch.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger, RefusedTriggers, TraceId};
-use backtrail_wire::link::{Hello, ToCoordinator};
+use backtrail_wire::link::{Goodbye, Hello, ToCoordinator};
 
 use super::pin::Pending;
 use super::pin::Pin;
@@ -140,10 +140,13 @@ impl Agent {
             self.send_status(link);
         }
         let is_stored = |hash| self.pins.get(hash).is_none() && matches!(self.ending(hash), Some(Ending::Stored(_)));
-        let goodbye = ToCoordinator::Goodbye {
+        let goodbye = ToCoordinator::Goodbye(Box::new(Goodbye {
             fingerprints: self.pool.fingerprints(|hash| !is_stored(hash)).into(),
             losses: self.losses(),
-        };
+            has_kept_watches: self.has_kept_watches(),
+            sent_at_ms: now.ms,
+            status_sequence: self.totals.status_sequence,
+        }));
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();
     }

@@ -35,8 +35,7 @@ impl Agent {
         }
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };
-        let unwatched_ms = self.pool.called.forgotten_ms(&self.pool.memory);
-        let has_kept_watches = unwatched_ms.is_none_or(|ms| ms + horizon_ms <= self.now.ms);
+        let has_kept_watches = self.has_kept_watches();
         if let Some(cursor) = call.cursor {
             self.cursors.retain(|known| known.sealer != cursor.sealer);
             self.cursors.push(cursor);

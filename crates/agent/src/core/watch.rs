@@ -64,6 +64,11 @@ const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 impl Agent {
     pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {
         let code = ENDINGS.iter().position(|&listed| listed == ending).expect("every ending is listed") as u64;
+        // A trace that had no roll call is watched only by its ending.
+        let ended_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
+        if !self.pool.stored.make_room(&mut self.pool.memory, 1, ended_ms) {
+            self.need_last_looks();
+        }
         self.pool.stored.extend(&mut self.pool.memory, [hash & !ENDING_BITS | code], self.now.ms);
     }
 
@@ -91,6 +96,12 @@ impl Agent {
             self.need_last_looks();
         }
         has_room
+    }
+
+    /// Whether every watch of the last horizon has been kept.
+    pub(super) fn has_kept_watches(&self) -> bool {
+        let unwatched_ms = self.pool.called.forgotten_ms(&self.pool.memory);
+        unwatched_ms.is_none_or(|ms| ms + self.settings.horizon_ms <= self.now.ms)
     }
 
     /// The host may overlook late work of any trace that is watched now, so it vouches for none of them.

@@ -6,7 +6,6 @@ use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 
 use super::Coordinator;
-use crate::fleet::Departure;
 use crate::ids::{HostIndex, LinkId};
 use crate::intake::{Inbound, Intake, IntakeError, Read};
 use crate::part::{Sender, Senders};
@@ -109,10 +108,11 @@ impl Coordinator {
             ToCoordinator::Progress { transaction } => {
                 fleet[host].progress = Some((fleet[host].info.epoch, transaction))
             }
-            ToCoordinator::Goodbye { fingerprints, losses } => {
-                fleet.depart(host, Departure { at: *now, farewell: Some((fingerprints, losses)), is_orderly: true });
+            ToCoordinator::Goodbye(goodbye) => {
+                self.report.goodbyes.push((fleet[host].id, fleet[host].info.epoch, goodbye.status_sequence));
+                fleet.depart(host, goodbye, *now);
+                rounds.doubt_overlooked(&fleet[host]);
                 rounds.catch_up(fleet, host, *now);
-                self.report.departed.push(fleet[host].id);
             }
             ToCoordinator::Hello(_)
             | ToCoordinator::Source { .. }

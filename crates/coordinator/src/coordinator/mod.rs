@@ -49,6 +49,8 @@ pub struct Coordinator {
     busy_until: Option<Time>,
     absences: Absences,
     inherited: Inherited,
+    /// As in [`Effect::Unanswered`](crate::trace::Effect::Unanswered). They are asked again at each period's chores.
+    unanswered: Vec<(u64, TraceId)>,
     report: Report,
     merger: Merger,
     to_store: Vec<StoreRequest>,
@@ -79,6 +81,7 @@ impl Coordinator {
             busy_until: None,
             absences: Absences::default(),
             inherited: Inherited::default(),
+            unanswered: Vec::new(),
             report: Report::default(),
             to_store: Vec::new(),
             stats: Stats::default(),
@@ -141,8 +144,8 @@ impl Coordinator {
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Watched(watched) => {
-                self.absences.inherit(&watched);
                 let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
+                self.absences.inherit(&watched, *store_clock, *now);
                 return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
             }
             StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
@@ -152,19 +155,23 @@ impl Coordinator {
         self.parts[part].input.replies.push(reply);
     }
 
-    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession }: Synced) {
+    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession, rejoined }: Synced) {
         self.to_store.extend(self.inherited.succeed(succession));
         if tier.version > self.tier.version {
             self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));
             (self.weight, self.tier) = (tier.weight(self.common.settings.identity.id()), tier);
         }
-        let Common { fleet, store_clock, now, .. } = &mut self.common;
+        let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
+        fleet.store_heard_at = *now;
+        rejoined.into_iter().for_each(|id| fleet.take_back_goodbye(id));
         store_clock.note_pong(self.report.sent_at(), unix_ms, *now);
         if let Some((version, roster)) = roster {
             self.links.close_removed(&roster, fleet, *now);
             fleet.load_roster(version, roster, *now);
         }
-        fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at);
+        if fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at).is_some() {
+            rounds.catch_up_all(fleet, *now);
+        }
         self.report.acknowledge(fleet);
         for manual in self.report.synced(manual) {
             self.parts[part_of_trace(manual.trace)].input.errands.push(Errand::Manual(manual));
@@ -187,7 +194,7 @@ impl Coordinator {
         }
         // No host is blamed for the time in which this process could not hear it.
         if now - self.ticked_at > SILENCE / 2 {
-            self.common.fleet.listening_since = self.common.fleet.listening_since.max(now);
+            self.common.fleet.excuse_until(now);
         }
         self.common.now = now;
     }

@@ -26,7 +26,8 @@ pub(crate) struct Report {
     /// The host whose status was the last to be sent.
     last_host: HostId,
     refusals: Vec<Refusal>,
-    pub departed: Vec<HostId>,
+    /// As in [`Vitals::goodbyes`].
+    pub goodbyes: Vec<(HostId, Epoch, u64)>,
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// The API triggers that the store has handed over and still shows as pending.
     manual_taken: BTreeSet<TriggerId>,
@@ -62,7 +63,7 @@ impl Report {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.departed.is_empty()
+        !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.goodbyes.is_empty()
     }
 
     pub(super) fn tick(
@@ -111,13 +112,14 @@ impl Report {
             hosts: hosts as u32,
             delay_ms: (delay.expected() / 1000) as u32,
             traces_per_s: delay.traces_per_s(),
+            goodbyes: std::mem::take(&mut self.goodbyes),
             tier: tier.clone(),
         };
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.identity.name.clone(),
             roster_version: common.fleet.roster_version,
             registered: unregistered.map(|host| host.info.clone()).collect(),
-            departed: std::mem::take(&mut self.departed),
+            departed: vitals.goodbyes.iter().map(|&(id, ..)| id).collect(),
             statuses,
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),

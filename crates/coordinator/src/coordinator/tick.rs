@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::StoreReply;
 
 use super::Coordinator;
 use crate::admission::{Load, PERIOD};
@@ -66,8 +67,11 @@ impl Coordinator {
             .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
         fleet.date_founding(*now);
         rounds.trim(fleet, *now);
-        self.inherited.tick(fleet, *now);
+        self.inherited.tick(fleet, settings.cluster_key, *now);
         self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
+        for (query, trace) in self.unanswered.drain(..) {
+            self.parts[part_of_trace(trace)].input.replies.push(StoreReply::IsPending { query, trace });
+        }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;

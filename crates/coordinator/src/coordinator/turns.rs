@@ -45,7 +45,7 @@ impl Coordinator {
             Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
             None => self.parts.iter_mut().for_each(turn),
         }
-        let (refused, Common { fleet, rounds, now, .. }) = (self.stats.refused, &mut self.common);
+        let (refused, Common { settings, fleet, rounds, now, .. }) = (self.stats.refused, &mut self.common);
         self.stats.sum_up(self.parts.iter().map(|part| &part.stats));
         if self.stats.refused != refused {
             self.refused_at = *now;
@@ -57,11 +57,12 @@ impl Coordinator {
                 match effect {
                     Effect::Send(host, message) => fleet.send(host, message),
                     Effect::Roll(entrant) => rounds.enter(entrant),
-                    Effect::Watch(trace) => rounds.watch(trace, *now),
+                    Effect::Watch(trace) => rounds.watch(trace, settings.cluster_key.fingerprint(trace), *now),
                     Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
                     Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
                     Effect::AwaitExport(trace) => self.absences.await_export(trace, *now),
                     Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
+                    Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),
                     Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
                     Effect::PutBack(trigger) => self.report.put_back(trigger),

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backtrail_model::{Crumb, HostId, TraceId};
+use backtrail_model::{Awaits, Crumb, HostId, TraceId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::Watched;
 
-use super::{Fleet, Host};
+use super::inherited::watch_began_by;
+use super::{Fleet, Host, RemoteClock};
 use crate::time::{DEADLINE, DELIVERY, HORIZON, SILENCE, Time};
 
 /// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
@@ -99,14 +100,21 @@ impl Absences {
 
     /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
     /// which hosts it waits for, so its trace is due at once. If they are still silent, that revisit remembers them.
-    pub(crate) fn inherit(&mut self, seals: &[Watched]) {
-        let mut traces: BTreeSet<TraceId> = BTreeSet::new();
-        for seal in seals {
-            match seal.watch.awaits_host {
-                true => self.len + traces.len() < MOST_TRACES && traces.insert(seal.trace),
-                false => traces.remove(&seal.trace),
+    pub(crate) fn inherit(&mut self, seals: &[Watched], store_clock: RemoteClock, now: Time) {
+        let (mut traces, mut unwaited) = (BTreeSet::new(), BTreeMap::new());
+        for Watched { trace, watch, .. } in seals {
+            match watch.awaits == Awaits::Host {
+                true => self.len + traces.len() < MOST_TRACES && traces.insert(*trace),
+                false => traces.remove(trace),
+            };
+            let as_of = watch_began_by(watch.until_unix_s, store_clock, now);
+            match watch.awaits == Awaits::Export && now - as_of <= EXPORTS_AWAITED_FOR {
+                true => unwaited.insert(*trace, as_of),
+                false => unwaited.remove(trace),
             };
         }
+        self.unwaited.extend(unwaited.into_iter().map(|(trace, as_of)| (as_of, trace)));
+        self.unwaited.make_contiguous().sort();
         self.len += traces.len();
         self.due.extend(traces);
     }

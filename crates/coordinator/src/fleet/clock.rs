@@ -9,6 +9,8 @@ use crate::time::{LONG_AGO, Time, millis};
 
 /// Clocks drift apart by at most one part in this many: twice NTP's greatest slew, which is 500 ppm.
 const DRIFT: Time = 1000;
+/// Bounds that are further apart than this are worth measuring again.
+const BLURRED: Time = millis(250);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RemoteClock {
@@ -39,6 +41,11 @@ impl RemoteClock {
         let Bounds { least, most, measured_at } = self.bounds?;
         let drift = (now - measured_at) / DRIFT;
         Some((least - drift, most + drift))
+    }
+
+    /// Whether the round trips that measured it were all slow.
+    pub(super) fn is_blurred(self) -> bool {
+        self.bounds.is_some_and(|bounds| bounds.most - bounds.least > BLURRED)
     }
 
     pub(crate) fn note_pong(&mut self, pinged_at: Time, remote_ms: u64, now: Time) {

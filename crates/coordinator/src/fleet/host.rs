@@ -4,14 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 use backtrail_model::{Epoch, HostId, HostInfo, Text};
 use backtrail_proof::Answer;
-use backtrail_wire::link::{Losses, RollAnswer, ToAgent};
-use bytes::Bytes;
+use backtrail_wire::link::{Goodbye, Losses, RollAnswer, ToAgent};
 
+use super::PROMPT;
 use super::clock::RemoteClock;
 use super::inherited::Replay;
 use super::looks::Watching;
 use crate::ids::LinkId;
-use crate::time::{DELIVERY, NEVER, STALL, Time, millis};
+use crate::time::{DEADLINE, DELIVERY, LONG_AGO, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
 
@@ -32,6 +32,8 @@ pub(crate) struct Link {
     /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
     pub ponged_at: Time,
+    /// When it last answered a ping, but not promptly.
+    slow_at: Time,
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
 }
@@ -59,8 +61,15 @@ impl Link {
             traffic: 0,
             round_trip: 0,
             ponged_at: now,
+            slow_at: LONG_AGO,
             rounds,
         }
+    }
+
+    /// Whether the host has lately been slow to answer, or has been heard while it was.
+    pub(super) fn is_heard_slowly(&self, now: Time) -> bool {
+        let is_behind = self.pings.front().is_some_and(|&sent| self.heard_at - sent >= PROMPT);
+        now - if is_behind { self.heard_at } else { self.slow_at } <= DEADLINE
     }
 }
 
@@ -70,7 +79,7 @@ pub(crate) struct Departure {
     /// [`NEVER`](crate::time::NEVER) while nothing but silence says that it has left, so that every request is in doubt.
     pub at: Time,
     /// From its goodbye, if this coordinator had one.
-    pub farewell: Option<(Bytes, Losses)>,
+    pub farewell: Option<Box<Goodbye>>,
     /// It said goodbye, though perhaps to another coordinator.
     pub is_orderly: bool,
 }
@@ -114,6 +123,8 @@ pub(crate) struct Host {
     pub(super) admitted_at: Time,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
+    /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
+    pub(super) pool_heard_at: Option<(Epoch, Time)>,
     /// No earlier than the last drop that any of its answers has told of.
     pub(super) dropped_at: Option<Time>,
     /// By its last answer.
@@ -181,6 +192,9 @@ impl Host {
         let Some(pinged_at) = link.pings.pop_front() else { return };
         link.ponged_at = now;
         link.round_trip = now - pinged_at;
+        if link.round_trip >= PROMPT {
+            link.slow_at = now;
+        }
         self.clock.note_pong(pinged_at, sent_at_ms, now);
         self.pongs_wanted = self.pongs_wanted.saturating_sub(1);
     }
@@ -218,7 +232,12 @@ impl Host {
 
     /// No earlier than it last lost a pool.
     pub(super) fn pool_lost_at(&self, now: Time) -> Option<Time> {
-        (!self.lost_epochs.is_empty()).then(|| self.clock.latest(self.pool_made_at_ms, now))
+        (!self.lost_epochs.is_empty()).then(|| self.pool_made_by(now))
+    }
+
+    fn pool_made_by(&self, now: Time) -> Time {
+        let heard_at = self.pool_heard_at.filter(|&(epoch, _)| epoch == self.info.epoch).map_or(now, |(_, at)| at);
+        self.clock.latest(self.pool_made_at_ms, now).min(heard_at)
     }
 
     pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Time) {
@@ -234,6 +253,11 @@ impl Host {
     /// By when it is known to have had a pool.
     pub(super) fn known_since(&self, now: Time) -> Time {
         self.clock.latest(self.pool_made_at_ms, now).min(self.admitted_at)
+    }
+
+    /// Its goodbye, if that lists traces whose late work it may have overlooked.
+    pub(crate) fn careless_goodbye(&self) -> Option<&Goodbye> {
+        self.departure.as_ref()?.farewell.as_deref().filter(|goodbye| !goodbye.has_kept_watches)
     }
 
     /// When it left the roster, if it did so without a goodbye.
@@ -260,8 +284,8 @@ impl Host {
 
     /// The witness that stands in for a host that has left. What a stock SDK had yet to export went with it.
     pub(super) fn answer_in_absence(&self, departure: &Departure) -> Answer {
-        match departure.farewell {
-            Some((_, losses)) if !self.info.uncounted => self.answer(losses, departure.at),
+        match &departure.farewell {
+            Some(goodbye) if !self.info.uncounted => self.answer(goodbye.losses, departure.at),
             _ => Answer {
                 pool_lost_at: None,
                 first_pool_at: None,

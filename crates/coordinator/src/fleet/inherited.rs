@@ -78,6 +78,8 @@ struct Looks {
     next: usize,
     /// The link's generation and the round of a call that has no answer yet, and the batch that follows its last.
     asked: Option<(u32, u64, usize)>,
+    /// Its goodbye has been dealt with.
+    has_left: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,20 +151,18 @@ impl Inherited {
             return;
         }
         let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
-        let mut last_watches = HashMap::<u64, u64>::default();
+        let last_syncs = self.succession.iter().flat_map(|succession| &succession.last_syncs_unix_ms);
+        let mut alive_unix_ms: HashMap<u64, u64> = last_syncs.copied().collect();
         for Watched { trace, class, sealer, watch } in watched {
-            let last = last_watches.entry(*sealer).or_default();
-            *last = watch.until_unix_s.max(*last);
+            let alive = alive_unix_ms.entry(*sealer).or_default();
+            *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
             let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
             key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
             traces.push(*trace);
         }
         let batch = |((until_unix_s, sealer, round), (fingerprints, traces)): ((u64, _, _), _)| {
-            // The store's clock gives no upper bound on a time to come, so this dates its start.
-            let watched_until =
-                clock.latest((until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000), now) + HORIZON;
-            let is_outlived =
-                millis(last_watches[&sealer].saturating_sub(until_unix_s) * 1000) >= HORIZON + OUTLIVED_BY;
+            let watched_until = watch_began_by(until_unix_s, clock, now) + HORIZON;
+            let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
             Batch { sealer, round, watched_until, fingerprints, traces, is_outlived }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
@@ -181,13 +181,13 @@ impl Inherited {
     }
 
     /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
-    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, key: ClusterKey, now: Time) {
         if self.batches.is_empty() {
             return;
         }
         let ended = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_VOUCH < now);
         for index in fleet.indices() {
-            self.take_last_look(fleet, index, ended, now);
+            self.take_last_look(fleet, index, ended, key, now);
             let host = &fleet[index];
             let is_due = match host.replay {
                 Replay::Unasked => true,
@@ -209,13 +209,26 @@ impl Inherited {
     }
 
     /// Asks about the first `ended` batches once more, unless the pool was there for their watch and has vouched for it.
-    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, now: Time) {
+    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, key: ClusterKey, now: Time) {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
         if let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) {
-            // It will answer no last look, so what it had lost before its goodbye counts now.
-            let dropped_at_ms = departure.farewell.as_ref().and_then(|(_, losses)| losses.dropped_at_ms);
-            return self.doubt(looks.next..self.batches.len(), host, dropped_at_ms, now);
+            // It will answer no last look, so what it had lost before its goodbye counts now, and what it has left with.
+            if !std::mem::replace(&mut looks.has_left, true) {
+                let dropped_at_ms = departure.farewell.as_ref().and_then(|goodbye| goodbye.losses.dropped_at_ms);
+                let owed = self.owed(looks.next..self.batches.len(), host, dropped_at_ms, now);
+                // Their watch may go on, so the batches keep their traces for other hosts' losses.
+                self.doubted.extend(owed.into_iter().flat_map(|place| &self.batches[place].traces));
+                if let Some(goodbye) = host.careless_goodbye() {
+                    let watched = self.batches[looks.next..].iter().flat_map(|batch| &batch.traces);
+                    self.doubted.extend(watched.filter(|&&trace| goodbye.lists(key.fingerprint(trace))));
+                }
+                self.looks.insert(host.id, looks);
+            }
+            return;
+        }
+        if std::mem::take(&mut looks.has_left) {
+            self.looks.insert(host.id, looks);
         }
         let is_asked = looks.asked.is_some_and(|(generation, ..)| generation == host.generation);
         if looks.next >= ended || is_asked || (host.link.is_none() && host.vanished_at().is_none()) {
@@ -228,7 +241,7 @@ impl Inherited {
             return self.doubt(looks.next..ended, host, None, now);
         } else if host.watching.vouched_at >= last_end && host.clock.latest(host.pool_made_at_ms, now) <= first_end {
             self.doubt(looks.next..ended, host, host.watching.dropped_at_ms, now);
-            looks = Looks { next: ended, asked: None };
+            looks = Looks { next: ended, ..Looks::default() };
         } else {
             let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
             // A batch's time is rounded up, and has passed through the store's clock.
@@ -239,16 +252,22 @@ impl Inherited {
         self.looks.insert(id, looks);
     }
 
-    /// Puts in doubt those of the batches whose watch began before the host's latest loss.
+    /// Puts in doubt those of the batches, all ended, whose watch began before the host's latest loss.
     fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) {
+        for place in self.owed(batches, host, lost_records_at_ms, now) {
+            self.doubted.append(&mut self.batches[place].traces);
+        }
+    }
+
+    fn owed(&self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) -> Vec<usize> {
         let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
-        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.crashed_at(now))) else { return };
+        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.crashed_at(now))) else { return Vec::new() };
         // A batch's time is rounded up to a second.
-        let is_watched = |batch: &&mut Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
+        let is_watched = |batch: &Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
         let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
-        let is_owed = |batch: &&mut Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
-        let owed = self.batches[batches].iter_mut().take_while(is_watched).filter(is_owed);
-        owed.for_each(|batch| self.doubted.append(&mut batch.traces));
+        let is_owed = |batch: &Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
+        let watched = batches.take_while(|&place| is_watched(&self.batches[place]));
+        watched.filter(|&place| is_owed(&self.batches[place])).collect()
     }
 
     pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
@@ -290,6 +309,15 @@ impl Inherited {
         fleet.send(index, ToAgent::RollCall(Box::new(RollCall { round, ..call })));
         round
     }
+}
+
+fn watch_began_unix_ms(until_unix_s: u64) -> u64 {
+    (until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000)
+}
+
+/// The store's clock gives no upper bound on a time to come, so a watch is dated by its start.
+pub(super) fn watch_began_by(until_unix_s: u64, clock: RemoteClock, now: Time) -> Time {
+    clock.latest(watch_began_unix_ms(until_unix_s), now)
 }
 
 /// One call's worth of the wanted batches from `next` on, and the batch that follows them.

@@ -112,7 +112,7 @@ impl Links {
         fleet.hello(index, hello, now);
         rounds.catch_up(fleet, index, now);
         if fleet.listening_since > now && fleet.is_gathered() {
-            fleet.listening_since = now;
+            fleet.end_excuse(now);
         }
         Some(index)
     }

@@ -7,6 +7,8 @@
 //! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
 //! | did not say, after a round's watch had ended, that it had kept all its watches | A last look, whenever it is back |
 //! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | Its doubt in each of the round's traces |
+//! | has not kept all its watches | A look at each round with traces that had no roll call, which it then watches like the rest |
+//! | says goodbye while it is owed a look | Its gap in each watched trace that it still held |
 //! | is taken out of the roster before it has vouched for a round's watch | The same |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +43,8 @@ pub(crate) struct Watching {
     pub(super) dropped_at_ms: Option<u64>,
     /// The traces of the rounds before this number have been given the doubt of a drop, where they need it.
     doubted_until: u64,
+    /// It has been sent the traces that the rounds before this number only watch.
+    named_until: u64,
 }
 
 impl Default for Watching {
@@ -53,6 +57,7 @@ impl Default for Watching {
             answered_at: LONG_AGO,
             dropped_at_ms: None,
             doubted_until: 0,
+            named_until: 0,
         }
     }
 }
@@ -60,7 +65,7 @@ impl Default for Watching {
 impl Watching {
     /// The time from which a look at the round asks.
     pub(super) fn look_since(&self, number: u64, round: &Round) -> Time {
-        self.unwatched.get(&number).copied().unwrap_or(round.asked_at)
+        self.unwatched.get(&number).copied().unwrap_or(round.watched_since)
     }
 
     pub(super) fn forget_before(&mut self, number: u64) {
@@ -133,6 +138,14 @@ impl Rounds {
                 watching.unwatched.insert(sent.number, sent.at);
             }
         }
+        // A trace that had no roll call is watched only by its hosts' memory of what is stored.
+        if !answer.has_kept_watches && sent.look_since.is_none() {
+            for number in watching.named_until.max(self.watched_from)..=sent.number {
+                let round = self.get(number).filter(|round| !round.unasked.is_empty());
+                watching.unwatched.extend(round.map(|round| (number, round.watched_since)));
+            }
+            watching.named_until = watching.named_until.max(sent.number + 1);
+        }
         // A new pool is sent every round that the last one had not vouched for.
         if sent.look_since.is_none()
             && self.get(sent.number).is_some_and(|round| pool_lost_at > Some(round.watched_since))
@@ -149,11 +162,22 @@ impl Rounds {
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
     }
 
+    /// A host that has just said goodbye will answer no look, so the traces that one would have found are judged again.
+    pub(crate) fn doubt_overlooked(&mut self, host: &Host) {
+        let is_owed_looks = host.watching.oldest_round().is_some();
+        let goodbye = host.departure.as_ref().and_then(|departure| departure.farewell.as_deref());
+        let Some(goodbye) = goodbye.filter(|goodbye| is_owed_looks || !goodbye.has_kept_watches) else { return };
+        let from = host.watching.oldest_round().unwrap_or(u64::MAX).min(self.watched_from);
+        let watched = (from..self.next_number()).filter_map(|number| self.get(number)).flat_map(Round::watched);
+        let held: Vec<_> = watched.filter(|&(it, _)| goodbye.lists(it)).map(|(_, trace)| trace).collect();
+        self.evicted.extend(held);
+    }
+
     /// Ends the watch of a host that is out of the roster. Unless its goodbye tells of no new drop, late work may have gone with it.
     pub(super) fn end_watch_of(&mut self, host: &mut Host) {
         let Watching { looks_unsent, answered_at, dropped_at_ms, .. } = std::mem::take(&mut host.watching);
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
-        let has_dropped = farewell.is_some_and(|(_, losses)| losses.dropped_at_ms != dropped_at_ms);
+        let has_dropped = farewell.is_some_and(|goodbye| goodbye.losses.dropped_at_ms != dropped_at_ms);
         if answered_at > LONG_AGO && (host.vanished_at().is_some() || has_dropped) {
             let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
             // The traces of a round that it never answered list it already.

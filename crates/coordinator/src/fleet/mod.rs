@@ -26,15 +26,21 @@ pub use self::links::LinkAction;
 pub(crate) use self::links::{Links, PHASE_STEP};
 pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
-use crate::time::{SILENCE, Time};
+use crate::time::{DEADLINE, SILENCE, Time};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
 /// its coordinators, and no queue in the network gets a whole fleet's frames at once.
 const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
 const OUTLIER: Time = 4;
+/// A quicker answer is prompt.
+const PROMPT: Time = SILENCE / OUTLIER;
 /// While some host answers promptly, one that sends nothing counts as no slower than this, which doubles the usual wait.
 const MOST_FOR_MUTE_HOSTS: Time = 2 * SILENCE / OUTLIER;
+/// While only the store answers, the wait grows up to the deadline. With no bound, a later revision would wait for ever.
+const MOST_IF_ALL_ARE_MUTE: Time = DEADLINE / OUTLIER;
+/// An idle host whose clock was measured only by slow answers is pinged again after this long.
+const REMEASURE_AFTER: Time = 5 * SILENCE;
 /// A congested coordinator waits between so many times as long. The first keeps one wait for a dead host within the 2.5 s
 /// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
 /// last call.
@@ -59,16 +65,25 @@ pub(crate) struct Fleet {
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
-    /// The end of this process's last stall, until the roster has been read again. Hosts may have joined during it.
+    /// The end of this process's last stall, or when it read an old goodbye, until the roster has been read again. Hosts
+    /// may have joined meanwhile.
     pub stalled_at: Option<Time>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
-    pub listening_since: Time,
+    listening_since: Time,
+    /// The same for trouble that is known to be this coordinator's own. Only that moves a first revision's deadline.
+    troubled_until: Time,
+    /// When the store last answered a sync.
+    pub store_heard_at: Time,
+    /// The store fell silent while no host was prompt, and none has been since.
+    is_isolated: bool,
     /// When this process last went on after a pause. An answer that was sent before then may have been lost with its link.
     pub resumed_at: Time,
     /// The hosts that began the fleet, each soon after the one before, were all known before then.
     pub founded_by: Time,
     /// How long the quickest quarter of the hosts take to answer.
     quick_round_trip: Time,
+    /// The same without the silence of hosts that send nothing, unless the trouble may be here.
+    heard_round_trip: Time,
     /// The waits that a host gets beyond the usual one.
     further_waits: Time,
     /// By phase, the hosts whose outbox may hold something.
@@ -101,6 +116,11 @@ impl Fleet {
     /// Whether a roll call of these hosts is one of the whole fleet.
     pub(crate) fn has_roster(&self) -> bool {
         self.roster_version != 0 && self.stalled_at.is_none()
+    }
+
+    /// Whether the hosts have had their time to dial this coordinator, and so to offer what they have.
+    pub(crate) fn is_listening(&self, now: Time) -> bool {
+        self.roster_version != 0 && self.listening_since <= now
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -159,7 +179,32 @@ impl Fleet {
     /// When a sound host will have answered what was asked then, if none of its packets was lost. It leaves out the
     /// patience that a low weight brings, which would take seals past their deadline.
     pub(crate) fn prompt_by(&self, asked_at: Time) -> Time {
-        asked_at.max(self.listening_since) + self.usual_wait() / OUTLIER
+        asked_at.max(self.troubled_until) + self.last_wait() / OUTLIER
+    }
+
+    /// When a first revision stops waiting for the answers to its last call. The silence of hosts does not put that off,
+    /// however many they are.
+    pub(crate) fn last_call_ends(&self, asked_at: Time) -> Time {
+        asked_at.max(self.troubled_until) + self.last_wait()
+    }
+
+    /// Whether hosts are being given longer only because most of them send nothing, or have lost their links together.
+    pub(crate) fn is_mostly_mute(&self, now: Time) -> bool {
+        self.last_call_ends(now - SILENCE) < self.after_waits(now - SILENCE, 1)
+    }
+
+    /// No host is blamed for its silence before then, and no deadline counts that time.
+    pub(crate) fn excuse_until(&mut self, time: Time) {
+        (self.listening_since, self.troubled_until) = (self.listening_since.max(time), self.troubled_until.max(time));
+    }
+
+    /// Every host has dialled, so no more time is allowed for that.
+    fn end_excuse(&mut self, now: Time) {
+        (self.listening_since, self.troubled_until) = (self.listening_since.min(now), self.troubled_until.min(now));
+    }
+
+    fn last_wait(&self) -> Time {
+        SILENCE.max(OUTLIER * self.heard_round_trip)
     }
 
     /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
@@ -238,11 +283,15 @@ impl Fleet {
 
     /// Measures the hosts' round trips, counting an unanswered ping at its age. Returns the upper quartile by traffic,
     /// because a full link or thread delays the busiest hosts long before the median one, and most traces cross them.
-    /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's.
+    /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's. So is one whose clock
+    /// is badly known.
     pub(crate) fn measure(&mut self, now: Time) -> Option<Time> {
-        let (mut all, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), false);
-        let is_prompt = |link: &Link| link.round_trip < SILENCE / OUTLIER && now - link.ponged_at <= SILENCE;
+        let (mut all, mut heard, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), Vec::new(), false);
+        let is_prompt = |link: &Link| link.round_trip < PROMPT && now - link.ponged_at <= SILENCE;
         let is_cut_off = !self.hosts.iter().filter_map(|host| host.link.as_deref()).any(is_prompt);
+        self.is_isolated = is_cut_off && (self.is_isolated || now - self.store_heard_at > SILENCE);
+        let slow = self.hosts.iter().filter_map(|host| host.link.as_deref()).filter(|link| link.is_heard_slowly(now));
+        let is_troubled = self.is_isolated || (is_cut_off && 4 * slow.count() >= self.len());
         for (host, link) in self.hosts.iter().filter_map(|host| Some((host, host.link.as_deref()?))) {
             let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
             let round_trip = link.round_trip.max(owed.unwrap_or(0));
@@ -251,25 +300,32 @@ impl Fleet {
             let is_in_use = (now - link.ponged_at <= SILENCE || owed.is_some()) && !self.is_silent(host, now);
             // A host that has sent nothing since its ping may be dead, so it shows no more delay here than the others do.
             let is_mute = link.pings.front().is_some_and(|&sent| sent >= link.heard_at);
-            all.push(match (is_idle, is_mute && !is_cut_off) {
+            all.push(match (is_idle, is_mute && !is_troubled) {
                 (true, _) => 0,
+                (false, true) if is_cut_off => round_trip.min(MOST_IF_ALL_ARE_MUTE),
                 (false, true) => round_trip.min(link.round_trip.max(MOST_FOR_MUTE_HOSTS)),
                 (false, false) => round_trip,
             });
+            heard.push(if is_idle || (is_mute && !is_troubled) { 0 } else { round_trip });
             let most = if is_mute { link.round_trip.max(OUTLIER * self.quick_round_trip) } else { round_trip };
             in_use.extend(is_in_use.then_some((round_trip.min(most), link.traffic.max(1))));
-            is_any_late |= owed > Some(SILENCE / OUTLIER);
+            is_any_late |= owed > Some(PROMPT);
         }
-        if is_any_late {
-            let idle = self.iter().filter(|(_, host)| host.is_idle_since(now - SILENCE / 2));
-            let idle: Vec<_> = idle.map(|(index, _)| index).collect();
-            idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
-        }
-        let former_wait = self.usual_wait();
+        let needs_ping = |host: &Host| {
+            (is_any_late && host.is_idle_since(now - SILENCE / 2))
+                || (host.clock.is_blurred() && host.is_idle_since(now - REMEASURE_AFTER))
+        };
+        let idle: Vec<_> = self.iter().filter(|(_, host)| needs_ping(host)).map(|(index, _)| index).collect();
+        idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
+        let (former_wait, former_last_wait) = (self.usual_wait(), self.last_wait());
         self.quick_round_trip = quantile(&mut all, 4).unwrap_or(0);
+        self.heard_round_trip = quantile(&mut heard, 4).unwrap_or(0);
         // A cut on this side has just healed. The first hosts to answer must not make the others overdue for its length.
         if 2 * self.usual_wait() <= former_wait {
             self.listening_since = self.listening_since.max(now);
+        }
+        if 2 * self.last_wait() <= former_last_wait {
+            self.excuse_until(now);
         }
         self.hosts
             .iter_mut()

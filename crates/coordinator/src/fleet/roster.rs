@@ -1,13 +1,13 @@
 //! Who is in the fleet: what hosts say of themselves, and the store's roster.
 
 use backtrail_model::{ClusterKey, Epoch, HostId, HostInfo, RosterEntry, Text};
-use backtrail_wire::link::{Hello, ToAgent, UNNAMED_EXPORTERS};
+use backtrail_wire::link::{Goodbye, Hello, ToAgent, UNNAMED_EXPORTERS};
 use foldhash::HashSet;
 
 use super::clock::RemoteClock;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, NEVER, Time, millis};
+use crate::time::{HORIZON, NEVER, SILENCE, Time, millis};
 
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
@@ -44,6 +44,8 @@ impl Fleet {
         let after_goodbye =
             (has_said_goodbye && host.info.epoch != info.epoch).then(|| (info.epoch, host.crashed_at(now)));
         host.is_forgotten = false;
+        let is_known = |&(epoch, _): &(Epoch, Time)| epoch == info.epoch && host.pool_made_at_ms == pool_made_at_ms;
+        host.pool_heard_at = host.pool_heard_at.filter(is_known).or(Some((info.epoch, now)));
         (host.pool_made_at_ms, host.stock_services) = (pool_made_at_ms, stock_services);
         host.horizon = Some(millis(horizon_ms));
         let (is_new_pool, former) = (host.info.epoch != info.epoch, host.info.clone());
@@ -100,7 +102,7 @@ impl Fleet {
         roster.into_iter().for_each(|entry| self.take_entry(entry, now));
         self.has_changed = true;
         if is_first && !self.is_gathered() {
-            self.listening_since = now + REDIAL;
+            self.excuse_until(now + REDIAL);
         }
     }
 
@@ -179,8 +181,21 @@ impl Fleet {
         }
     }
 
-    pub(crate) fn depart(&mut self, index: HostIndex, departure: Departure) {
+    /// Only the store can say whether the host of a goodbye that was read late has joined again.
+    pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Time) {
+        if now - self[index].clock.earliest(goodbye.sent_at_ms, now) > SILENCE {
+            self.stalled_at = Some(now);
+        }
+        let departure = Departure { at: now, farewell: Some(goodbye), is_orderly: true };
         (self[index].departure, self.has_changed) = (Some(departure), true);
+    }
+
+    /// The store has ignored the host's goodbye, so its roster is the newer word.
+    pub(crate) fn take_back_goodbye(&mut self, id: HostId) {
+        let Some(index) = self.find(id).filter(|&index| self[index].departure.is_some()) else { return };
+        let host = &mut self[index];
+        (host.departure, host.linked_epoch, host.is_registered) = (None, None, true);
+        self.has_changed = true;
     }
 
     pub(crate) fn has_forgotten_hosts(&self) -> bool {

@@ -58,6 +58,8 @@ pub(crate) struct Round {
     tickets: Vec<Ticket>,
     /// In the same order, and then those that are only watched, for as long as the round is kept.
     pub(super) traces: Vec<Option<TraceId>>,
+    /// The fingerprints of those that are only watched. A look asks about them too, before the rest.
+    pub(super) unasked: Bytes,
     /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
     /// Every host has answered, or is not worth waiting for.
@@ -68,7 +70,20 @@ pub(crate) struct Round {
 
 impl Round {
     pub(super) fn fingerprint_bytes(&self) -> usize {
-        self.call.asked.iter().chain(&self.call.held).map(Bytes::len).sum()
+        self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Bytes::len).sum()
+    }
+
+    /// Each trace whose watch the round keeps.
+    pub(super) fn watched(&self) -> impl Iterator<Item = (Fingerprint, TraceId)> {
+        let batches = self.call.asked.iter().chain([&self.unasked]);
+        let all = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&self.traces);
+        all.filter_map(|(fingerprint, &trace)| Some((fingerprint, trace?)))
+    }
+
+    /// Turns a place in a first call, or in a look, into one among the tickets and traces.
+    fn place(&self, place: u32, is_look: bool) -> usize {
+        let unasked = if is_look { self.unasked.len() / Fingerprint::BYTES } else { 0 };
+        (place as usize).checked_sub(unasked).unwrap_or(self.traces.len() - unasked + place as usize)
     }
 
     fn bytes(&self) -> usize {
@@ -93,12 +108,12 @@ pub(crate) struct Rounds {
     /// The rounds whose traces are to be judged again, since a host may have lost late work of theirs.
     pub(super) in_doubt: BTreeSet<u64>,
     filling: Vec<Entrant>,
-    /// The traces that the next round only watches, and when the first of them was sealed.
-    unasked: Option<(Time, Vec<TraceId>)>,
+    /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
+    unasked: Option<(Time, Vec<TraceId>, Vec<u8>)>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,
-    /// Likewise, the traces that a host has evicted, where no collection may be waiting to hear of it.
+    /// Likewise, the traces that a host has evicted or left with, where no collection may be waiting to hear of it.
     pub evicted: Vec<TraceId>,
 }
 
@@ -115,8 +130,10 @@ impl Rounds {
         self.filling.push(entrant);
     }
 
-    pub(crate) fn watch(&mut self, trace: TraceId, now: Time) {
-        self.unasked.get_or_insert((now, Vec::new())).1.push(trace);
+    pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, now: Time) {
+        let (_, traces, fingerprints) = self.unasked.get_or_insert((now, Vec::new(), Vec::new()));
+        traces.push(trace);
+        fingerprint.append_to(fingerprints);
     }
 
     /// `None` if it is still being filled, or has been forgotten.
@@ -143,7 +160,7 @@ impl Rounds {
     /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
-        let has_waited = self.unasked.as_ref().is_some_and(|(since, _)| now - since >= EMPTY_ROUND_INTERVAL);
+        let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - since >= EMPTY_ROUND_INTERVAL);
         if is_due && (has_waited || !self.filling.is_empty()) {
             self.start(fleet, now);
         }
@@ -163,8 +180,8 @@ impl Rounds {
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
         }
-        let (watched_since, unasked) = self.unasked.take().unwrap_or((now, Vec::new()));
-        traces.extend(unasked.into_iter().map(Some));
+        let (watched_since, only_watched, unasked) = self.unasked.take().unwrap_or((now, Vec::new(), Vec::new()));
+        traces.extend(only_watched.into_iter().map(Some));
         traces.shrink_to_fit();
         let has_tally = fleet.has_roster() && !tickets.is_empty();
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
@@ -174,14 +191,25 @@ impl Rounds {
             held: held.map(Bytes::from),
             ..RollCall::default()
         };
-        let round =
-            Round { asked_at: now, watched_since, call, tickets, traces, tally, is_settled: false, watch: HORIZON };
+        let round = Round {
+            asked_at: now,
+            watched_since,
+            call,
+            tickets,
+            traces,
+            unasked: unasked.into(),
+            tally,
+            is_settled: false,
+            watch: HORIZON,
+        };
         self.bytes += round.bytes();
         self.log.push_back(round);
-        for index in fleet.indices() {
-            fleet[index].rounds_unsent.insert(number);
-            self.catch_up(fleet, index, now);
-        }
+        fleet.indices().into_iter().for_each(|index| _ = fleet[index].rounds_unsent.insert(number));
+        self.catch_up_all(fleet, now);
+    }
+
+    pub(crate) fn catch_up_all(&mut self, fleet: &mut Fleet, now: Time) {
+        fleet.indices().into_iter().for_each(|index| self.catch_up(fleet, index, now));
     }
 
     /// A round waits for no host that is silent, or that still owes an overdue round. So a dead or slow host costs
@@ -253,7 +281,11 @@ impl Rounds {
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
     pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, index: HostIndex, now: Time) {
         if fleet[index].departure.is_some() {
-            return self.answer_in_absence(fleet, index);
+            // Until the roster has been read again, it may have come back.
+            if fleet.stalled_at.is_none() {
+                self.answer_in_absence(fleet, index);
+            }
+            return;
         }
         let Some(link) = &fleet[index].link else { return };
         let mut unanswered: usize = link.rounds.iter().map(|sent| sent.bytes).sum();
@@ -278,6 +310,9 @@ impl Rounds {
                 // They have been renewed since, if they still wait.
                 call.held = Default::default();
             }
+            if look_since.is_some() && !round.unasked.is_empty() {
+                call.asked[0] = [&round.unasked[..], &call.asked[0]].concat().into();
+            }
             let sent = SentRound { number, bytes: ROUND_BYTES + round.fingerprint_bytes(), at: now, look_since };
             unanswered += sent.bytes;
             host.link.iter_mut().for_each(|link| link.rounds.push_back(sent));
@@ -291,15 +326,11 @@ impl Rounds {
         let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|sent| sent.number);
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };
-        let held =
-            departure.farewell.as_ref().map_or(&[][..], |(held, _)| held.as_chunks::<{ Fingerprint::BYTES }>().0);
-        let is_held =
-            |wanted| held.binary_search_by_key(&Some(wanted), |one| Fingerprint::read_all(one).next()).is_ok();
         for place in numbers.into_iter().filter_map(|number| number.checked_sub(self.first)) {
             let Round { call, tickets, tally: Some(tally), .. } = &mut self.log[place as usize] else { continue };
-            if !held.is_empty() {
+            if let Some(goodbye) = departure.farewell.as_ref().filter(|goodbye| !goodbye.fingerprints.is_empty()) {
                 let asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
-                let hits = asked.filter(|&(fingerprint, _)| is_held(fingerprint));
+                let hits = asked.filter(|&(fingerprint, _)| goodbye.lists(fingerprint));
                 let epoch_tag = host.info.epoch.tag();
                 self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));
             }
@@ -313,13 +344,13 @@ impl Rounds {
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
         self.note_watch(host, sent, answer, now);
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
-            let epoch_tag = host.info.epoch.tag();
+            let (epoch_tag, is_look) = (host.info.epoch.tag(), sent.look_since.is_some());
             for (places, is_stored) in [(&answer.hits, false), (&answer.stored, true)] {
-                let tickets = places.iter().filter_map(|&place| round.tickets.get(place as usize));
+                let tickets = places.iter().filter_map(|&place| round.tickets.get(round.place(place, is_look)));
                 self.hits.extend(tickets.map(|&ticket| Hit { host: index, epoch_tag, ticket, is_stored }));
             }
             let evicted = answer.evicted.iter().filter(|_| round.is_settled);
-            self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(place as usize)?));
+            self.evicted.extend(evicted.filter_map(|&place| *round.traces.get(round.place(place, is_look))?));
             if answer.watch_ms > 0 {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }

@@ -30,7 +30,10 @@ impl Turn<'_> {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());
                 let pending = pending.or(self.budget.offers.has_trigger_for(trace).then(Vec::new));
-                shared.output.to_store.push(StoreRequest::Pending { query, pending });
+                match pending.is_none() && !shared.fleet.is_listening(shared.now) {
+                    true => shared.defer(Effect::Unanswered(query, trace)),
+                    false => shared.output.to_store.push(StoreRequest::Pending { query, pending }),
+                }
             }
         }
     }

@@ -29,6 +29,8 @@ use crate::time::{
 
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
+/// A first revision that is past its deadline is looked at this often.
+const LATE_BEAT: Time = LONGEST_ROUND_INTERVAL / 4;
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -109,8 +111,11 @@ impl Collection {
             self.call_closing_roll(shared);
         }
         // The deadline moves only with this coordinator's own delay, and with the last of the records that were due.
-        let deadline =
-            self.closing.map_or(NEVER, |since| common.fleet.after_waits(since, 1) + Rounds::interval(&common.fleet));
+        let last_call_ends = |since| match self.base {
+            None => common.fleet.last_call_ends(since),
+            Some(_) => common.fleet.after_waits(since, 1),
+        };
+        let deadline = self.closing.map_or(NEVER, |since| last_call_ends(since) + Rounds::interval(&common.fleet));
         let next_step = [last_call, deadline].into_iter().find(|&time| time > now).unwrap_or(NEVER);
         let look_at = next_step.min(now + SILENCE);
         let is_out_of_time = now >= deadline && self.has_time_to_keep(common);
@@ -134,6 +139,9 @@ impl Collection {
         }
         let (tally, is_pending) = self.roll(deadline, common);
         let verdict = self.judge(tally, common);
+        if verdict.search.is_none() && self.claim_stored_hosts(shared) {
+            return self.collect(shared);
+        }
         let exported_at = self.export_wait_ends(&verdict, last_call, common);
         if now < exported_at && tally.is_some() && !self.has_room_to_wait(shared) {
             self.skips_export_wait = true;
@@ -183,6 +191,8 @@ impl Collection {
         }
         // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
         let has_time = now < deadline || self.base.is_some();
+        // An answer wakes no trace, and the round may be held up by hosts that this seal has waited for already.
+        let look_at = if has_time { look_at } else { look_at.min(next_beat(now, LATE_BEAT)) };
         let needs_roll = tally.is_none() || (running.is_none() && !covers(self.changed_at));
         let is_asked = is_pending && self.last_round(common).is_none_or(|round| round.asked_at >= self.changed_at);
         if needs_roll && !is_asked && (now < deadline || !self.has_called_past_deadline || tally.is_none()) {
@@ -300,7 +310,10 @@ impl Collection {
             // A later revision can afford to wait for any host that is being heard.
             let is_prompt = stream.asks_open() > 0 && self.base.is_none();
             let owed_since = if is_prompt { link.pings.front().copied() } else { host.quiet_since() };
-            silent_at = silent_at.max(Some(fleet.overdue_at(owed_since.unwrap_or(*now))).filter(|at| at > now));
+            let owed_since = owed_since.unwrap_or(*now);
+            let is_late = is_out_of_time && self.base.is_none() && fleet.is_mostly_mute(*now);
+            let overdue_at = if is_late { fleet.last_call_ends(owed_since) } else { fleet.overdue_at(owed_since) };
+            silent_at = silent_at.max(Some(overdue_at).filter(|at| at > now));
             // A host that stops while it owes no pong would never count as silent.
             if host.is_idle_since(now - SILENCE / 2) {
                 shared.send(stream.host, ToAgent::Ping);
@@ -348,7 +361,9 @@ impl Collection {
             tally = Some(before);
         }
         let pending = self.last_round(common).filter(|round| !round.is_settled);
-        let is_stale = self.base.is_none() && tally.is_some_and(|tally| tally.asked_at() < self.changed_at);
+        // While most hosts send nothing, no round may ever settle.
+        let is_stale = self.base.is_none()
+            && tally.map_or(common.fleet.is_mostly_mute(common.now), |tally| tally.asked_at() < self.changed_at);
         let has_had_time = |round: &&Round| common.now >= round_answered_by(round, deadline, common).max(deadline);
         match pending.filter(|round| is_stale && has_had_time(round)) {
             Some(round) => (round.tally.as_deref(), false),
@@ -365,11 +380,14 @@ impl Collection {
             };
             !services.is_empty() && services.iter().all(is_avoided)
         };
-        // An export or an eviction puts the early bound of the request's start far too early, but a revision keeps no other.
-        let is_born_at_close =
-            self.facts.loose().next().is_none() && !self.walk.iter().any(|stream| stream.has_evicted);
+        // An export puts the early bound of the request's start far too early, but a revision keeps no other.
+        let is_born_at_close = self.facts.loose().next().is_none();
         let as_of = |base: &Base| base.as_of.max(common.store_clock.latest(base.as_of_unix_us / 1000, common.now));
         let began_by = match &self.base {
+            // What a host has evicted may be older than every piece that gave a date.
+            None if self.walk.iter().any(|stream| stream.has_evicted) => {
+                self.began_by.min(self.born_at.max(common.fleet.founded_by))
+            }
             None if self.began_by < NEVER || !is_born_at_close => {
                 self.began_by.min(self.fired_at.max(common.fleet.founded_by))
             }
@@ -400,7 +418,7 @@ impl Collection {
 
     /// Whether one of a stored trace's own hosts may have lost late work. Closed calls say nothing of that work, or of
     /// the hosts that it called.
-    fn may_have_lost_late_work(&self, Common { fleet, now, .. }: &Common) -> bool {
+    fn may_have_lost_late_work(&self, Common { settings, fleet, now, .. }: &Common) -> bool {
         let Some(base) = self.base.as_deref() else { return false };
         let has_lost_since =
             |time| base.hosts.iter().any(|&id| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(time)));
@@ -412,7 +430,31 @@ impl Collection {
         let has_told = base.revision > 1
             && base.gaps.iter().any(tells_of_loss)
             && (base.are_visits_whole() || has_lost_since(self.born_at));
-        has_told || !self.lost_late_work.is_empty() || has_lost_since(base.as_of)
+        let fingerprint = settings.cluster_key.fingerprint(self.trace);
+        let has_left_with_it =
+            |&id| fleet.get(id).and_then(Host::careless_goodbye).is_some_and(|it| it.lists(fingerprint));
+        has_told
+            || base.hosts.iter().any(has_left_with_it)
+            || !self.lost_late_work.is_empty()
+            || has_lost_since(base.as_of)
+    }
+
+    /// With no roll call, only a trace's own hosts keep its watch, each from its last release. So a revision that will state
+    /// a new watch must hear them all. Returns whether any had yet to be asked.
+    fn claim_stored_hosts(&mut self, shared: &mut Shared) -> bool {
+        let fleet = &shared.common().fleet;
+        let may_be_news = |base: &&Base| self.weight > base.weight || !base.gaps.is_empty();
+        let base = self.base.as_deref().filter(may_be_news).filter(|_| !self.is_only_judged_again());
+        let is_unasked = |&index: &HostIndex| {
+            let stream = self.walk.get(index);
+            fleet[index].departure.is_none() && stream.is_none_or(|it| it.generation == 0 && it.lead.unread().is_none())
+        };
+        let hosts = base.into_iter().flat_map(|base| &base.hosts).filter_map(|&id| fleet.find(id));
+        let unasked: Vec<HostIndex> = hosts.filter(is_unasked).collect();
+        for &index in &unasked {
+            self.hit(index, fleet[index].info.epoch.tag(), shared);
+        }
+        !unasked.is_empty()
     }
 
     /// No live host is blamed without having been asked. Returns whether there is an answer to wait for.
@@ -470,8 +512,15 @@ fn answered_by(asked_at: Time, deadline: Time, common: &Common) -> Time {
     common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at - deadline).max(0)
 }
 
-/// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one.
+/// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one. No host is
+/// waited for again that has let a last call's time pass.
 fn round_answered_by(round: &Round, deadline: Time, common: &Common) -> Time {
+    let Common { fleet, now, .. } = common;
+    let has_had_time =
+        |id| fleet.get(id).and_then(Host::quiet_since).is_some_and(|since| fleet.last_call_ends(since) <= *now);
+    if round.tally.as_ref().is_some_and(|tally| tally.awaited().all(has_had_time)) {
+        return *now;
+    }
     let usual = answered_by(round.asked_at, deadline, common);
     // Before then most of the fleet may be awaited.
     let late = round.tally.iter().filter(|_| common.now >= usual).flat_map(|tally| tally.awaited());

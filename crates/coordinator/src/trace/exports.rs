@@ -11,17 +11,10 @@ use super::{Common, Shared};
 use crate::ids::PARTS;
 use crate::time::{LONG_AGO, Time, millis};
 
-/// Stored gaps are known by this text, so it must not change.
-pub(super) const FIRST_EXPORT: &str =
-    "a stock SDK that has never exported may have had a part, and the seal could not wait for it";
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
 /// Traces wait only while less than one in this many parts of the memory, and of the room for traces, is in use.
 const WAITING_SHARE: usize = 4;
-
-pub(super) fn awaits_export(gap: &Gap) -> bool {
-    gap.detail == FIRST_EXPORT
-}
 
 /// One sixth of the export delay is slack: the default allows 6 s for SDKs that hold a span for 5.
 fn least_delay(common: &Common) -> Time {
@@ -33,7 +26,7 @@ impl Collection {
     fn stock_span_ended_by(&self, verdict: &Verdict, common: &Common) -> Option<Time> {
         let gaps = self.stored_gaps();
         let was_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        let is_unsettled = was_partial || gaps.iter().any(awaits_export);
+        let is_unsettled = was_partial || gaps.iter().any(Gap::awaits_export);
         let stored_at = self.base.as_ref().filter(|_| is_unsettled).map(|base| base.changed_at);
         let replied_at = verdict.plain_reply_layer.and_then(|layer| match layer {
             FRESH => self.plain_reply_at.max(stored_at),

@@ -23,7 +23,6 @@ use foldhash::{HashMap, HashSet};
 
 use super::Common;
 use super::collection::Collection;
-use super::exports::FIRST_EXPORT;
 use crate::fleet::Host;
 use crate::time::{LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
@@ -117,7 +116,8 @@ impl<'a> Reasons<'a> {
         let is_partial = findings.iter().any(|found| found.gap.reason != GapReason::Unverified);
         let is_explained = !findings.is_empty() || open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
         let is_needed = |open: &&Obligation| match open {
-            Obligation::RollCall | Obligation::UnknownCaller(_) | Obligation::FirstExport => !is_partial,
+            Obligation::RollCall | Obligation::UnknownCaller(_) => !is_partial,
+            Obligation::FirstExport => !is_partial || self.collection.skips_export_wait,
             _ => !is_explained,
         };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
@@ -209,7 +209,7 @@ impl<'a> Reasons<'a> {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
             }
-            Obligation::FirstExport => doubt(None, Doubt::NoCounts, Text::const_new(FIRST_EXPORT), LONG_AGO),
+            Obligation::FirstExport => doubt(None, Doubt::NoCounts, Text::const_new(Gap::FIRST_EXPORT), LONG_AGO),
             Obligation::NoMoreFromThePast => {
                 let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
@@ -362,9 +362,14 @@ impl<'a> Reasons<'a> {
             },
             (None, Some(_)) if self.is_settled(id) && self.common.fleet.get(id).is_some_and(is_out_of_time) => {
                 let detail = "no longer has all of the visit's records";
-                // The host has told of no loss, so a beginning that it lacks went into a pool that nobody knew of.
-                let is_new = self.answer(id).is_some_and(|answer| answer.first_pool_at >= Some(since.lost));
-                let has_lost_pool = is_new && visit.begin.is_none() && !self.has_exporter(id);
+                // The host has told of no loss in the request's time, so a beginning that it lacks went into an earlier pool.
+                let had_another = |answer: &Answer| {
+                    let has_only_lost_pools =
+                        answer.pool_lost_at.is_some() && answer.dropped_at.or(answer.forgot_at).is_none();
+                    answer.first_pool_at >= Some(since.lost) || has_only_lost_pools
+                };
+                let has_lost_pool =
+                    self.answer(id).is_some_and(had_another) && visit.begin.is_none() && !self.has_exporter(id);
                 let reason = if has_lost_pool { GapReason::Crashed } else { GapReason::Evicted };
                 self.lost_before_joining(id).unwrap_or_else(|| finding(Some(id), reason, detail, LONG_AGO))
             }

@@ -9,7 +9,6 @@ use backtrail_wire::store::{Prior, StoreRequest};
 use foldhash::HashSet;
 
 use super::collection::{Collection, Phase};
-use super::exports::awaits_export;
 use super::reasons::{Finding, Reasons};
 use super::skeleton::{Base, Head};
 use super::{Common, Effect, Next, Shared};
@@ -57,7 +56,7 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
         || open(gaps) < open(stored)
         || gaps.iter().any(is_new_loss)
         || stored.iter().any(is_back)
-        || (stored.iter().any(awaits_export) && !gaps.iter().any(awaits_export))
+        || (stored.iter().any(Gap::awaits_export) && !gaps.iter().any(Gap::awaits_export))
 }
 
 /// Whether a host is in doubt for lost records, a lost pool or its silence, and no stored gap says so. A silent host may
@@ -154,7 +153,7 @@ impl Collection {
             self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
         }
         self.sealed.running = running_pools(&findings, common);
-        self.sealed.awaits_export = is_judged && gaps.iter().any(awaits_export);
+        self.sealed.awaits_export = is_judged && gaps.iter().any(Gap::awaits_export);
         let is_watched = if verdict.search.is_some() { self.is_round_watched } else { !self.is_only_judged_again() };
         match same {
             Some(base) if self.triggers.class <= base.class && !self.triggers.has_unstored() => return Next::Unchanged,

@@ -35,6 +35,8 @@ pub(crate) enum Effect {
     AwaitExport(TraceId),
     /// The trace could not be judged again now.
     Revisit(TraceId, Revisit),
+    /// A reader's question whether the trace is pending, which hosts that have yet to dial may still make true.
+    Unanswered(u64, TraceId),
     Refusal(Refusal),
     Manual(TriggerId, ManualOutcome),
     PutBack(TriggerId),

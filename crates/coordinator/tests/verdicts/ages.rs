@@ -3,6 +3,7 @@
 use backtrail_model::trail::{mark_span_id, mark_trace_id};
 
 use crate::rig::{Rig, Via};
+use crate::witnesses::join;
 
 /// Host 2 lost records three seconds ago, and host 3 exports.
 fn after_a_loss(export_delay_ms: u32) -> Rig {
@@ -247,4 +248,78 @@ fn an_old_caller_behind_a_hop_that_replaces_the_parent_is_missed_if_the_request_
         rig.visit(1, 70, "");
         assert_eq!(rig.collect(1, 7100), ["1 spans, ? unanswered, ? unverified, host-0 unverified"]);
     }
+}
+
+#[test]
+fn a_removed_host_is_listed_for_only_a_minute_in_requests_that_enter_at_a_stock_sdk() {
+    for (wait_ms, is_listed) in [(30_000, true), (100_000, false)] {
+        let mut rig = Rig::new(4);
+        rig.kill(2);
+        rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap().departed = true;
+        rig.roster_version += 1;
+        rig.run(wait_ms);
+        rig.loose_span(0, 0, 10);
+        assert_eq!(rig.collect(0, 7100)[0].contains("host-2"), is_listed);
+    }
+}
+
+#[test]
+fn a_pool_that_was_lost_just_before_a_request_casts_no_doubt_however_slow_its_link() {
+    let mut rig = Rig::new(4);
+    rig.lose_pool(3);
+    (rig.hosts[3].delay_ms, rig.hosts[3].pong_age_ms) = (900, 900);
+    rig.run(300);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 2000), ["2 spans"]);
+}
+
+#[test]
+fn a_clock_that_one_slow_answer_has_blurred_is_measured_again() {
+    let mut rig = Rig::new(4);
+    (rig.hosts[3].delay_ms, rig.hosts[3].pong_age_ms) = (900, 900);
+    rig.replace_coordinator();
+    rig.run(3000);
+    (rig.hosts[3].delay_ms, rig.hosts[3].pong_age_ms, rig.hosts[3].lost_ms) = (0, 0, Some(rig.now_ms));
+    rig.run(300);
+    rig.pair(Via::Direct);
+    rig.run(10_000);
+    assert_eq!(rig.collect(0, 2000), ["2 spans"]);
+}
+
+#[test]
+fn a_bystanders_error_trigger_is_no_gap_unless_it_has_lost_records_since_the_request_began_inside() {
+    for (is_loss_later, verdict) in [(false, "2 spans"), (true, "2 spans, host-2 evicted")] {
+        let mut rig = Rig::new(4);
+        rig.trace = mark_trace_id(rig.trace);
+        rig.hosts[2].forgot_ms = Some(rig.now_ms);
+        rig.run(3000);
+        rig.pair(Via::Direct);
+        rig.hosts[2].forgot_ms = rig.hosts[2].forgot_ms.max(is_loss_later.then_some(rig.now_ms));
+        assert_eq!(rig.collect(2, 7100), [verdict]);
+    }
+}
+
+#[test]
+fn a_visit_whose_beginning_went_with_an_old_pool_is_not_called_evicted() {
+    let mut rig = Rig::new(4);
+    let visit = rig.begin(1, 70, "");
+    rig.lose_pool(1);
+    rig.run(10_000);
+    rig.write_span(visit, 100, 0);
+    rig.end(&[visit], 0);
+    rig.loose_span(0, 0, 10);
+    assert_eq!(rig.collect(1, 7100), ["2 spans, host-0 unverified, host-1 crashed"]);
+}
+
+#[test]
+fn a_host_that_joined_after_an_evicted_entry_may_have_begun_is_in_doubt() {
+    let mut rig = Rig::new(4);
+    rig.run(5000);
+    let entry = rig.begin(0, 0, "");
+    rig.end(&[entry], 1);
+    rig.hosts[0].has_evicted = true;
+    rig.run(5000);
+    join(&mut rig, "new");
+    rig.run(5000);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted, new unverified"]);
 }

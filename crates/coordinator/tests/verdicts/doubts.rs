@@ -2,7 +2,7 @@
 
 use backtrail_coordinator::Settings;
 use backtrail_model::{ClusterKey, Doubt};
-use backtrail_wire::link::{Losses, ToCoordinator};
+use backtrail_wire::link::Losses;
 
 use crate::rig::{Rig, TRACE, Via};
 
@@ -75,7 +75,7 @@ fn a_host_that_left_is_listed_only_for_the_traces_that_it_held() {
         let (mut rig, mut fingerprints) = (Rig::new(4), Vec::new());
         rig.pair(Via::Proxy);
         ClusterKey::default().fingerprint(held).append_to(&mut fingerprints);
-        rig.send(2, ToCoordinator::Goodbye { fingerprints: fingerprints.into(), losses: Losses::default() });
+        rig.say_goodbye(2, fingerprints, Losses::default());
         rig.kill(2);
         assert_eq!(rig.collect(0, 200), [verdict]);
     }
@@ -113,7 +113,7 @@ fn a_host_that_leaves_once_its_part_has_come_is_only_in_doubt() {
     let (entry, trail) = rig.pair(Via::Queue);
     rig.collect(0, 1000);
     ClusterKey::default().fingerprint(TRACE).append_to(&mut fingerprints);
-    rig.send(1, ToCoordinator::Goodbye { fingerprints: fingerprints.into(), losses: Losses::default() });
+    rig.say_goodbye(1, fingerprints, Losses::default());
     rig.kill(1);
     rig.visit(2, entry, &trail);
     assert_eq!(rig.revise(2, 1000), "3 spans, host-1 unverified");

@@ -133,3 +133,16 @@ fn a_retry_from_a_new_stock_sdk_is_waited_for_though_its_callees_host_has_a_stor
     rig.run(2500);
     assert_eq!(rig.verdicts()[1..], ["3 spans, host-1 unverified"]);
 }
+
+#[test]
+fn a_partial_trace_that_had_no_room_to_wait_says_so_too() {
+    let mut rig = Rig::new(4);
+    rig.hosts[0].is_short_of_pins = true;
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Outside);
+    rig.end(&[entry], 1);
+    rig.hosts[0].has_evicted = true;
+    assert_eq!(rig.collect(0, 2000), ["1 spans, ? unverified, host-0 evicted"]);
+    rig.run(20_000);
+    assert_eq!(rig.verdicts()[1..], ["1 spans, host-0 evicted"]);
+}

@@ -11,6 +11,8 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
     let mut rig = Rig::new(4);
     rig.lose_pool(3);
     (rig.hosts[3].delay_ms, rig.hosts[3].pong_age_ms) = (900, 900);
+    rig.run(1000);
+    rig.hosts[3].lost_ms = Some(rig.now_ms);
     rig.run(300);
     rig.pair(Via::Direct);
     assert_eq!(rig.collect(0, 2000), ["2 spans"], "KNOWN ISSUE: a loss from before the request is dated into it");
@@ -56,19 +58,6 @@ fn known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_mis
     rig.write_span(job, 100, 0);
     rig.revise(0, 7100);
     assert_eq!(rig.revisions[1].1.headline.spans, 2, "KNOWN ISSUE: span_count leaves out spans that are stored");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a removed host")]
-fn known_issue_a_removed_host_is_not_listed_for_a_later_request_that_enters_at_a_stock_sdk() {
-    let mut rig = Rig::new(4);
-    rig.kill(2);
-    rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap().departed = true;
-    rig.roster_version += 1;
-    rig.run(100_000);
-    rig.loose_span(0, 0, 10);
-    let verdict = rig.collect(0, 7100).remove(0);
-    assert!(!verdict.contains("host-2"), "KNOWN ISSUE: a removed host stays in doubt where nothing dates a request");
 }
 
 #[test]
@@ -163,21 +152,6 @@ fn known_issue_a_manual_trigger_whose_hosts_are_all_silent_is_stored_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: an heir")]
-fn known_issue_the_gap_for_a_first_export_closes_though_the_coordinator_was_replaced() {
-    let mut rig = Rig::new(4);
-    let entry = rig.begin(0, 70, "");
-    rig.collect(0, 3000);
-    rig.end(&[entry], 0);
-    rig.run(4000);
-    assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
-    rig.replace_coordinator();
-    rig.inherit(&[]);
-    rig.run(60_000);
-    assert_eq!(rig.verdicts()[1..], ["1 spans"], "KNOWN ISSUE: an heir does not know which seals await an export");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a bystander")]
 fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     let mut rig = Rig::new(4);
@@ -187,19 +161,4 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     let verdicts = rig.collect(2, 7100);
     assert!(verdicts != ["2 spans, host-2 evicted"], "KNOWN ISSUE: a bystander is taken to have served the request");
     assert_eq!(verdicts, ["2 spans"]);
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a quiet coordinator")]
-fn known_issue_an_heir_does_not_doubt_a_trace_for_a_pool_that_was_lost_after_its_watch() {
-    let mut rig = Rig::new(4);
-    rig.pair(Via::Direct);
-    rig.collect(0, 85_000);
-    rig.lose_pool(3);
-    rig.run(10_000);
-    assert_eq!(rig.verdicts(), ["2 spans"]);
-    rig.replace_coordinator();
-    rig.inherit(&[]);
-    rig.run(10_000);
-    assert_eq!(rig.verdicts(), ["2 spans"], "KNOWN ISSUE: a quiet coordinator may have died before the watch ended");
 }

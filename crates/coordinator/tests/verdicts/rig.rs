@@ -13,7 +13,7 @@ use backtrail_model::{
     Source, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::link::{
-    Cursor, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
+    Cursor, Goodbye, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
 use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
 
@@ -114,8 +114,12 @@ pub struct Rig {
     pub manual: Option<Manual>,
     pub tier: Arc<Tier>,
     pub succession: Option<Succession>,
+    /// The store knows that every host which says goodbye has joined again.
+    pub are_goodbyes_stale: bool,
     /// The last answer to [`StoreReply::IsPending`].
     pub pending: Option<Vec<backtrail_model::Text>>,
+    /// For each coordinator process.
+    last_syncs_ms: BTreeMap<u64, u64>,
     links: u64,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
@@ -146,7 +150,9 @@ impl Rig {
             manual: None,
             tier: Arc::default(),
             succession: None,
+            are_goodbyes_stale: false,
             pending: None,
+            last_syncs_ms: BTreeMap::new(),
             links: 0,
             visits,
         };
@@ -193,6 +199,13 @@ impl Rig {
         self.core.handle_link_closed(self.now(), link);
     }
 
+    pub fn say_goodbye(&mut self, host: usize, fingerprints: Vec<u8>, losses: Losses) {
+        let (fingerprints, has_kept_watches) = (fingerprints.into(), !self.hosts[host].has_full_watch_table);
+        let sent_at_ms = self.now_ms - self.hosts[host].pong_age_ms;
+        let goodbye = Goodbye { fingerprints, losses, has_kept_watches, sent_at_ms, status_sequence: 0 };
+        self.send(host, ToCoordinator::Goodbye(Box::new(goodbye)));
+    }
+
     /// The host ends its pin and its stream, for want of room at that rank.
     pub fn give_up(&mut self, host: usize, rank: Rank) {
         self.hosts[host].stream = None;
@@ -223,7 +236,9 @@ impl Rig {
     pub fn inherit(&mut self, away: &[(usize, u64)]) {
         let away_since_unix_ms = away.iter().map(|&(host, ms)| (HostId::of(&self.hosts[host].info.name), ms)).collect();
         let since_unix_ms = self.now_ms.saturating_sub(300_000);
-        self.succession = Some(Succession { id: self.now_ms, live: Vec::new(), since_unix_ms, away_since_unix_ms });
+        let (id, last_syncs_unix_ms) = (self.now_ms, self.last_syncs_ms.clone().into_iter().collect());
+        self.succession =
+            Some(Succession { id, live: Vec::new(), since_unix_ms, away_since_unix_ms, last_syncs_unix_ms });
     }
 
     pub fn replace_coordinator_with(&mut self, settings: Settings) {
@@ -547,6 +562,7 @@ impl Rig {
                 StoreReply::Prior { ticket, prior }
             }
             StoreRequest::Sync(sync) => {
+                self.last_syncs_ms.insert(sync.vitals.sealer, self.now_ms);
                 self.manual.take_if(|_| !sync.manual_outcomes.is_empty());
                 sync.registered.into_iter().for_each(|info| self.register(info));
                 let roster =
@@ -557,6 +573,7 @@ impl Rig {
                     manual: self.manual.iter().cloned().collect(),
                     tier: self.tier.clone(),
                     succession: self.succession.clone(),
+                    rejoined: sync.departed.into_iter().filter(|_| self.are_goodbyes_stale).collect(),
                 }))
             }
             StoreRequest::Watched { during_unix_us, .. } => {

@@ -2,7 +2,6 @@
 
 use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{Class, HostInfo, RosterEntry};
-use backtrail_wire::link::ToCoordinator;
 use backtrail_wire::store::StoreReply;
 
 use crate::rig::{Rig, TRACE, Via};
@@ -111,7 +110,7 @@ fn a_new_pool_that_leaves_before_it_has_registered_does_not_speak_for_the_old_on
     let mut rig = Rig::new(4);
     rig.pair(Via::Direct);
     rig.lose_pool(0);
-    rig.send(0, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+    rig.say_goodbye(0, Default::default(), Default::default());
     rig.kill(0);
     rig.roster.iter_mut().for_each(|entry| entry.departed = entry.info.name == "host-0");
     rig.roster_version += 1;
@@ -145,4 +144,24 @@ fn a_hung_host_that_is_removed_stays_removed_though_its_link_is_open() {
     rig.run(2_000);
     rig.pair(Via::Proxy);
     assert_eq!(rig.collect(0, 3_000), ["2 spans"]);
+}
+
+#[test]
+fn a_new_coordinator_denies_no_trace_until_the_hosts_have_had_time_to_dial() {
+    for has_trigger in [false, true] {
+        let mut rig = Rig::new(4);
+        rig.begin(0, 0, "");
+        rig.kill(0);
+        rig.replace_coordinator();
+        rig.pending = Some(vec!["no answer yet".into()]);
+        rig.core.handle_store(rig.now(), StoreReply::IsPending { query: 1, trace: TRACE });
+        rig.run(500);
+        assert!(rig.pending.is_some());
+        if has_trigger {
+            rig.start(0);
+            rig.fire(0, Class::Error);
+        }
+        rig.run(1500);
+        assert_eq!(rig.pending, has_trigger.then(Vec::new));
+    }
 }

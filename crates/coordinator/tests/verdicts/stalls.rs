@@ -1,5 +1,6 @@
 //! Live hosts that are slow to answer, which must neither be blamed nor make a trace late.
 
+use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{Class, GapReason};
 use backtrail_wire::link::{OfferReason, RollAnswer, ToCoordinator};
 
@@ -210,7 +211,12 @@ fn a_cut_of_the_coordinator_is_not_blamed_on_the_hosts_that_are_last_to_be_heard
         for (place, host) in rig.hosts.iter_mut().enumerate() {
             host.stalled_until_ms = rig.now_ms + cut_ms + if place % 2 == 1 { 800 } else { 0 };
         }
-        assert_eq!(rig.collect(0, cut_ms + 2000), ["2 spans"], "after a cut of {cut_ms} ms");
+        // A cut that outlasts the deadline is known to be the coordinator's only because the store is silent too.
+        rig.is_store_down = cut_ms > 7000;
+        rig.collect(0, cut_ms - 1500);
+        rig.is_store_down = false;
+        rig.run(3500);
+        assert_eq!(rig.verdicts(), ["2 spans"], "after a cut of {cut_ms} ms");
     }
 }
 
@@ -356,4 +362,59 @@ fn a_host_that_changes_its_link_during_the_roll_call_at_the_deadline_is_waited_f
         rig.run(1500);
         assert_eq!(rig.verdicts(), ["2 spans"], "{unlinked_ms}");
     }
+}
+
+#[test]
+fn the_silence_of_most_hosts_or_of_all_takes_no_seal_past_its_deadline() {
+    let requests: [fn(&mut Rig); 3] = [
+        |rig| _ = rig.pair(Via::Direct),
+        |rig| _ = rig.begin(0, 0, ""),
+        |rig| {
+            let entry = rig.begin(0, 0, "");
+            rig.send_call(entry, 1, Via::Outside);
+            rig.end(&[entry], 0);
+        },
+    ];
+    let silences: [fn(&mut Rig, usize); 2] = [|rig, host| rig.hosts[host].is_paused = true, Rig::kill];
+    for (request, silence) in (0..3).flat_map(|request| [(request, 0), (request, 1)]) {
+        for (first_silent, silent_ms) in (0..7000).step_by(300).flat_map(|silent_ms| [(0, silent_ms), (1, silent_ms)]) {
+            let mut rig = Rig::new(8);
+            rig.run(2000);
+            requests[request](&mut rig);
+            rig.fire(0, Class::Error);
+            rig.run(silent_ms + TICK_MS);
+            (first_silent..8).for_each(|host| silences[silence](&mut rig, host));
+            rig.run(7020 - silent_ms);
+            let case = format!("request {request}, silence {silence} of hosts {first_silent}.. from {silent_ms} ms");
+            assert!(!rig.revisions.is_empty(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_roll_call_at_the_deadline_does_not_wait_again_for_a_host_that_has_long_been_silent() {
+    let mut rig = Rig::new(8);
+    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 30)] }.into();
+    rig.run(500);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 2000);
+    rig.hosts[3].is_paused = true;
+    rig.run(1000);
+    rig.call(entry, 3, Via::Direct);
+    rig.run(3780);
+    rig.end(&[entry], 0);
+    rig.run(150);
+    assert_eq!(rig.verdicts(), ["1 spans, host-3 unreachable"]);
+}
+
+#[test]
+fn a_later_revision_does_not_wait_for_ever_when_every_host_has_died() {
+    let mut rig = Rig::new(2);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 10_000);
+    rig.visit(1, entry, &trail);
+    rig.offer(1, OfferReason::Late);
+    rig.hosts.iter_mut().for_each(|host| host.is_paused = true);
+    rig.run(25_000);
+    assert_eq!(rig.core.stats().traces, 0);
 }

@@ -206,3 +206,39 @@ fn a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced(
     rig.run(5000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
+
+#[test]
+fn the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_time() {
+    for (down_ms, later) in [(0, &["1 spans"][..]), (20_000, &["1 spans"]), (50_000, &[])] {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 70, "");
+        rig.collect(0, 3000);
+        rig.end(&[entry], 0);
+        rig.run(4000);
+        assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
+        rig.now_ms += down_ms;
+        rig.replace_coordinator();
+        rig.inherit(&[]);
+        rig.run(60_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}
+
+#[test]
+fn an_heir_doubts_a_trace_for_a_pool_that_was_lost_after_its_watch_only_if_its_sealer_had_died_by_then() {
+    for (lived_ms, later) in [(85_000, &[][..]), (30_000, &["2 spans, host-3 unverified"])] {
+        let mut rig = Rig::new(4);
+        rig.pair(Via::Direct);
+        rig.collect(0, lived_ms);
+        rig.is_store_down = lived_ms < 85_000;
+        rig.now_ms += 85_000 - lived_ms;
+        rig.lose_pool(3);
+        rig.run(10_000);
+        assert_eq!(rig.verdicts(), ["2 spans"]);
+        rig.replace_coordinator();
+        rig.is_store_down = false;
+        rig.inherit(&[]);
+        rig.run(10_000);
+        assert_eq!(rig.verdicts()[1..], *later);
+    }
+}

@@ -1,7 +1,7 @@
 //! Work that comes during a revision's watch is in a later revision, or that revision says that it may be lost.
 
-use backtrail_model::Doubt;
-use backtrail_wire::link::{Losses, OfferReason, ToCoordinator};
+use backtrail_model::{Class, ClusterKey, Doubt};
+use backtrail_wire::link::{Losses, OfferReason};
 
 use crate::rig::{Rig, Via};
 
@@ -250,7 +250,7 @@ fn a_host_that_leaves_during_the_watch_is_in_doubt_only_if_it_has_dropped_record
         watched(&mut rig);
         rig.run(10_000);
         let losses = Losses { dropped_at_ms: has_dropped.then_some(rig.now_ms), forgot_at_ms: None };
-        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses });
+        rig.say_goodbye(3, Default::default(), losses);
         rig.kill(3);
         rig.roster[3].departed = true;
         rig.roster_version += 1;
@@ -267,7 +267,7 @@ fn a_pool_that_said_goodbye_has_lost_no_late_work() {
         if has_crashed_before {
             rig.lose_pool(3);
         }
-        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+        rig.say_goodbye(3, Default::default(), Default::default());
         rig.lose_pool(3);
         rig.run(100_000);
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"][..revisions]);
@@ -278,7 +278,7 @@ fn a_pool_that_said_goodbye_has_lost_no_late_work() {
 fn an_heir_learns_from_the_roster_that_a_pool_said_goodbye() {
     let mut rig = Rig::new(4);
     watched(&mut rig);
-    rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses: Default::default() });
+    rig.say_goodbye(3, Default::default(), Default::default());
     rig.lose_pool(3);
     rig.run(5000);
     rig.roster.iter_mut().for_each(|entry| entry.follows_goodbye = entry.info.name == "host-3");
@@ -334,7 +334,7 @@ fn an_heir_doubts_a_host_that_loses_late_work_and_then_leaves() {
         }
         let losses = Losses { dropped_at_ms: has_dropped.then_some(rig.now_ms), forgot_at_ms: None };
         rig.run(5000);
-        rig.send(3, ToCoordinator::Goodbye { fingerprints: Default::default(), losses });
+        rig.say_goodbye(3, Default::default(), losses);
         rig.kill(3);
         rig.roster[3].departed = true;
         rig.roster_version += 1;
@@ -345,4 +345,92 @@ fn an_heir_doubts_a_host_that_loses_late_work_and_then_leaves() {
             "{has_crashed} {has_dropped}"
         );
     }
+}
+
+#[test]
+fn a_goodbye_that_is_read_late_speaks_for_no_trace_until_the_store_has_taken_it() {
+    for (is_stale, verdict) in [(false, "2 spans"), (true, "2 spans, host-3 unverified")] {
+        let mut rig = Rig::new(4);
+        rig.run(10_000);
+        (rig.hosts[3].pong_age_ms, rig.are_goodbyes_stale, rig.is_store_down) = (8000, is_stale, true);
+        rig.say_goodbye(3, Vec::new(), Losses::default());
+        rig.kill(3);
+        rig.pair(Via::Direct);
+        rig.collect(0, 300);
+        rig.is_store_down = false;
+        rig.run(3000);
+        assert_eq!(rig.verdicts(), [verdict]);
+    }
+}
+
+#[test]
+fn a_host_that_could_not_watch_and_leaves_with_late_work_gets_its_gap() {
+    for (has_late_work, has_heir) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = Rig::new(4);
+        rig.hosts[3].has_full_watch_table = true;
+        watched(&mut rig);
+        if has_heir {
+            rig.replace_coordinator();
+            rig.inherit(&[]);
+        }
+        rig.run(10_000);
+        let mut fingerprints = Vec::new();
+        ClusterKey::default()
+            .fingerprint(if has_late_work { rig.trace } else { 1.into() })
+            .append_to(&mut fingerprints);
+        rig.say_goodbye(3, fingerprints, Losses::default());
+        rig.kill(3);
+        rig.roster[3].departed = true;
+        rig.roster_version += 1;
+        rig.run(10_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 crashed"][..=usize::from(has_late_work)]);
+    }
+}
+
+#[test]
+fn a_trace_that_had_no_roll_call_is_put_to_a_host_that_has_not_kept_its_watches() {
+    let mut rig = Rig::new(8).declaring_all_calls_direct();
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 5000), ["2 spans"]);
+    rig.hosts[1].has_full_watch_table = true;
+    crate::flow::crowd(&mut rig, Class::Slow);
+    rig.run(6000);
+    assert_eq!(Vec::from_iter(rig.hosts.iter().map(|host| host.rolls_heard)), [0, 1, 0, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_later_revision_with_no_roll_call_hears_every_host_of_its_own() {
+    for (is_silent, verdict) in [(false, "4 spans"), (true, "3 spans, host-1 unreachable")] {
+        let mut rig = Rig::new(4).declaring_all_calls_direct();
+        let entry = rig.begin(0, 0, "");
+        let callee = rig.call(entry, 1, Via::Direct);
+        rig.end(&[callee], 0);
+        assert_eq!(rig.collect(0, 75_000), ["2 spans, host-0 running"]);
+        // The callee's host has stopped watching, so it does not offer this.
+        rig.visit(1, callee, "");
+        rig.hosts[1].is_paused = is_silent;
+        rig.write_span(entry, 100, 0);
+        rig.end(&[entry], 0);
+        assert_eq!(rig.revise(0, 8000), verdict);
+    }
+}
+
+#[test]
+fn an_heir_that_has_doubted_a_host_which_left_still_notices_the_next_lost_pool() {
+    let mut rig = Rig::new(4);
+    watched(&mut rig);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(5000);
+    rig.lose_pool(3);
+    rig.run(2000);
+    rig.say_goodbye(3, Vec::new(), Losses::default());
+    rig.kill(3);
+    rig.roster[3].departed = true;
+    rig.roster_version += 1;
+    rig.run(10_000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans, host-3 unverified"]);
+    rig.lose_pool(2);
+    rig.run(100_000);
+    assert_eq!(rig.verdicts()[2..], ["2 spans, host-2 unverified, host-3 unverified"]);
 }

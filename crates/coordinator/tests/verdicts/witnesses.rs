@@ -7,7 +7,7 @@ use backtrail_wire::link::{Offer, OfferReason, Outcome, ToCoordinator};
 
 use crate::rig::{Host, Rig, Via};
 
-fn join(rig: &mut Rig, name: &str) {
+pub fn join(rig: &mut Rig, name: &str) {
     let mut host = Host::default();
     (host.info, host.pool_born_ms) =
         (HostInfo { name: name.into(), epoch: Epoch(2), ..HostInfo::default() }, rig.now_ms);

@@ -50,7 +50,7 @@ impl Witness {
             (Self::NothingForgotten, ToCoordinator::RollAnswer(answer)) => answer.losses.forgot_at_ms = None,
             (Self::OldPool, ToCoordinator::Hello(hello)) => hello.pool_made_at_ms = 0,
             (Self::Counts, ToCoordinator::Hello(hello)) => hello.info.uncounted = false,
-            (Self::EmptyGoodbye, ToCoordinator::Goodbye { fingerprints, .. }) => fingerprints.clear(),
+            (Self::EmptyGoodbye, ToCoordinator::Goodbye(goodbye)) => goodbye.fingerprints.clear(),
             _ => {}
         }
     }

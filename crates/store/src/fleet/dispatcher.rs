@@ -44,6 +44,15 @@ impl Dispatcher {
         });
     }
 
+    /// Drops each goodbye that its host has taken back. A coordinator that was paused or cut off passes one on late.
+    pub fn screen_goodbyes(fleet: &Fleet, sync: &mut Sync) {
+        for &(id, epoch, sequence) in &sync.vitals.goodbyes {
+            if fleet.hosts.get(&id).is_some_and(|host| host.info.epoch != epoch || host.status.sequence > sequence) {
+                sync.departed.retain(|&departed| departed != id);
+            }
+        }
+    }
+
     /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
     pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
         let tier = self.balancer.weigh(&sync.vitals, now_ms, fleet.synced_unix_ms);
@@ -71,6 +80,13 @@ impl Dispatcher {
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),
             tier,
+            rejoined: sync
+                .vitals
+                .goodbyes
+                .iter()
+                .map(|&(id, ..)| id)
+                .filter(|id| !sync.departed.contains(id))
+                .collect(),
             succession: self.sealers.hear(sync.vitals.sealer, fleet, now_ms),
         }
     }

@@ -15,6 +15,8 @@ const BLIND_AFTER_MS: u64 = 700;
 pub(super) struct Sealers {
     /// When each live process last synced.
     synced_ms: BTreeMap<u64, u64>,
+    /// The time of day at which each process last synced, for as long as its seals need an heir.
+    synced_unix_ms: BTreeMap<u64, u64>,
     /// When every process that is alive will have synced since this node was blind.
     census_ms: Option<u64>,
     /// The process that was chosen at the latest death, and what it is told.
@@ -29,14 +31,19 @@ impl Sealers {
             self.census_ms = Some(now_ms + DEAD_AFTER_MS);
         }
         self.synced_ms.insert(sealer, now_ms);
+        self.synced_unix_ms.insert(sealer, fleet.synced_unix_ms);
         let before = self.synced_ms.len();
         self.synced_ms.retain(|_, synced_ms| now_ms.saturating_sub(*synced_ms) < DEAD_AFTER_MS);
         if self.census_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() || self.synced_ms.len() < before {
+            let since_unix_ms = fleet.inherited_since_unix_ms();
+            self.synced_unix_ms.retain(|_, unix_ms| *unix_ms >= since_unix_ms);
+            let dead = self.synced_unix_ms.iter().filter(|(sealer, _)| !self.synced_ms.contains_key(sealer));
             let succession = Succession {
                 id: now_ms,
                 live: self.synced_ms.keys().copied().collect(),
-                since_unix_ms: fleet.inherited_since_unix_ms(),
+                since_unix_ms,
                 away_since_unix_ms: fleet.away_since_unix_ms(),
+                last_syncs_unix_ms: dead.map(|(&sealer, &unix_ms)| (sealer, unix_ms)).collect(),
             };
             self.heir = Some((sealer, succession));
         }
@@ -65,5 +72,17 @@ mod tests {
         assert_eq!(run(&mut sealers, &[2, 3, 4], 10_000..20_000), [(2, vec![2, 3, 4])]);
         // Another node led for a second, and a process may have come and gone.
         assert_eq!(run(&mut sealers, &[3, 4], 21_000..30_000), [(3, vec![3, 4])]);
+    }
+
+    #[test]
+    fn an_heir_is_told_when_the_dead_last_synced_though_no_process_ran_between() {
+        let (mut sealers, mut fleet) = (Sealers::default(), Fleet::default());
+        let mut sync = |sealer, now_ms| {
+            fleet.synced_unix_ms = 1_000_000 + now_ms;
+            sealers.hear(sealer, &fleet, now_ms)
+        };
+        (0..=9000).step_by(200).for_each(|now_ms| _ = sync(1, now_ms));
+        let succession = (20_000..23_000).step_by(200).find_map(|now_ms| sync(2, now_ms));
+        assert_eq!(succession.unwrap().last_syncs_unix_ms, [(1, 1_009_000)]);
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::Context;
 use crate::cluster_id::ClusterId;
+use crate::fleet::Dispatcher;
 use crate::protocol::{Inner, Request};
 use crate::raft::Note;
 use crate::rpc::Message;
@@ -167,6 +168,7 @@ impl Context {
         let leader = replica.leadership()?;
         let propose = async |sync| replica.propose_as(leader, replica.command(&Note::Sync(sync), Bytes::new())?).await;
         let unix_ms = self.now_us() / 1000;
+        Dispatcher::screen_goodbyes(&replica.fleet.lock().fleet, &mut sync);
         if replica.fleet.lock().fleet.has_new_pool(&sync) {
             let _registering = self.registering.lock().await;
             // The log may still hold a registration whose request was given up. An empty sync is applied after it.

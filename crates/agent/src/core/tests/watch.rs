@@ -127,10 +127,25 @@ fn a_goodbye_leaves_out_the_traces_whose_records_are_all_stored() {
     rig.agent.goodbye(rig.now);
     rig.advance();
     let held = |_, sent: &_| match sent {
-        ToCoordinator::Goodbye { fingerprints, .. } => Some(fingerprints.to_vec()),
+        ToCoordinator::Goodbye(goodbye) => Some(goodbye.fingerprints.to_vec()),
         _ => None,
     };
     let mut unstored = Vec::new();
     settings(0).key.fingerprint(id(2)).append_to(&mut unstored);
     assert_eq!(rig.take(held)[0], unstored);
+}
+
+#[test]
+fn a_host_that_has_had_to_forget_stored_traces_does_not_vouch_for_their_watch() {
+    let mut rig = Rig::new(1 << 20);
+    for trace in 1..=2000 {
+        rig.record(&[span(trace, 0, 50)]);
+        rig.store(trace, Class::Error, None);
+        if trace == 100 {
+            assert!(rig.call_roll(0, &[]).has_kept_watches);
+        }
+    }
+    assert!(!rig.call_roll(0, &[]).has_kept_watches);
+    rig.wait(2 * HORIZON_MS);
+    assert!(rig.call_roll(0, &[]).has_kept_watches);
 }
