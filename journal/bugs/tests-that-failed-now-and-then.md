@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
-**Found by** running every test program again and again, on a machine with ten times more work than cores. Two causes were bugs of their own:
-[an abandon](abandon-trusted-one-stale-view.md) and [a busy node's reads](busy-node-refused-its-own-traces.md).
+**Found by** running every test program again and again, on a machine with ten times more work than cores. Three causes were bugs of their own:
+[an abandon](abandon-trusted-one-stale-view.md), [a busy node's reads](busy-node-refused-its-own-traces.md) and [a full node's places](full-node-was-given-replicas.md).
 
 | test | cause | fix |
 | --- | --- | --- |

@@ -67,6 +67,7 @@ struct Node {
     /// For each group, the bytes of its log and its share of the indexes.
     held: Vec<f64>,
     is_crowded: bool,
+    is_full: bool,
 }
 
 impl Space {
@@ -81,6 +82,7 @@ impl Space {
                 capacity: usage.disk.capacity as f64,
                 held: (0..groups).map(held).collect(),
                 is_crowded: usage.is_crowded,
+                is_full: usage.disk.is_full(),
             }
         };
         let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(address, usage)| (address, node(usage))).collect();
@@ -113,6 +115,10 @@ impl Space {
 
     /// How full the node can get if it also takes the group. Replicas that leave it count until they are erased.
     fn peak_fill(&self, places: &[Vec<String>], address: &String, added: usize) -> f64 {
+        // A group seems to take no bytes while none of its nodes has counted them.
+        if self.nodes.get(address).is_some_and(|node| node.is_full && node.held[added] == 0.0) {
+            return f64::INFINITY;
+        }
         self.fill(address, |group| group == added || places[group].contains(address), true)
     }
 
@@ -149,4 +155,12 @@ impl Space {
     pub fn needs_relief(&self, places: &[Vec<String>], address: &String) -> bool {
         self.nodes.get(address).is_some_and(|node| node.is_crowded) && self.settled_fill(places, address) >= REFUSING[0]
     }
+}
+
+#[test]
+fn a_full_node_takes_no_group_whose_size_is_unknown() {
+    let [holder, full] = ["holder", "full"].map(String::from);
+    let usage = Usage { disk: Disk { used: 1000, capacity: 1000 }, ..Usage::default() };
+    let (space, places) = (Space::new([(full.clone(), usage)], 1), [vec![holder]]);
+    assert!(space.lacks_room(&places, &full, 0) && !space.has_room(&places, &full, 0));
 }
