@@ -1,4 +1,4 @@
-//! What a coordinator stores when it is offered too much. Each message costs it the same simulated time.
+//! What is stored when a coordinator or a host's link is offered too much.
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
@@ -6,12 +6,11 @@ use crate::workload::{Hop, Workload};
 use crate::world::World;
 
 const SECONDS: usize = 8;
+const PERIOD: Time = SECONDS as Time * SECOND;
 
-/// The traces a second that are stored in the second half of the load.
-fn stored_per_s(offered_per_s: usize) -> usize {
-    let period = SECONDS as Time * SECOND;
-    let kind = FaultKind::SlowCoordinatorCpu { per_message: MS / 4 };
-    let scenario = Scenario {
+/// Requests that are all flagged, beside one node that is slow throughout.
+fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
+    Scenario {
         seed: 1,
         hosts: 12,
         coordinators: 1,
@@ -24,7 +23,7 @@ fn stored_per_s(offered_per_s: usize) -> usize {
         all_calls_direct: false,
         workload: Workload {
             requests: offered_per_s * SECONDS,
-            period,
+            period: PERIOD,
             services: 12,
             visits: (12, 12),
             work: 20 * MS,
@@ -35,9 +34,14 @@ fn stored_per_s(offered_per_s: usize) -> usize {
             ..Workload::default()
         },
         faults: vec![Fault { at: START, lasts: NEVER, kind, host: 0, coordinator: 0 }],
-    };
+    }
+}
+
+/// The traces a second that are stored in the second half of the load. Each message costs the coordinator the same time.
+fn stored_per_s(offered_per_s: usize) -> usize {
+    let scenario = storm(offered_per_s, FaultKind::SlowCoordinatorCpu { per_message: MS / 4 });
     let mut world = World::new(&scenario, None, None);
-    let [half, all] = [period / 2, period].map(|time| {
+    let [half, all] = [PERIOD / 2, PERIOD].map(|time| {
         world.run_until(START + time);
         world.oracle.revisions.len()
     });
@@ -50,4 +54,17 @@ fn known_issue_a_coordinator_that_is_offered_three_times_too_much_still_stores_n
     let (usual, overloaded) = (stored_per_s(340), stored_per_s(1020));
     assert!(usual >= 280, "it cannot store the usual load: {usual}");
     assert!(overloaded * 10 >= usual * 9, "KNOWN ISSUE: a long overload lowers {usual} traces/s to {overloaded}");
+}
+
+/// The link has room for each trigger's offer many times over. A revision with a gap would do.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an offer")]
+fn known_issue_a_trace_that_ran_only_on_a_host_with_a_narrow_link_is_stored_in_time() {
+    let mut scenario = storm(240, FaultKind::SlowHost { bytes_per_s: 10_000 });
+    scenario.workload.visits = (1, 1);
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 120 * SECOND);
+    let wait = |trace: &crate::truth::Trace| world.oracle.revisions[&trace.id][0].committed - trace.flagged;
+    let longest = world.truth.traces.iter().map(wait).max().unwrap();
+    assert!(longest <= 10 * SECOND, "KNOWN ISSUE: an offer waits behind spans, and its trace for {longest} us");
 }
