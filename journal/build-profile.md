@@ -62,3 +62,15 @@ Whole runs from an empty cache, on two cores of that machine. Only the first had
 | 5a02214 | 11 min 42 s | 17.9 min | about 20 |
 
 The load moved these more than the changes did. They show the range to expect, and not the gain.
+
+## On 32 cores
+
+There a whole run had grown to 24.7 minutes, most of it with nearly every core idle.
+
+| where it waited | change |
+| --- | --- |
+| The store's library and then its unit tests each compiled as one unit, for about 2 minutes | One unit a crate only below 8 cores |
+| The build waited for the tools to be installed | They are installed meanwhile |
+| The program's cluster tests ran one at a time, for 215 s | Four at once from 20 cores: 70 s |
+
+The lab's two runs across machines were also tried side by side. That saved 33 s, but their coordinators each touch 2 GiB at the start, and on a crowded machine 2 of 3 tries starved an agent. They still take turns.

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use backtrail_sdk::Recorder;
@@ -14,10 +14,26 @@ use serde_json::Value;
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// A cluster is mostly idle, but takes several cores as it starts.
+const CORES_PER_TURN: usize = 5;
+const MOST_TURNS: usize = 4;
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+pub struct Turn(());
+
 /// Clusters take turns, so that a small machine does not make one's hosts look unreachable to another.
-pub fn turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+pub fn turn() -> Turn {
+    let most = (std::thread::available_parallelism().unwrap().get() / CORES_PER_TURN).clamp(1, MOST_TURNS);
+    *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken == most).unwrap() += 1;
+    Turn(())
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS_TAKEN.lock().unwrap() -= 1;
+        TURN_ENDED.notify_one();
+    }
 }
 
 /// A loopback address that nothing else uses, so that its ports are free until the test binds them.
