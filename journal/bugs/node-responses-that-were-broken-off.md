@@ -6,8 +6,10 @@
 
 **Cause.** hapi destroys a response and then ends it, and any ended response counted as whole. A reset from the kernel looks the same on a callee's connection as on the client's.
 
-**Fix.** An end does not count if the socket was destroyed before it. The errors of outgoing connections are remembered by identity.
+**Fix.** An end does not count if the socket was destroyed before it. An error belongs to the connection that had it first.
+
+**Wrong guess.** That any error which an outgoing connection has is a callee's. A tester of the fix showed a proxy that passes its client's reset on to its call.
 
 **Tests.** `…it is destroyed and then ended, as by hapi` and `a response that is broken off with a reset that the kernel gave…` in `plugins/node/test/visits.test.js`.
 
-**Cost.** Each outgoing socket gets an `errorMonitor` listener, which does not handle its error.
+**Cost.** Each socket gets an `errorMonitor` listener, which does not handle its error.

@@ -17,11 +17,12 @@ const trail = require("./trail.js");
 
 /** @type {WeakMap<import("node:net").Socket, boolean>} Whether this server had ended it before its client did. */
 const endedHere = new WeakMap();
-/** @type {WeakSet<object>} The errors of connections that this process has made. Those of its clients' look the same. */
-const calleesErrors = new WeakSet();
+/** @type {WeakMap<object, "client" | "callee">} Whose connection had an error first. A proxy passes it to the other. */
+const errorOrigins = new WeakMap();
 
-/** @type {(error: unknown) => void} */
-const noteCalleesError = (error) => void (error instanceof Object && calleesErrors.add(error));
+/** @type {(origin: "client" | "callee") => (error: unknown) => void} */
+const notingErrors = (origin) => (error) => void (error instanceof Object && !errorOrigins.has(error) && errorOrigins.set(error, origin));
+const [noteClientsError, noteCalleesError] = [notingErrors("client"), notingErrors("callee")];
 
 /**
  * Whether a request failed before any of it was sent.
@@ -128,6 +129,7 @@ function watchRequests() {
     latest = { request, response, socket };
     if (endedHere.has(socket)) return;
     endedHere.set(socket, false);
+    /** @type {import("node:events").EventEmitter} */ (socket).on(errorMonitor, noteClientsError);
     // The server's own listener answers a client's end with its own.
     socket.prependOnceListener("end", () => endedHere.set(socket, socket.writableEnded));
   });
@@ -159,4 +161,4 @@ function answerTrail({ request, response, socket }, visit, link) {
   Object.defineProperty(response, "_storeHeader", { value: store, configurable: true, writable: true });
 }
 
-module.exports = { answerTrail, calleesErrors, endedHere, watchReplies, watchRequests };
+module.exports = { answerTrail, endedHere, errorOrigins, watchReplies, watchRequests };

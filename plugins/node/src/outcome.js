@@ -3,7 +3,7 @@
 
 const { SpanStatusCode } = require("@opentelemetry/api");
 const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
-const { calleesErrors, endedHere } = require("./http.js");
+const { endedHere, errorOrigins } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
@@ -55,7 +55,7 @@ function interruption({ socket, response, body }) {
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
   // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.
-  const isCallees = sockets && (calleesErrors.has(sockets) || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
+  const isCallees = sockets && (errorOrigins.get(sockets) === "callee" || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
   const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;
   const hasBegun = body?.isLate ? body.hasBegun : response.headersSent;
   if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return { isCancelled: !hasBegun };

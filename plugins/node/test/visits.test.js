@@ -523,8 +523,12 @@ test("a response that is broken off with a reset that the kernel gave its callee
   assert.equal(spooled().at(-1).status.code, 2);
 });
 
-test("a response whose client resets its connection has not failed", async () => {
-  await exchange((_, response) => response.write("x"), {}, (socket) => socket.once("data", () => socket.resetAndDestroy()));
+test("a response whose client resets its connection has not failed, though it passes the error to its callee's", async () => {
+  const proxy = (request, response) => {
+    const call = require("node:net").connect(server.address().port, "127.0.0.1", () => response.write("x"));
+    request.socket.once("error", (error) => call.on("error", () => {}).destroy(error));
+  };
+  await exchange(proxy, {}, (socket) => socket.once("data", () => socket.resetAndDestroy()));
   assert.equal(spooled().at(-1).status.code, 0);
 });
 
