@@ -15,8 +15,9 @@ A tester of the core then found that visits which were open in the copy fired `s
 At first no earlier visit fired, which an audit showed to lose the failure of one that was really open. The copy looks the same in both cases, and a process keeps no list of its open visits that the agent could ask for.
 So such a visit now fires `outcome_lost`, once, if it has no end at half the horizon or its process dies. That is true of both. It is `slow`, since a folder that is restored whole brings back dead rings, and an error
 for each of their visits would mostly be false. The cost is a needless trace for each visit that was open in the copy and ended well. A snapshot of a machine restores the processes too, so there visits fire as usual.
-The same reading showed that a doubted visit which had been given up fired again at each restart of the agent. The pool's format is 12 for that.
-Tests: `a_visit_that_is_open_in_an_older_copy_fires_and_ends_with_its_process`, and the three after it.
+The same reading showed that a doubted visit which had been given up fired again at each restart of the agent. The pool's format changed for that.
+Tests: `a_visit_that_is_open_in_an_older_copy_fires_and_ends_with_its_process`, and the five after it. A tester of the fix added the last two: a rule that ignored `still_open` stopped this too, and a visit that was given up
+before its trace was pinned stayed `running` after its death.
 
 A tester of the fixes then showed that about one `kill -9` in 1,000 made a false copy: the kernel had dated a write, and copied nothing. The file is now kept twice, and a kill can spoil only one.
 

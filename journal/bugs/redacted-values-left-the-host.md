@@ -44,5 +44,8 @@ Tests: `a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`, `an_
 **Other spans.** A pin now reads its records for their hidden values before it sends them, and keeps the hashes. With redaction on, a flagged trace's newest 512 KiB are decoded twice. A set for the whole host was ruled out, since it would
 decode every span of every request. Test: `a_redacted_value_does_not_leave_in_another_span_of_its_trace`.
 
+Testers of that fix found two faults in it. A name that gained a second alias between two revisions made its span two, so an identity now takes a name with an alias into its mask alone:
+`a_span_is_the_same_one_after_its_name_has_gained_a_second_alias`. And `'%ada'` was read only as an escape, and is now read both ways: `a_percent_sign_before_a_hidden_value_is_no_escape`.
+
 **Still open, with no fix.** An agent cannot hide a value that it has not seen, and a value must not go to another host to be looked for. Holding a running trace back until its last span would lose hangs.
 See `known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to_end`.

@@ -119,10 +119,12 @@ impl Identifier {
         });
     }
 
+    /// Copies may have different parts of a name replaced, so each such name is a mask of its own.
     fn add_name(&mut self, name: &[u8]) {
-        mix(&mut self.values, 0, Value::Bytes(name));
         if has_alias(name) {
-            self.mask_place(NAME_PATH);
+            self.mask_place(xxh3_64_with_seed(name, NAME_PATH));
+        } else {
+            mix(&mut self.values, 0, Value::Bytes(name));
         }
     }
 

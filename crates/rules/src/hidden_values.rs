@@ -7,7 +7,7 @@ use foldhash::quality::FixedState;
 
 use crate::names::is_boundary;
 use crate::redact::{MOST_COMPARED, SHORTEST_REPEATED};
-use crate::spelling::{Spelt, plain_bytes};
+use crate::spelling::{Reading, readings};
 
 /// A longer value is looked for only in its own span.
 const LONGEST: usize = 256;
@@ -24,24 +24,29 @@ fn hash(bytes: &[u8], is_whole: bool) -> u64 {
 
 impl HiddenValues {
     pub fn insert(&mut self, value: &[u8]) {
-        let value = &plain_bytes(value);
-        if (SHORTEST_REPEATED..=LONGEST).contains(&value.len()) && self.0.len() < MOST_HASHES {
-            self.0.extend([hash(&value[..SHORTEST_REPEATED], false), hash(value, true)]);
+        for Reading { plain, .. } in readings(value) {
+            if (SHORTEST_REPEATED..=LONGEST).contains(&plain.len()) && self.0.len() < MOST_HASHES {
+                self.0.extend([hash(&plain[..SHORTEST_REPEATED], false), hash(&plain, true)]);
+            }
         }
     }
 
     /// The parts of `text` that spell a value, as whole words or numbers. It is all of a text that takes too long to search.
     pub fn repeated_in<'a>(&self, text: &'a [u8]) -> Vec<&'a [u8]> {
-        let (spelt, mut found, mut compared) = (Spelt::new(text), Vec::new(), 0);
-        for (start, head) in spelt.plain.windows(SHORTEST_REPEATED).enumerate() {
-            if !is_boundary(text, spelt.place_of(start..start + 1).start) || !self.0.contains(&hash(head, false)) {
+        readings(text).flat_map(|reading| self.repeated_in_reading(text, &reading)).collect()
+    }
+
+    fn repeated_in_reading<'a>(&self, text: &'a [u8], reading: &Reading) -> Vec<&'a [u8]> {
+        let (mut found, mut compared) = (Vec::new(), 0);
+        for (start, head) in reading.plain.windows(SHORTEST_REPEATED).enumerate() {
+            if !is_boundary(text, reading.place_of(start..start + 1).start) || !self.0.contains(&hash(head, false)) {
                 continue;
             }
-            for end in start + SHORTEST_REPEATED..=spelt.plain.len().min(start + LONGEST) {
-                let place = spelt.place_of(start..end);
+            for end in start + SHORTEST_REPEATED..=reading.plain.len().min(start + LONGEST) {
+                let place = reading.place_of(start..end);
                 if is_boundary(text, place.end) {
                     compared += end - start;
-                    found.extend(self.0.contains(&hash(&spelt.plain[start..end], true)).then(|| &text[place]));
+                    found.extend(self.0.contains(&hash(&reading.plain[start..end], true)).then(|| &text[place]));
                 }
             }
             if compared > MOST_COMPARED {

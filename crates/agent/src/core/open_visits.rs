@@ -157,7 +157,8 @@ impl Agent {
                 (self.totals.given_up_ms, self.changes.any) = (now_ms, true);
             }
             visit.state = State::GivenUp;
-            pins.get(key.hash(trace)).is_some()
+            // Its trace is stored or soon will be, and is owed the end that a death would bring.
+            pins.get(key.hash(trace)).is_some() || is_hung || visit.is_rewound
         });
         for (trace, visit, survey) in self.survey(&due).into_iter().chain(self.untracked_hangs(half_ms)) {
             let is_exported = visit.process.is_none();
@@ -167,8 +168,9 @@ impl Agent {
                 self.visits.forget(trace, visit.id);
                 ended.push(trace);
             } else if visit.flags != 0
-                && (visit.is_rewound || !(predates_pool || survey.is_responding))
-                && self.judge.watches_open(&survey.service, survey.operation.as_bytes())
+                && (visit.is_rewound
+                    || !(predates_pool || survey.is_responding)
+                        && self.judge.watches_open(&survey.service, survey.operation.as_bytes()))
             {
                 let cause = if visit.is_rewound { OUTCOME_LOST } else { ("still_open", "") };
                 self.fire_for_visit(trace, Class::Slow, cause, survey);

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
 use super::pin::{Pending, Pin};
+use super::pins::MOST_SHEDDING;
 use super::steps::Steps;
+use super::visits::Visit;
 use super::{Agent, new_map};
 use crate::pool::Unusable;
 
@@ -40,6 +42,8 @@ pub struct Totals {
     /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
     pub steps: Box<Steps>,
+    /// Running visits of pins that have shed records. The pool may lack their Begins, or other visits' Ends.
+    pub long_visits: Vec<(TraceId, Visit)>,
 }
 
 impl Totals {
@@ -111,6 +115,7 @@ impl Agent {
         if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
             return;
         }
+        self.note_long_visits();
         let mut out = std::mem::take(&mut self.changes.encoded);
         let transaction = self.pool.log.end_transaction(&mut self.pool.memory);
         self.changes.committed = transaction;
@@ -147,6 +152,12 @@ impl Agent {
         out.clear();
         out.shrink_to(64 << 10);
         self.changes.encoded = out;
+    }
+
+    fn note_long_visits(&mut self) {
+        self.pins.shedding.retain(|&trace| self.visits.is_running(trace));
+        let of_trace = |&trace| self.visits.running_in(trace, MOST_SHEDDING).map(move |visit| (trace, visit));
+        self.totals.long_visits = self.pins.shedding.iter().flat_map(of_trace).take(MOST_SHEDDING).collect();
     }
 
     fn source_entry(&self, number: u32) -> Entry<'_> {
@@ -206,6 +217,10 @@ impl Agent {
             }
             !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
         })?;
+        let long_visits = &self.totals.long_visits;
+        long_visits.iter().for_each(|&(trace, visit)| self.visits.restore(trace, visit));
+        self.pins.shedding.extend(long_visits.iter().map(|&(trace, _)| trace));
+        self.pins.shedding.dedup();
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }
@@ -215,7 +230,8 @@ impl Agent {
         self.visits.excuse_given_up(self.totals.given_up_ms, self.settings.horizon_ms);
         self.visits.disarm(now.ms, |trace, visit| {
             let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
-            may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
+            let is_saved = long_visits.iter().any(|(its_trace, saved)| (*its_trace, saved.id) == (trace, visit.id));
+            !is_saved && (may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace)))
         });
         for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);

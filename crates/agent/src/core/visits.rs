@@ -6,6 +6,7 @@ use std::collections::hash_map::Entry;
 use backtrail_model::record::{Header, flag};
 use backtrail_model::work::step;
 use backtrail_model::{ClusterKey, TraceId};
+use serde::{Deserialize, Serialize};
 
 use super::{Map, new_map};
 use crate::pool::log::LONGEST_OPEN_MS;
@@ -13,7 +14,7 @@ use crate::pool::log::LONGEST_OPEN_MS;
 /// A Begin is read at most this long after an End that another thread wrote.
 const OVERTAKEN_MS: u64 = 1_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     Running,
     /// The End came first, and waits here for the Begin.
@@ -22,7 +23,7 @@ pub enum State {
     GivenUp,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
     pub id: u64,
     pub process: Option<u64>,
@@ -192,6 +193,19 @@ impl Visits {
 
     pub fn forget(&mut self, trace: TraceId, id: u64) {
         Self::remove(self.by_trace.entry(trace), id, &mut self.len);
+    }
+
+    /// The trace's first `most` visits, if they are running.
+    pub fn running_in(&self, trace: TraceId, most: usize) -> impl Iterator<Item = Visit> {
+        let visits = self.by_trace.get(&trace).into_iter().flat_map(|it| it.first.iter().chain(it.others.values()));
+        visits.take(most).filter(|visit| visit.state == State::Running).copied()
+    }
+
+    /// Puts back a visit from the journal, in the place of what the pool shows of it.
+    pub fn restore(&mut self, trace: TraceId, visit: Visit) {
+        self.forget(trace, visit.id);
+        self.by_trace.entry(trace).or_default().insert(visit);
+        self.len += 1;
     }
 
     /// Whether the table has the visit, and fires for it.

@@ -295,3 +295,29 @@ fn a_hidden_value_does_not_leave_in_another_spelling() {
         }
     }
 }
+
+#[test]
+fn a_percent_sign_before_a_hidden_value_is_no_escape() {
+    for (value, text) in [("ada@lovelace", "LIKE '%ada@lovelace%'"), ("lovelace%2540home", "/lovelace%40home")] {
+        let mut redactor = backtrail_rules::Redactor::from(vec!["user.name".into()]);
+        redactor.learn(&pair(&[9], "user.name", &wrap(&[1], value.as_bytes())));
+        let mut out = Vec::new();
+        let span = failed_span(&wrap(&[5], text.as_bytes()), text.as_bytes());
+        redactor.records(&record(1, 1, 0, Body::Span(&span)), &mut out);
+        assert!(!String::from_utf8_lossy(&out).contains("lovelace"), "{text}");
+    }
+}
+
+#[test]
+fn a_span_is_the_same_one_after_its_name_has_gained_a_second_alias() {
+    use backtrail_model::identity::{DistinctSpans, Identifier};
+    let (mut redactor, mut distinct) =
+        (backtrail_rules::Redactor::from(vec!["user.name".into()]), DistinctSpans::default());
+    let is_new = ["ada", "ann"].map(|name| {
+        redactor.learn(&pair(&[9], "user.name", &wrap(&[1], name.as_bytes())));
+        let mut out = Vec::new();
+        redactor.records(&record(1, 1, 0, Body::Span(&failed_span(&wrap(&[5], b"ada to ann"), b""))), &mut out);
+        distinct.insert(Identifier::default().identify(&out[backtrail_model::record::HEADER_LEN..]))
+    });
+    assert_eq!(is_new, [true, false]);
+}

@@ -371,3 +371,39 @@ fn a_doubted_visit_that_was_given_up_does_not_fire_again_after_a_restart() {
     rig.wait(HORIZON_MS);
     assert_eq!(rig.counts(Class::Slow).fired, 1);
 }
+
+#[test]
+fn a_visit_of_an_older_copy_fires_though_its_hangs_are_ignored() {
+    let mut rig = in_an_older_copy(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+    rig.agent.set_rules(Rules::parse("[[ignore]]\noperation = '*'\ntriggers = ['still_open']").unwrap());
+    rig.wait(HORIZON_MS * 3 / 4);
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
+}
+
+#[test]
+fn a_visit_of_an_older_copy_ends_with_its_process_though_its_agent_was_away_for_a_horizon() {
+    let rig = in_an_older_copy(&[begin(1, 1, AUTOMATIC_ENTRY)]);
+    let mut rig = Rig::open(rig.agent.into_memory(), Now { ms: rig.now.ms + 2 * HORIZON_MS, ..rig.now });
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert!(records(&rig.pull(0, 1).0).flatten().any(|(record, _)| matches!(record.body, Body::End { .. })));
+}
+
+#[test]
+fn a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_dies() {
+    for ends in [false, true] {
+        let mut rig = Rig::new(1 << 20);
+        rig.record(&[begin(1, 1, flag::AUTOMATIC)]);
+        rig.fire(1, Class::Slow);
+        (0..100).for_each(|burst| rig.record(&Vec::from_iter((0..200).map(|it| span(1, 200 * burst + it, 468)))));
+        rig.store(1, Class::Slow, None);
+        rig = rig.restart().restart();
+        rig.wait(2 * HORIZON_MS);
+        assert!(rig.agent.visits.is_running(id(1)));
+        if ends {
+            rig.record(&[end(1, 1)]);
+            rig = rig.restart();
+        }
+        rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+        assert_eq!(rig.counts(Class::Error).fired, u64::from(!ends));
+    }
+}
