@@ -52,7 +52,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 }
 
 fn damaged(path: &Path) -> io::Error {
-    let advice = "remove its folder, and the other replicas will rebuild it";
+    let advice = "only if another node has a current replica, remove its folder to have it rebuilt";
     io::Error::new(ErrorKind::InvalidData, format!("{} is damaged: {advice}", path.display()))
 }
 

@@ -14,8 +14,9 @@ use crate::raft::{Command, Entry, LogId, Note, founding_entry, membership_of};
 
 impl Log {
     /// Replaces a base that has lost both its copies, for a node that is its cluster's only one. The new base ends just
-    /// before the oldest segment, and has no state. False if the base is not damaged.
-    pub fn replace_damaged_base(dir: &Path, address: &str) -> io::Result<bool> {
+    /// before the oldest segment, and has no state. Its voters are the `members`, abandoned ones too, so that a group that
+    /// may not have gone on without those yet is founded anew. False if the base is not damaged.
+    pub fn replace_damaged_base(dir: &Path, members: &[String]) -> io::Result<bool> {
         let path = dir.join("base");
         if !small::load::<Base>(&path).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
             return Ok(false);
@@ -26,9 +27,14 @@ impl Log {
             Some(first) => first.index.checked_sub(1).map(|index| LogId { index, ..first }),
             None => mark,
         };
-        let membership = last.and_then(|last| membership_of(&founding_entry(last, &[address.into()])));
+        let membership = last.and_then(|last| membership_of(&founding_entry(last, members)));
         small::save(&path, &Base { last, membership: membership.unwrap_or_default(), state: Bytes::new() })?;
         Ok(true)
+    }
+
+    /// An entry that a log which does not open had committed.
+    pub fn mark(dir: &Path) -> io::Result<Option<LogId>> {
+        writer::load_mark(dir)
     }
 
     /// All that is left of the entry. The record stays as it is, because the index may know of intact traces in it.

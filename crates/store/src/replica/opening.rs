@@ -16,7 +16,7 @@ use crate::disk::log::{Holder, Limits, Log};
 use crate::hearing::Testimony;
 use crate::node::Context;
 use crate::protocol::Status;
-use crate::raft::{Command, Group, node_id};
+use crate::raft::{Command, Group, LogId, node_id};
 use crate::{blocking, disk};
 
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
@@ -34,13 +34,15 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
             Err(error) => error,
             replica => return replica,
         };
-        let has_others = context.view.layout().is_some_and(|layout| layout.members.len() > 1);
+        let members: Vec<String> = context.view.layout().iter().flat_map(|it| it.members.keys().cloned()).collect();
+        let abandoned = context.abandoned();
+        let has_others = members.iter().any(|node| *node != context.address && !abandoned.contains(&node_id(node)));
         if disk::is_device_error(&error) && began.elapsed() > GIVE_UP_AFTER {
             let files = ["vote", "parting", "base"].map(|name| context.group_dir(group).join(name));
             blocking(move || files.iter().try_for_each(|file| disk::small::give_up_if_unreadable(file))).await.ok();
         }
-        let (dir, address) = (context.group_dir(group), context.address.clone());
-        if !has_others && blocking(move || Log::replace_damaged_base(&dir, &address)).await.unwrap_or(false) {
+        let dir = context.group_dir(group);
+        if !has_others && blocking(move || Log::replace_damaged_base(&dir, &members)).await.unwrap_or(false) {
             tracing::error!(group, "a base was damaged; if it was the fleet's, the roster and the ledger begin again");
             context.metrics.failed_repairs.inc();
             continue;
@@ -51,7 +53,7 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
         }
         context.set_writable(group, false);
         throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without this one");
-        if is_damage && began.elapsed() > GIVE_UP_AFTER && is_held_elsewhere(context, group) {
+        if is_damage && began.elapsed() > GIVE_UP_AFTER && is_held_elsewhere(context, group).await {
             let dir = context.group_dir(group);
             if blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.is_ok() {
                 tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
@@ -62,16 +64,23 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
     }
 }
 
-/// Whether two other replicas are current, or the only other voter is there, without which nothing was committed.
-fn is_held_elsewhere(context: &Context, group: Group) -> bool {
+/// Whether two other replicas are current, or the only other voter has all that was committed here.
+async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
+    let dir = context.group_dir(group);
+    let committed = blocking(move || Log::mark(&dir)).await.ok().flatten();
     let is_partner = |status: &Status| {
         let pair = BTreeSet::from([context.id, node_id(&status.address)]);
-        status.replica(group).map(|replica| &replica.testimony).is_some_and(|Testimony { last, membership, .. }| {
-            pair.len() == 2 && last >= membership.log_id() && *membership.get_joint_config() == [pair]
-        })
+        status.replica(group).is_some_and(|replica| stands_for_pair(&replica.testimony, pair, committed))
     };
     context.view.lead(group).is_some_and(|lead| lead.current >= 2)
         || context.view.live().iter().any(|(_, status)| is_partner(status))
+}
+
+/// A pair commits nothing without both. But the partner has heard nobody either, so its disk may be old.
+fn stands_for_pair(partner: &Testimony, pair: BTreeSet<u64>, committed: Option<LogId>) -> bool {
+    let Testimony { last, membership, .. } = partner;
+    let is_pair = pair.len() == 2 && last >= membership.log_id() && *membership.get_joint_config() == [pair];
+    is_pair && committed.is_some() && *last >= committed
 }
 
 impl Replica {
@@ -153,4 +162,15 @@ fn fits(progress: Progress, log: &Log) -> bool {
     let lost = log.read(progress.lost..progress.lost + 1).unwrap_or_default();
     let has_returned = progress.lost > 0 && lost.iter().filter_map(Command::of).any(|it| !it.pack.is_empty());
     progress.next.checked_sub(1).is_none_or(is_in_log) && !has_returned
+}
+
+#[test]
+fn a_partner_stands_for_its_pair_only_if_it_is_known_to_have_what_was_committed() {
+    use crate::raft::{founding_entry, log_id, membership_of};
+    let membership = membership_of(&founding_entry(log_id(1, 1, 0), &["a".into(), "b".into()])).unwrap();
+    let partner = Testimony { vote: None, last: Some(log_id(1, 1, 5)), membership };
+    let stands = |mark: Option<u64>| {
+        stands_for_pair(&partner, ["a", "b"].map(node_id).into(), mark.map(|index| log_id(1, 1, index)))
+    };
+    assert_eq!([Some(4), Some(5), Some(6), None].map(stands), [true, true, false, false]);
 }

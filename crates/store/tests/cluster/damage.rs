@@ -186,6 +186,18 @@ async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
 }
 
 #[tokio::test]
+async fn a_sole_survivor_mends_a_damaged_base_as_a_lone_node_does() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    cluster.crash(1).await;
+    cluster.abandon(1).await;
+    cluster.stop(0).await;
+    std::fs::write(cluster.data(0).join("group-0/base"), [0; 512]).unwrap();
+    cluster.run(0);
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
 async fn a_folder_that_was_open_to_other_users_is_closed_to_them() {
     let (mut cluster, mut writer) = six_packs(1).await;
     cluster.stop(0).await;
