@@ -10,7 +10,8 @@ could be `complete`. The span comes in revision 2.
 are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent `complete` once any host has evicted anything.
 
 **A pool that was lost before its host joined can leave that host unnamed, behind a second loss.** [Every host is named](first-pool-taken-on-trust.md) where a caller is missing that nothing names. Here the missing caller's host
-is known, and the caller's own caller is not even known to exist. Naming every host would add a gap to each trace whose entry's host has crashed.
+is known, and the caller's own caller is not even known to exist. Hosts that joined after the cluster began are now named there too
+(`a_host_that_joined_long_ago_is_named_where_a_missing_callers_own_caller_is_unknown`). Naming the founders was not done: it would add a gap to each such trace of a quiet cluster, for requests from before it existed. Harsh seed 90033348 shows a trace with no record.
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.

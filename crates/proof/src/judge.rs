@@ -25,6 +25,8 @@ pub struct Case<'a> {
     pub began_by: Moment,
     /// Takes that moment's place where nothing dates the request, if it is earlier.
     pub newcomers_since: Moment,
+    /// The hosts whose first pools are older began the fleet together.
+    pub founded_by: Moment,
     /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
@@ -171,10 +173,16 @@ impl Case<'_> {
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
-        // A caller that nothing names may have been in a pool that no coordinator knew, on any host and at any time.
-        if lists_all && !shape.has_root && open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_))) {
+        // A caller that nothing names may have been in a pool that no coordinator knew, on any host and at any time. So may
+        // the caller of a missing caller, though that is not worth a gap for the time before the fleet began.
+        let has_unknown_caller = open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
+        if lists_all
+            && !shape.has_root
+            && (has_unknown_caller || open.iter().any(|it| matches!(it, Obligation::Caller(_))))
+        {
+            let joined_since = if has_unknown_caller { Moment::MIN } else { self.founded_by };
             let is_unlisted = |host: &HostId| search.doubts.binary_search_by_key(host, |doubt| doubt.0).is_err();
-            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(Moment::MIN));
+            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(joined_since));
             let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
             open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
         }

@@ -26,6 +26,8 @@ pub(crate) struct Edge<'a> {
     pub missing_replier: Option<Crumb>,
     /// It is not matched, but the receiver that another call of its span was given may be its own.
     pub is_ambiguous: bool,
+    /// It has no reply, and was matched by its parent span alone.
+    is_guessed: bool,
     /// Crumbs prove that the call had exactly one receiver, and that its visit is here.
     pub is_closed: bool,
 }
@@ -55,8 +57,18 @@ impl<'a> Shape<'a> {
             let missing_replier = call.reply.and_then(|reply| reply.replier);
             let sent = call.sent.as_ref()?;
             let id = CallId { span: sent.span, number: call.number };
-            let (is_matched, has_trailed_receiver, is_ambiguous, is_closed) = Default::default();
-            Some(Edge { id, call, sent, is_matched, has_trailed_receiver, is_ambiguous, missing_replier, is_closed })
+            let (is_matched, has_trailed_receiver, is_ambiguous, is_guessed, is_closed) = Default::default();
+            Some(Edge {
+                id,
+                call,
+                sent,
+                is_matched,
+                has_trailed_receiver,
+                is_ambiguous,
+                is_guessed,
+                missing_replier,
+                is_closed,
+            })
         };
         let mut edges: SmallVec<_> = facts.calls.iter().inspect(step).filter_map(edge).collect();
         edges.sort_unstable_by_key(Edge::id);
@@ -116,12 +128,20 @@ impl<'a> Shape<'a> {
             };
             if let Ok(place) = self.edges.binary_search_by_key(&id, Edge::id) {
                 let edge = &mut self.edges[place];
-                edge.is_matched |= edge.sent.is_message && id.span == parent_span;
+                if edge.sent.is_message && id.span == parent_span {
+                    edge.is_ambiguous |= std::mem::take(&mut edge.is_guessed);
+                    edge.is_matched = true;
+                }
             }
         }
         for edge in self.edges.iter_mut().inspect(step).filter(|edge| edge.sent.is_message && !edge.is_matched) {
             if let Some(left @ 1..) = bare_receipts.get_mut(&edge.id.span) {
                 (*left, edge.is_matched) = (*left - 1, true);
+            }
+        }
+        for edge in self.edges.iter_mut().filter(|edge| edge.sent.is_message && edge.is_guessed) {
+            if let Some(left @ 1..) = bare_receipts.get_mut(&edge.id.span) {
+                (*left, edge.is_ambiguous) = (*left - 1, true);
             }
         }
         // The receiver that may have been a receipted message's may still be that of another call of its span.
@@ -239,6 +259,7 @@ impl<'a> Shape<'a> {
             let (mut unmatched, mut guesses) = (siblings.iter_mut().filter(|edge| !edge.is_matched), 0);
             for edge in unmatched.by_ref().take(run.len()) {
                 (edge.is_matched, guesses) = (true, guesses + usize::from(edge.call.reply.is_some()));
+                edge.is_guessed = edge.call.reply.is_none();
                 edge.missing_replier
                     .take_if(|replier| take_visit((Some(parent), replier.host)) || take_visit((None, replier.host)));
             }
@@ -356,6 +377,23 @@ mod tests {
             let visits = [consumer(1, None, false), consumer(2, named, true)].into();
             let facts = Facts { visits, calls: [1, 2, 3].map(call).into(), marks: Vec::new() };
             assert!(Shape::of(&facts).edges.iter().all(|edge| edge.is_matched || edge.is_ambiguous), "{named:?}");
+        }
+    }
+
+    #[test]
+    fn a_receiver_that_was_given_to_a_receipted_message_may_be_the_unanswered_calls() {
+        let visit = VisitId { host: HostId(1), id: 1 };
+        let sent = |number| Some(Sent { span: 7, is_message: number == 1, target: None });
+        let calls = [1, 2].map(|number| Call { visit, number, layer: FRESH, sent: sent(number), reply: None });
+        let receiver = |id, call, is_receipt| {
+            let begin = Some(Begin { parent_span: 7, call, caller: None, is_receipt });
+            Visit { begin, end: Some(0), ..Visit::new(VisitId { host: CONSUMER, id }) }
+        };
+        for named in [None, Some(CallId { span: 7, number: 1 })] {
+            let visits = [receiver(1, None, false), receiver(2, named, true)].into();
+            let facts = Facts { visits, calls: calls.clone().into(), marks: Vec::new() };
+            let edges = Shape::of(&facts).edges;
+            assert!(edges[0].is_matched && !edges[1].is_matched && edges[1].is_ambiguous, "{named:?}");
         }
     }
 

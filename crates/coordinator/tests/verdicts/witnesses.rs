@@ -284,3 +284,17 @@ fn a_caller_that_nothing_names_may_have_been_lost_before_any_host_joined() {
     assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified, host-2 unverified"]);
     assert!(rig.revisions[0].1.gaps[1].detail.ends_with("before its host joined: host-0, host-1"));
 }
+
+#[test]
+fn a_host_that_joined_long_ago_is_named_where_a_missing_callers_own_caller_is_unknown() {
+    let mut rig = Rig::new(2);
+    rig.run(5000);
+    join(&mut rig, "new");
+    rig.run(100_000);
+    let caller = rig.begin(1, mark_span_id(70), "");
+    let callee = rig.call(caller, 0, Via::Direct);
+    rig.end(&[callee, caller], 0);
+    rig.lose_pool(1);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-1 crashed"]);
+    assert!(rig.revisions[0].1.gaps[0].detail.ends_with(": new"));
+}
