@@ -1,0 +1,34 @@
+# What the fixes of 0.5.0 cost, and how they were checked
+
+## The storm
+
+`backtrail-lab run storm --hosts 200 --seconds 10`, on a quiet machine with 32 threads. Each commit ran three times, alternately with 0.4.0 (2ed5308). Every trace was `complete` within 10 s, and none was refused.
+
+| commit | cores for collection | cores for agents | p99 to stored, ms |
+| --- | --- | --- | --- |
+| 343dedf | 3.32, 3.50, 3.97 | 3.25, 3.32, 3.73 | 461, 469, 1,289 |
+| 0.4.0 beside it | 2.79, 3.06, 3.14 | 2.54, 2.67, 2.87 | 426, 426, 438 |
+| f0c2015 | 3.23, 3.40, 3.65 | 2.89, 3.37, 3.40 | 454, 471, 481 |
+| 0.4.0 beside it | 3.08, 3.20, 3.35 | 2.72, 2.73, 3.05 | 428, 429, 431 |
+
+In the worst run of 343dedf the machine's cores waited 91 s in all for their host. At f0c2015 the network carried 202 MB/s, where 0.4.0 sent 191.
+
+The storm has no redaction and no parents from outside, so it shows neither of those costs. One short run on a crowded machine had an agent's CPU for unflagged traffic double with redaction on, from 0.18 s to 0.38 s.
+
+## Histories under load and faults
+
+Testers who wrote none of the fixes recorded what clients sent and got back, and checked the record with checkers of their own.
+
+| programs | requests | node faults | found |
+| --- | --- | --- | --- |
+| e9bf414 | 10,480, beside 340,000 failures in storms | 158, and 144 killed applications | No false `complete`, lost revision or foreign span |
+| e9bf414, two overloads | 160,000 | 28 | An exact ledger, and no refused error |
+| up to b061a3c | 10,598 | 168 | No false `complete`, lost revision, duplicate or foreign span. 22 traces missed their 10 s while faults overlapped. |
+
+The machine's load average was between 100 and 1,200 throughout, so these say little about the 2 s and the 10 s.
+
+## What this taught
+
+- **The histories were clean, and the same testers still found false `complete`s.** Each came from reading the code for a narrow order of events, and then staging it: [a stale goodbye](bugs/stale-goodbye.md), and [watches that nobody kept](bugs/watches-that-nobody-kept.md).
+- **A fresh fix is the likeliest place for a bug.** Three testers read a day's changes for half an hour and made 16 finds, about half of them regressions from those changes.
+- **A test that failed once in CI had a real bug behind it.** After two abandons a shard refused traces as `store_full` for a moment, with empty disks. Looping the store's tests on an overloaded machine then showed several more.
