@@ -16,7 +16,8 @@ is known, and the caller's own caller is not even known to exist. Hosts that joi
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
 
-**A seal can wait for silent hosts for too long.** Found by the simulator. Dead hosts lower a coordinator's weight, which multiplies its patience. That patience is left out of the last roll call's wait, so the seal is still in time.
+**A seal can wait for silent hosts for too long.** Found by the simulator. In the seeds that were read, a moment's change of weights moved the trace to another coordinator, which waited out the stall afresh. Sparing it that wait would list hosts for a short stall.
+Dead hosts also lower a coordinator's weight, which multiplies its patience. That patience is left out of the last roll call's wait, so the seal is still in time.
 A review tried removing it all, which cured the waits but took the seeds with an untrue `unreachable` from 9 to 36.
 
 **A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. A read names the hosts.
@@ -29,10 +30,10 @@ pass for links to two. Doubting every such count would leave no batch `complete`
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
 
 **A finished visit can be `running` until the next revision.** Found by the simulator. A host that gives up its pin as a later revision is sealed, or whose piece misses the deadline, has a claim that is not yet read.
-The history check showed the same of a host that came back just then. That one is now `unreachable`.
+The history check showed the same of a host that came back just then. That one is now `unreachable`. The host has not said whether the visit has ended, and waiting to hear would pass the 7 s.
 
 **A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a drop errs late. Only a host whose every answer is slow still shows it.
 The same holds, by up to a minute, where the entry's first record was evicted. The doubt is needless, and hides nothing.
 
 **A stall at the end of the wait for a new stock SDK can give a gap.** Found by a tester of the fixes. The roll call that counts begins 5.4 s after the trigger, and the seal is due at 7 s.
-Ending the wait before the last call took it from 61 to 3 of 500 traces.
+Ending the wait before the last call took it from 61 to 3 of 500 traces. Covering 2 s needs a roll call at 5.0 s, which would miss an export that is a moment late and call the trace `complete`.

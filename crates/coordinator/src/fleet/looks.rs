@@ -140,7 +140,8 @@ impl Rounds {
         }
         // A trace that had no roll call is watched only by its hosts' memory of what is stored.
         if !answer.has_kept_watches && sent.look_since.is_none() {
-            for number in watching.named_until.max(self.watched_from)..=sent.number {
+            // Missed rounds are answered newest first, and each answer has just cleared its own round.
+            for number in (watching.named_until.max(self.watched_from)..sent.number).chain([sent.number]) {
                 let round = self.get(number).filter(|round| !round.unasked.is_empty());
                 watching.unwatched.extend(round.map(|round| (number, round.watched_since)));
             }

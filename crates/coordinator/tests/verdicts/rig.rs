@@ -54,6 +54,8 @@ pub struct Host {
     /// It says that it has this many bytes left, as a large piece does.
     pub left: u64,
     pub has_full_watch_table: bool,
+    /// It has room for new watches, but vouches for none.
+    pub has_forgotten_endings: bool,
     pub is_short_of_pins: bool,
     pub is_rejected: bool,
     pub has_evicted: bool,
@@ -475,7 +477,8 @@ impl Rig {
                 let evicted = place(is_hit && !is_stored && host.records.is_empty());
                 host.cursors.extend(call.cursor);
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
-                let is_short_of_pins = host.is_short_of_pins;
+                let (is_short_of_pins, has_kept_watches) =
+                    (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
@@ -484,7 +487,7 @@ impl Rig {
                         hits,
                         losses,
                         watch_ms: if is_full { 0 } else { 60_000 },
-                        has_kept_watches: !is_full,
+                        has_kept_watches,
                         is_short_of_pins,
                         cursors,
                         evicted,

@@ -418,3 +418,18 @@ fn a_later_revision_does_not_wait_for_ever_when_every_host_has_died() {
     rig.run(25_000);
     assert_eq!(rig.core.stats().traces, 0);
 }
+
+#[test]
+fn hosts_that_are_all_silent_past_the_deadline_are_named_and_collected_when_they_are_back() {
+    for via in [Via::Proxy, Via::Direct] {
+        let mut rig = Rig::new(8);
+        rig.pair(via);
+        for (place, host) in rig.hosts.iter_mut().enumerate() {
+            host.stalled_until_ms = rig.now_ms + 9000 + if place % 2 == 1 { 800 } else { 0 };
+        }
+        let doubts: String = (1..8).map(|host| format!(", host-{host} unverified")).collect();
+        assert_eq!(rig.collect(0, 7000), [format!("0 spans, host-0 unreachable{doubts}")]);
+        rig.run(4000);
+        assert_eq!(rig.verdicts().pop().unwrap(), "2 spans");
+    }
+}

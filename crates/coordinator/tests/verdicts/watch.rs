@@ -434,3 +434,18 @@ fn an_heir_that_has_doubted_a_host_which_left_still_notices_the_next_lost_pool()
     rig.run(100_000);
     assert_eq!(rig.verdicts()[2..], ["2 spans, host-2 unverified, host-3 unverified"]);
 }
+
+#[test]
+fn a_trace_that_had_no_roll_call_is_put_to_such_a_host_though_it_missed_the_round() {
+    let mut rig = Rig::new(8).declaring_all_calls_direct();
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 300), ["2 spans"]);
+    rig.kill(1);
+    rig.run(2000);
+    crate::flow::crowd(&mut rig, Class::Slow);
+    rig.run(1000);
+    rig.hosts[1].has_forgotten_endings = true;
+    rig.start(1);
+    rig.run(6000);
+    assert_eq!(rig.hosts[1].rolls_heard, 1);
+}
