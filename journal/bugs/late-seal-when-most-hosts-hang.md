@@ -5,7 +5,7 @@
 **Cause.** A coordinator waits four times as long as the quickest quarter of the fleet takes, and an unanswered ping counted at its age. So the wait grew as fast as the silence, which is right only if the coordinator itself is cut off.
 
 **The first fix** capped that wait at 2 s while some host answered promptly. The deadline was made of the same wait, so such a seal still took 8 s, and the manual was given an exception for it. With every host silent nothing was
-capped, and a later revision waited for ever (seed 90101740). Links that all closed at once moved the deadline too.
+capped, and a later revision's wait had no bound. Links that all closed at once moved the deadline too.
 
 **Fix.** A first revision's deadline has a wait of its own, which grows only with the coordinator's own trouble: a pause, a start, answers that really come slowly, or the silence of the store as well as of the hosts.
 At the deadline a roll call counts though it has not settled. While the store answers, no other wait grows past 7 s.

@@ -3,8 +3,18 @@
 Each has a test whose name begins with `known_issue_`, in `crates/coordinator/tests/verdicts/known_issues.rs` or `crates/sim/tests/seeds.rs`.
 
 **A new stock SDK that nothing points to is missing from a `complete` revision 1.** Found by a tester of the core, with a proxy's first try and a topic's second consumer. Until its first export no node knows of it, and the
-trace's records are exactly those of a request that never reached it. Only a wait can tell the two apart. Since any service may copy its headers to such an SDK, every trace would have to wait 5.4 s, and no trace of a storm
-could be `complete`. The span comes in revision 2.
+trace's records are exactly those of a request that never reached it. The span comes in revision 2.
+
+No agent can know sooner: an exporter connects only when it has a span, and its process may be of any age, in another namespace, and listen on no port. So only a wait can tell the two apart, and since any service may copy its headers,
+every trace would have to wait. That was tried in the simulator, whose SDKs export in half the usual time: 125 hosts, one coordinator, 4,700 traces/s.
+
+| | stored after | fingerprints a host gets each second | `complete` |
+| --- | --- | --- | --- |
+| as it is | 0.1 s | 6,399 | 100% |
+| every trace waits | 2.6 s | 11,160 | 99.8% |
+
+So a sound fix exists, and that run broke no deadline. It was not taken. With the real delay every trace would take 5.4 s, and none that ends over 0.8 s after its trigger would be `complete` in revision 1.
+By arithmetic a storm's 20 kB traces would also fill the quarter of each coordinator's memory that may wait, past which each needs a second revision. It was not run on real processes.
 
 **An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark.** [The mark](old-caller-behind-a-foreign-hop.md) covers requests that began in the Rust SDK or a plug-in. For the others the records
 are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent `complete` once any host has evicted anything.
@@ -37,3 +47,10 @@ The same holds, by up to a minute, where the entry's first record was evicted. T
 
 **A stall at the end of the wait for a new stock SDK can give a gap.** Found by a tester of the fixes. The roll call that counts begins 5.4 s after the trigger, and the seal is due at 7 s.
 Ending the wait before the last call took it from 61 to 3 of 500 traces. Covering 2 s needs a roll call at 5.0 s, which would miss an export that is a moment late and call the trace `complete`.
+
+**A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time, and one whose trace has an open call waits up to 6 s. In the seeds that were read they were a backlog, not a loop. No fix was tried.
+
+**Slow triggers can be refused as `pin_space` on a host with a large pool.** Found by the simulator (seed 90445684), behind coordinators with far too little memory. They are counted. The cause was not found, and the seed is too slow for a test. Its requests are unusually large, so the pins may really be full.
+
+**Late work can be lost under overload on a pool of 128 KiB.** Found by the simulator, in 2 of about 300,000 seeds. In one, the host had sent the visit to a coordinator that lost the race to seal, and then gave up its pin. In both the host is listed, but only as `unverified`.
+Nothing was changed for it. Other changes have moved both seeds, so no test shows it.
