@@ -70,7 +70,7 @@ There a whole run had grown to 24.7 minutes, most of it with nearly every core i
 | where it waited | change |
 | --- | --- |
 | The store's library and then its unit tests each compiled as one unit, for about 2 minutes | One unit a crate only below 8 cores |
-| The build waited for the tools to be installed | They are installed meanwhile |
-| The program's cluster tests ran one at a time, for 215 s | Four at once from 20 cores: 70 s |
+| The build waited for the tools to be installed | They are installed meanwhile. With the row above, the tests begin after 148 s in place of about 375. |
+| The program's cluster tests ran one at a time, for 215 s | Four at once from 20 cores: 52 s |
 
 The lab's two runs across machines were also tried side by side. That saved 33 s, but their coordinators each touch 2 GiB at the start, and on a crowded machine 2 of 3 tries starved an agent. They still take turns.

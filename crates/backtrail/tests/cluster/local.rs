@@ -35,7 +35,8 @@ fn a_failing_request_is_complete_on_every_store_node_and_is_still_there_after_th
 
 #[test]
 fn clusters_run_side_by_side_and_one_that_is_killed_leaves_nothing_for_long() {
-    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    // Any other `up` would free the killed one's memory too.
+    let (_turns, dir) = (all_turns(), tempfile::tempdir().unwrap());
     let [mut killed, other] = ["killed", "other"].map(|name| Up::start(&dir.path().join(name), SMALL));
     let refusal = output(backtrail(&["up", "--dir"]).arg(&other.dir)).unwrap_err();
     assert!(refusal.contains("another `backtrail up` is running"), "{refusal}");

@@ -20,19 +20,29 @@ const MOST_TURNS: usize = 4;
 static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
 static TURN_ENDED: Condvar = Condvar::new();
 
-pub struct Turn(());
+pub struct Turns(usize);
 
 /// Clusters take turns, so that a small machine does not make one's hosts look unreachable to another.
-pub fn turn() -> Turn {
-    let most = (std::thread::available_parallelism().unwrap().get() / CORES_PER_TURN).clamp(1, MOST_TURNS);
-    *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken == most).unwrap() += 1;
-    Turn(())
+pub fn turn() -> Turns {
+    take_turns(1)
 }
 
-impl Drop for Turn {
+/// No other test starts a cluster meanwhile.
+pub fn all_turns() -> Turns {
+    take_turns(MOST_TURNS)
+}
+
+fn take_turns(wanted: usize) -> Turns {
+    let most = (std::thread::available_parallelism().unwrap().get() / CORES_PER_TURN).clamp(1, MOST_TURNS);
+    let count = wanted.min(most);
+    *TURN_ENDED.wait_while(TURNS_TAKEN.lock().unwrap(), |taken| *taken + count > most).unwrap() += count;
+    Turns(count)
+}
+
+impl Drop for Turns {
     fn drop(&mut self) {
-        *TURNS_TAKEN.lock().unwrap() -= 1;
-        TURN_ENDED.notify_one();
+        *TURNS_TAKEN.lock().unwrap() -= self.0;
+        TURN_ENDED.notify_all();
     }
 }
 

@@ -195,6 +195,17 @@ impl Cluster {
         groups.as_array().into_iter().flatten().map(|group| group["voters"].as_array().map_or(0, Vec::len)).collect()
     }
 
+    /// A settled group still has no leader for a moment when it hands over the lead.
+    pub async fn voters_once_led(&self) -> Vec<usize> {
+        let mut voters = Vec::new();
+        until("every group has a leader", async || {
+            voters = self.voters().await;
+            !voters.contains(&0)
+        })
+        .await;
+        voters
+    }
+
     pub async fn await_voters(&self, count: usize) {
         let are_there = |voters: Vec<usize>| !voters.is_empty() && voters.iter().all(|voters| *voters == count);
         until(&format!("each group has {count} voters"), async || are_there(self.voters().await)).await;

@@ -136,7 +136,7 @@ async fn two_bootstraps_at_once_both_succeed_and_one_that_leaves_out_a_peer_is_r
     let bootstrap = || cluster.admin(Action::Bootstrap { shards: SHARDS });
     tokio::try_join!(bootstrap(), bootstrap()).unwrap();
     cluster.settle().await;
-    assert_eq!(cluster.voters().await, [3; SHARDS as usize + 1]);
+    assert_eq!(cluster.voters_once_led().await, [3; SHARDS as usize + 1]);
 }
 
 #[tokio::test]
@@ -307,7 +307,7 @@ async fn a_node_that_was_emptied_before_its_abandon_committed_joins() {
     until("it has heard of the abandon", knows).await;
     cluster.cut(2, false);
     cluster.settle().await;
-    assert_eq!(cluster.voters().await, [3; SHARDS as usize + 1]);
+    assert_eq!(cluster.voters_once_led().await, [3; SHARDS as usize + 1]);
 }
 
 #[tokio::test]
@@ -368,7 +368,11 @@ async fn check_unmounted_shard_waits(was_holder: bool) {
     until("one node has seen them all go", async || {
         let stores = cluster.get(others[2], "/api/v1/cluster").await.1["stores"].take();
         let is_down = |node: &usize| {
-            stores.as_array().unwrap().iter().any(|it| it["address"] == cluster.address(*node) && it["up"] == false)
+            stores
+                .as_array()
+                .into_iter()
+                .flatten()
+                .any(|it| it["address"] == cluster.address(*node) && it["up"] == false)
         };
         holders.iter().all(is_down)
     })

@@ -255,9 +255,8 @@ async fn a_restored_store_does_not_give_way_to_a_node_from_after_an_abandon() {
     check_missed_node_exits(3).await;
 }
 
-/// Without the first node, the other two look just like abandoned nodes that have come back.
-#[tokio::test]
-async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they_meet_alone() {
+/// A restored store whose first node is dead and whose other two are stopped, while the missed node runs.
+async fn with_only_the_missed_node() -> (Cluster, Writer, usize) {
     let (mut cluster, writer, added) = restore_across_an_era(3).await;
     cluster.crash(0).await;
     cluster.await_voters(2).await;
@@ -267,8 +266,32 @@ async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they
     }
     cluster.run(added);
     until("it has started", async || cluster.get(added, "/api/v1/cluster").await.0 == 200).await;
+    (cluster, writer, added)
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a coordinator keeps to a missed node")]
+async fn known_issue_a_coordinator_that_met_only_a_missed_node_finds_the_restored_store_with_a_node_down() {
+    let (mut cluster, writer, added) = with_only_the_missed_node().await;
+    let mut writer = writer.restarted(&cluster);
+    until("it is called", async || cluster.get(added, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+    // A coordinator has taken the node's layout once it can pack a seal.
+    let sent = writer.send(1);
+    until("it has a layout", async || writer.metric("pack_bytes_total") > 0).await;
     (1..3).for_each(|node| cluster.run(node));
-    // A coordinator that met only the missed node would keep to it until the first node is back.
+    for node in 1..3 {
+        until("it is ready", async || cluster.get(node, "/ready").await.0 == 200).await;
+    }
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(3), writer.collect(sent)).await;
+    assert!(stored.is_ok(), "KNOWN ISSUE: a coordinator keeps to a missed node until the first node is back");
+}
+
+/// Without the first node, the other two look just like abandoned nodes that have come back.
+#[tokio::test]
+async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they_meet_alone() {
+    let (mut cluster, writer, added) = with_only_the_missed_node().await;
+    (1..3).for_each(|node| cluster.run(node));
+    // A coordinator that met only the missed node would keep to it, as the test above shows.
     for node in 1..3 {
         until("it has started", async || cluster.get(node, "/api/v1/cluster").await.1["id"].is_string()).await;
     }
@@ -329,8 +352,10 @@ async fn a_backup_during_which_a_replica_moved_is_restored_from_its_longest_log(
     until("its replica has moved", async || !holds(&cluster, away).await).await;
     cluster.settle().await;
     // The copy of a node that has no replica knows of the move.
+    let mut later = vec![away];
     for node in cluster.up() {
         if !holds(&cluster, node).await {
+            later.push(node);
             cluster.stop(node).await;
             cluster.run(node);
             cluster.settle().await;
@@ -343,7 +368,12 @@ async fn a_backup_during_which_a_replica_moved_is_restored_from_its_longest_log(
     }
     cluster.set_clocks(10);
     (0..5).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
-    (0..5).for_each(|node| cluster.run(node));
+    // The earlier copies may have a quorum that does not wait for these two.
+    for &node in &later {
+        cluster.run(node);
+        until("it has started", async || cluster.get(node, "/api/v1/cluster").await.1["id"].is_string()).await;
+    }
+    (0..5).filter(|node| !later.contains(node)).for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.check(&cluster.up(), &before).await;
     cluster.check(&[away], &writer.stored).await;

@@ -28,15 +28,29 @@ fn lasting(path: &str, answer: Value) -> Value {
     serde_json::json!({"hosts": answer["hosts"].as_array().unwrap().iter().map(identity).collect::<Value>()})
 }
 
-/// A node leaves a trace's latest revision open while it takes its shard's leader for slow.
-async fn confirmed(cluster: &Cluster, node: usize, path: &str) -> Value {
-    let mut answer = Value::Null;
+/// The old answer, as a node gives it that leaves the latest revisions open.
+fn unconfirmed(old: &Value) -> Value {
+    match old {
+        Value::Object(fields) => {
+            let kept = fields.iter().filter(|(key, _)| *key != "latest_revision");
+            kept.map(|(key, value)| (key.clone(), unconfirmed(value))).collect()
+        }
+        Value::Array(items) => items.iter().map(unconfirmed).collect(),
+        other => other.clone(),
+    }
+}
+
+/// A node leaves a trace's latest revision open while it takes its shard's leader for slow. All else must hold at once.
+async fn check_answer(cluster: &Cluster, node: usize, path: &str, old: &Value) {
     until("the leader confirms it", async || {
-        answer = cluster.answer(node, &format!("/api/v1/{path}")).await.1;
-        !answer.to_string().contains(r#""latest_revision":null"#)
+        let new = cluster.answer(node, &format!("/api/v1/{path}")).await.1;
+        let (text, was) = (new.to_string(), old.to_string());
+        let is_open = text.contains(r#""latest_revision":null"#);
+        let holds = covers(&new, old) || (is_open && covers(&new, &unconfirmed(old)));
+        assert!(holds, "{path} from node {node}:\n{text:.3000}\nwas\n{was:.3000}");
+        !is_open
     })
     .await;
-    answer
 }
 
 async fn opens_whole(version: &str) {
@@ -53,22 +67,13 @@ async fn opens_whole(version: &str) {
     for (store, port) in cluster.stores.iter_mut().zip(7430..) {
         (store.config.advertise, store.config.peers) = (Some(format!("127.{version}:{port}")), Vec::new());
     }
-    let check = async |cluster: &Cluster, node| {
-        for (old, path) in &answers {
-            let new = confirmed(cluster, node, path).await;
-            assert!(
-                covers(&new, old),
-                "{path} from node {node}:\n{:.3000}\nwas\n{:.3000}",
-                new.to_string(),
-                old.to_string()
-            );
-        }
-    };
 
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     for node in 0..3 {
-        check(&cluster, node).await;
+        for (old, path) in &answers {
+            check_answer(&cluster, node, path, old).await;
+        }
         assert_eq!(cluster.metric(node, "index_rebuilds_total").await + cluster.metric(node, "repairs_total").await, 0);
     }
 
@@ -82,7 +87,7 @@ async fn opens_whole(version: &str) {
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
     for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
-        assert!(covers(&confirmed(&cluster, 0, path).await, old), "{path} after the rebuild");
+        check_answer(&cluster, 0, path, old).await;
     }
 }
 
