@@ -10,3 +10,6 @@ So one node that was down also turned a tie among four members into the shorter 
 **Not taken.** Leaving a removed node out only once it is in no group: a group with no leader cannot say so, which would give the node its say back during each election.
 
 **Tests.** `removed_nodes_that_still_run_have_no_say_in_the_retention` and `a_node_that_is_down_does_not_turn_a_tie_into_a_shorter_retention`.
+
+**Afterwards.** A tester of this fix found that a member lost its say once its replicas had been rebuilt elsewhere, so the tie of four still ended with one death. It now keeps it until it is removed or abandoned, and many lost
+members can so keep a retention from being shortened. Test: `a_lost_member_keeps_its_say_until_an_operator_gives_it_up`.

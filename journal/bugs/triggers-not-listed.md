@@ -19,5 +19,10 @@ It costs pack format 6, about 11 bytes a trace, and a revision for a late trigge
 The tests are `a_revision_counts_each_trigger_that_it_has_no_room_to_list_once`, `counting_triggers_does_not_use_up_a_traces_revisions`, `triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted`
 and `a_read_counts_the_triggers_and_says_when_there_may_be_more`. They replace two known issues' tests, which asked for longer lists.
 
+Testers of the count found two faults. A trace from before it was called exact unless it listed 32, though older agents merged triggers unlisted. It now always says that there may be more, which the tests of stored packs check.
+
+**Still open** is the second. A release settles every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, are then only in the coordinator's memory, and one that was killed left 700 of 1,200 counted.
+A fix needs a release that says what the revision has counted, and a pending trigger that the ledger has already settled. It was not tried. The test is `known_issue_a_trigger_is_offered_until_a_revision_has_counted_it`.
+
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

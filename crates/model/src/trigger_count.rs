@@ -25,10 +25,8 @@ impl Default for TriggerCount {
 }
 
 impl TriggerCount {
-    /// For a revision that was stored with only its list.
-    pub fn of_list(listed: &[TriggerNote]) -> Self {
-        if listed.len() < TriggerNote::MOST_LISTED { Self::default() } else { Self::AtLeast(0) }
-    }
+    /// For a revision that was stored with only its list, which may have left some out.
+    pub const UNCOUNTED: Self = Self::AtLeast(0);
 
     /// Notes that the trigger stands for at least so many, and says whether that changed anything.
     pub fn add(&mut self, TriggerId { host, epoch, sequence }: TriggerId, count: u32) -> bool {

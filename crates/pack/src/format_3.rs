@@ -72,11 +72,10 @@ impl From<Evidence> for crate::Evidence {
             backtrail_model::TriggerNote { host, class, unix_us, cause }
         };
         let Headline { service, operation, start_unix_ns, duration_ns, spans, hosts } = headline;
-        let triggers: Vec<_> = triggers.into_iter().map(trigger).collect();
         Self {
             gaps: gaps.into_iter().map(gap).collect(),
-            trigger_count: backtrail_model::TriggerCount::of_list(&triggers),
-            triggers,
+            triggers: triggers.into_iter().map(trigger).collect(),
+            trigger_count: backtrail_model::TriggerCount::UNCOUNTED,
             headline: backtrail_model::Headline {
                 service,
                 operation,

@@ -23,7 +23,7 @@ impl<H: Into<Headline>> From<Evidence<H>> for crate::Evidence {
     fn from(
         Evidence { gaps, triggers, headline, as_of_unix_us, watched_until_unix_us, skeleton }: Evidence<H>,
     ) -> Self {
-        let (trigger_count, headline) = (TriggerCount::of_list(&triggers), headline.into());
+        let (trigger_count, headline) = (TriggerCount::UNCOUNTED, headline.into());
         Self { gaps, triggers, trigger_count, headline, as_of_unix_us, watched_until_unix_us, skeleton }
     }
 }

@@ -285,6 +285,7 @@ fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     let location = Directory::verify(fifth[0]).unwrap().entries[0].location;
     let evidence = Content::read(location.block.of(fifth[0]).unwrap(), location.slot).unwrap().evidence.unwrap();
     assert_eq!((evidence.headline.clock_ahead_ns, evidence.gaps), (-7, seal(1, Vec::new()).gaps));
+    assert!(!evidence.trigger_count.is_exact());
 }
 
 #[test]
@@ -292,7 +293,8 @@ fn a_released_packs_evidence_opens_whole_and_has_its_triggers_cause() {
     let pack = include_bytes!("stored/0.3.0-evidence.pack");
     let location = Directory::verify(pack).unwrap().entries[0].location;
     let evidence = Content::read(location.block.of(pack).unwrap(), 0).unwrap().evidence.unwrap();
-    let Evidence { gaps, triggers, headline, skeleton, .. } = &evidence;
+    let Evidence { gaps, triggers, trigger_count, headline, skeleton, .. } = &evidence;
+    assert_eq!((trigger_count.total(triggers), trigger_count.is_exact()), (triggers.len() as u64, false));
     let gap = Gap {
         host: Some("host-7".into()),
         reason: GapReason::Unverified,

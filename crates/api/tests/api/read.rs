@@ -239,12 +239,12 @@ async fn clients_that_stop_reading_a_large_trace_keep_nobody_from_it() {
 async fn a_read_counts_the_triggers_and_says_when_there_may_be_more() {
     use backtrail_model::TriggerCount;
     let node = Node::start().await;
-    let cases = [(31, None, 31, false), (32, None, 32, true), (32, Some(40), 40, false), (8, Some(32), 32, false)];
+    let cases = [(8, None, 8, true), (32, Some(40), 40, false), (8, Some(32), 32, false)];
     for ((listed, fired, count, may_have_more), trace) in cases.into_iter().zip(1..) {
         let mut seal = seal(trace, 0, vec![named("host-0", &[(1, "a")])]);
         seal.triggers = vec![seal.triggers[0].clone(); listed];
         let exact = |fired| TriggerCount::Exact(vec![([0; 8], fired)]);
-        seal.trigger_count = fired.map_or(TriggerCount::of_list(&seal.triggers), exact);
+        seal.trigger_count = fired.map_or(TriggerCount::UNCOUNTED, exact);
         node.put(&[seal]);
         let read = node.ok(&format!("/api/v1/traces/{trace}")).await;
         assert_eq!((&read["trigger_count"], &read["may_have_more_triggers"]), (&count.into(), &may_have_more.into()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use crate::agreement::Opinion;
-use crate::layout::{Layout, Standing};
+use crate::layout::Layout;
 
 /// For a cluster that was never told a retention.
 const DEFAULT: Duration = Duration::from_secs(72 * 3600);
@@ -35,12 +35,22 @@ impl Context {
 /// answer, so a node that is down could otherwise shorten it.
 pub fn least_retention(layout: &Layout, opinions: &BTreeMap<String, Opinion>, median: Duration) -> Option<Duration> {
     let recorded = Some(layout.retention.unwrap_or(DEFAULT)).filter(|recorded| *recorded > median)?;
-    let has_say = |(node, standing): &(&String, &Standing)| match standing {
-        Standing::Active => true,
-        Standing::Lost => layout.is_placed(node) && !layout.is_abandoned(node),
-        Standing::Leaving => false,
-    };
-    let voters = || layout.members.iter().filter(has_say);
-    let for_less = voters().filter(|(node, _)| opinions.get(*node).is_some_and(|it| it.retention <= median));
+    let voters = || layout.members.keys().filter(|node| !layout.is_leaving(node) && !layout.is_abandoned(node));
+    let for_less = voters().filter(|node| opinions.get(*node).is_some_and(|it| it.retention <= median));
     (2 * for_less.count() <= voters().count()).then_some(recorded)
+}
+
+#[test]
+fn a_lost_member_keeps_its_say_until_an_operator_gives_it_up() {
+    let (nodes, short) = (["a", "b", "c", "d"].map(String::from), Duration::from_secs(20));
+    let mut layout = Layout::founding(&nodes[..3], 1);
+    layout.members.insert("d".into(), crate::layout::Standing::Lost);
+    let opinion = |retention| Opinion { earliest_us: 0, latest_us: 0, retention };
+    let opinions = nodes.into_iter().zip([short, short, DEFAULT].map(opinion)).collect();
+    assert_eq!(least_retention(&layout, &opinions, short), Some(DEFAULT));
+    for give_up in [Layout::remove, Layout::abandon] {
+        let mut layout = layout.clone();
+        give_up(&mut layout, "d");
+        assert_eq!(least_retention(&layout, &opinions, short), None);
+    }
 }

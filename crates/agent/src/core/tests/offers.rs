@@ -355,6 +355,20 @@ fn triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted() {
     assert_eq!(triggers_offered_beside(50, 32), (8, 32));
 }
 
+/// The coordinator may stop before the revision that would count them.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: uncounted triggers are offered only once")]
+fn known_issue_a_trigger_is_offered_until_a_revision_has_counted_it() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    (0..40).for_each(|_| rig.fire(1, Class::Error));
+    rig.offers();
+    rig.store(1, Class::Error, None);
+    let has_repeats = |(_, offer): &(_, Offer)| matches!(offer.reason, OfferReason::Fired { repeats: 8, .. });
+    assert!(rig.offers().iter().any(has_repeats));
+    rig.wait(2_100);
+    assert!(rig.offers().iter().any(has_repeats), "KNOWN ISSUE: uncounted triggers are offered only once");
+}
+
 #[test]
 fn a_trigger_that_fires_just_before_its_traces_release_is_still_offered() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
