@@ -12,4 +12,4 @@ A first draft marked on any replica whose leader was a sole voter. A learner can
 **Tests.** `a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes` and `a_lone_node_that_crashes_at_once_does_not_take_an_acknowledged_record_for_a_torn_one`.
 The known issue's test deleted the mark to stand for an old one, which a synced mark cannot be. It now copies the folder at the instant of the acknowledgement.
 
-**Cost.** A second sync for each commit on a store of one node. If the mark's own file is lost as well, a damaged record in the last segment still ends the log.
+**Cost.** A second sync for each commit on a store of one node. If the mark's own file is lost as well, a damaged record in the last segment still ends the log (`known_issue_a_lone_node_that_has_lost_its_mark_keeps_what_follows_a_damaged_record`).

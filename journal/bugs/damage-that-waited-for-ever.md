@@ -17,3 +17,4 @@ A later tester of the store found both.
 | A sole survivor of an abandon with a damaged base stalled every shard, and its log advised deleting the only copy. | Abandoned nodes counted as others that could rebuild it. | It mends the base as a lone node does. | `a_sole_survivor_mends_a_damaged_base_as_a_lone_node_does` |
 
 The mark can be half a second old, or more after a loss of power, so a partner that lacks only the very last commits still passes. Comparing with the log's end would stall every pair whose leader died with a write under way.
+The test is `known_issue_one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark`.

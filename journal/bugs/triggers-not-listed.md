@@ -21,7 +21,7 @@ and `a_read_counts_the_triggers_and_says_when_there_may_be_more`. They replace t
 
 Testers of the count found two faults. A trace from before it was called exact unless it listed 32, though older agents merged triggers unlisted. It now always says that there may be more, which the tests of stored packs check.
 
-**Still open** is the second. A release settles every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, are then only in the coordinator's memory, and one that was killed left 700 of 1,200 counted.
+**Still open** is the second. A release settles every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, are then only in the coordinator's memory, and one that was killed left 34 of 200 counted.
 A fix needs a release that says what the revision has counted, and a pending trigger that the ledger has already settled. It was not tried. The test is `known_issue_a_trigger_is_offered_until_a_revision_has_counted_it`.
 
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that

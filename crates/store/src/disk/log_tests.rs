@@ -194,6 +194,17 @@ async fn a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes()
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: damage passes for a torn write")]
+async fn known_issue_a_lone_node_that_has_lost_its_mark_keeps_what_follows_a_damaged_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let entries = committed_log(dir.path(), &["a".into()]).await;
+    let last = entries.last().map(|entry| entry.log_id);
+    std::fs::remove_file(dir.path().join("committed")).unwrap();
+    zero(dir.path(), 3 * 4096..3 * 4096 + 512);
+    assert!(open_as_a(dir.path()).last() == last, "KNOWN ISSUE: damage passes for a torn write, and cuts the log");
+}
+
+#[tokio::test]
 async fn a_damaged_membership_is_made_again_from_the_table() {
     let dir = tempfile::tempdir().unwrap();
     let entries = committed_log(dir.path(), &["a".into()]).await;

@@ -164,13 +164,37 @@ fn fits(progress: Progress, log: &Log) -> bool {
     progress.next.checked_sub(1).is_none_or(is_in_log) && !has_returned
 }
 
-#[test]
-fn a_partner_stands_for_its_pair_only_if_it_is_known_to_have_what_was_committed() {
+#[cfg(test)]
+mod tests {
+    use super::*;
     use crate::raft::{founding_entry, log_id, membership_of};
-    let membership = membership_of(&founding_entry(log_id(1, 1, 0), &["a".into(), "b".into()])).unwrap();
-    let partner = Testimony { vote: None, last: Some(log_id(1, 1, 5)), membership };
-    let stands = |mark: Option<u64>| {
+
+    /// Of a partner whose log ends at 5.
+    fn stands(mark: Option<u64>) -> bool {
+        let membership = membership_of(&founding_entry(log_id(1, 1, 0), &["a".into(), "b".into()])).unwrap();
+        let partner = Testimony { vote: None, last: Some(log_id(1, 1, 5)), membership };
         stands_for_pair(&partner, ["a", "b"].map(node_id).into(), mark.map(|index| log_id(1, 1, index)))
-    };
-    assert_eq!([Some(4), Some(5), Some(6), None].map(stands), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_partner_stands_for_its_pair_only_if_it_is_known_to_have_what_was_committed() {
+        assert_eq!([Some(4), Some(5), Some(6), None].map(stands), [true, true, false, false]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "KNOWN ISSUE: the mark lags")]
+    async fn known_issue_one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark() {
+        let dir = tempfile::tempdir().unwrap();
+        let limits = Limits { bytes: u64::MAX, age: Duration::MAX };
+        let log = Log::open(dir.path(), limits, std::fs::File::open(dir.path()).unwrap().into()).unwrap();
+        let entry = |index| founding_entry(log_id(1, 1, index), &["a".into(), "b".into()]);
+        log.append((0..=6).map(entry).collect(), || {});
+        log.set_committed(Some(log_id(1, 1, 4)));
+        log.close().await;
+        // The node dies just as the last entry commits.
+        log.set_committed(log.last());
+        let mark = Log::mark(dir.path()).unwrap().index();
+        assert_eq!(mark, Some(4));
+        assert!(!stands(mark), "KNOWN ISSUE: the mark lags, so a partner that lacks the last commits passes");
+    }
 }
