@@ -266,7 +266,7 @@ fn digest(pack: &[u8]) -> (usize, u64) {
     (bytes.len(), xxh3_64(&bytes))
 }
 
-/// Each file is named for the release that wrote it. Those of 0.2.0 and 0.3.0 have the same seals.
+/// Each file is named for the release that wrote it, or for its format if none did. Those of 0.2.0 and 0.3.0 have the same seals.
 #[test]
 fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     assert_eq!(digest(include_bytes!("stored/0.1.0.pack")), (7904, 0xfb97528a399429cf));
@@ -280,12 +280,19 @@ fn released_packs_open_whole_and_their_terms_hash_as_they_did() {
     assert_eq!(later.map(digest), [(19992, 0xc86a057400c10f2a); 4]);
     let fourth: [&[u8]; 2] = [include_bytes!("stored/0.4.0-lz4.pack"), include_bytes!("stored/0.4.0-zstd.pack")];
     assert_eq!(fourth.map(|pack| (pack[3], digest(pack))), [(4, (54241, 0xc8773242a46b57ca)); 2]);
-    let fifth: [&[u8]; 2] = [include_bytes!("stored/0.5.0-lz4.pack"), include_bytes!("stored/0.5.0-zstd.pack")];
+    let fifth: [&[u8]; 2] = [include_bytes!("stored/format-5-lz4.pack"), include_bytes!("stored/format-5-zstd.pack")];
     assert_eq!(fifth.map(|pack| (pack[3], digest(pack))), [(5, (45723, 0xe8b80b9971e58995)); 2]);
     let location = Directory::verify(fifth[0]).unwrap().entries[0].location;
     let evidence = Content::read(location.block.of(fifth[0]).unwrap(), location.slot).unwrap().evidence.unwrap();
     assert_eq!((evidence.headline.clock_ahead_ns, evidence.gaps), (-7, seal(1, Vec::new()).gaps));
     assert!(!evidence.trigger_count.is_exact());
+    for pack in [&include_bytes!("stored/0.5.0-lz4.pack")[..], include_bytes!("stored/0.5.0-zstd.pack")] {
+        assert_eq!((pack[3], digest(pack)), (6, (34329, 0x9def2ba6c0e3047c)));
+        let location = Directory::verify(pack).unwrap().entries[0].location;
+        let evidence = Content::read(location.block.of(pack).unwrap(), location.slot).unwrap().evidence.unwrap();
+        let Seal { gaps, trigger_count, headline, .. } = seal(1, Vec::new());
+        assert_eq!((evidence.gaps, evidence.trigger_count, evidence.headline), (gaps, trigger_count, headline));
+    }
 }
 
 #[test]
