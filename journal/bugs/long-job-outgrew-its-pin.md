@@ -14,7 +14,7 @@ counts in the stored records that the host has shed. Spans from an evicting host
 names the last stored part by its time and its first record. A place no longer depends on the rules, and a stream with nothing to repeat begins with an empty repeat. Tests:
 `a_job_that_has_outgrown_its_pin_tells_stored_records_from_new_ones_after_a_restart`, the one after it, and `a_running_visit_that_has_shed_all_its_stored_spans_is_counted_right`.
 
-A tester of that fix found that a restart forgot the job itself, since open visits are rebuilt from Begins, and its Begin had been shed. Its death then fired nothing. The journal now keeps four running visits of pins that shed:
+A tester of that fix found that a restart forgot the job itself, since open visits are rebuilt from Begins, and its Begin had been shed. Its death then fired nothing. The journal now [keeps long visits](long-visits-were-forgotten.md):
 `a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_dies`.
 
 **What is left.** A host that misses a release does not know how far it is stored: `known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release`.

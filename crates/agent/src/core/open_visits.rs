@@ -130,7 +130,7 @@ impl Agent {
     pub(super) fn sweep_visits(&mut self) {
         let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
         let (mut due, mut ended, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
-        let (key, pins) = (self.settings.key, &self.pins);
+        let (key, pins, mut long) = (self.settings.key, &self.pins, Vec::new());
         self.visits.retain(|trace, visit| {
             let age_ms = now_ms.saturating_sub(visit.since_ms);
             let is_exported = visit.process.is_none() && visit.state == State::Running;
@@ -150,9 +150,10 @@ impl Agent {
             };
             if is_awaited || visit.state == State::Ended {
                 ended.extend((!is_awaited).then_some(trace));
+                long.extend((visit.process.is_some() && age_ms >= half_ms).then_some((trace, *visit)));
                 return is_awaited;
             }
-            given_up.push(trace);
+            given_up.push((trace, visit.id));
             if visit.doubted_ms.is_some() {
                 (self.totals.given_up_ms, self.changes.any) = (now_ms, true);
             }
@@ -160,6 +161,11 @@ impl Agent {
             // Its trace is stored or soon will be, and is owed the end that a death would bring.
             pins.get(key.hash(trace)).is_some() || is_hung || visit.is_rewound
         });
+        given_up.iter().for_each(|&visit| self.visits.long.remove(visit));
+        for (trace, visit) in long {
+            self.visits.long.keep(trace, visit, self.pins.get(key.hash(trace)).is_some());
+        }
+        self.changes.any |= !self.visits.long.unsaved.is_empty();
         for (trace, visit, survey) in self.survey(&due).into_iter().chain(self.untracked_hangs(half_ms)) {
             let is_exported = visit.process.is_none();
             // An exporter may send a Begin again. If that is older than the pool, its End may have gone to the last one.
@@ -177,7 +183,7 @@ impl Agent {
             }
         }
         ended.into_iter().for_each(|trace| self.pins.touch(key.hash(trace)));
-        given_up.into_iter().for_each(|trace| self.give_up_on_end(trace));
+        given_up.into_iter().for_each(|(trace, _)| self.give_up_on_end(trace));
     }
 
     fn fire_for_visit(&mut self, trace: TraceId, class: Class, (rule, error): (&str, &str), survey: Survey) {

@@ -16,8 +16,6 @@ use crate::pool::log::Keeper;
 
 /// Timers are rounded up to this, so that a storm's pins share wake-ups.
 const TICK_MS: u64 = 50;
-/// A pin sheds only once it has most of the pool, so few do at once.
-pub const MOST_SHEDDING: usize = 4;
 
 /// The greatest is given up first. Every host gives up the same traces first, so that fewer are refused in all.
 type Victim = (Reverse<Rank>, u16, u64);
@@ -34,8 +32,6 @@ pub struct Pins {
     /// Pins to review, and pins whose journal entry is out of date.
     pub touched: Vec<u64>,
     pub unsaved: Vec<u64>,
-    /// Some of the pins that have lost records since they were made.
-    pub shedding: Vec<TraceId>,
     /// Taken out of the table for want of room, and yet to be refused.
     #[allow(clippy::vec_box)]
     pub given_up: Vec<Box<Pin>>,
@@ -56,7 +52,6 @@ impl Pins {
             all: new_map(key),
             touched: Vec::new(),
             unsaved: Vec::new(),
-            shedding: Vec::new(),
             given_up: Vec::new(),
             timers: BinaryHeap::new(),
             victims: None,
@@ -190,8 +185,6 @@ impl Pins {
     }
 
     pub fn mark_evicted(&mut self, hash: u64) {
-        let has_room = |trace: &TraceId| self.shedding.len() < MOST_SHEDDING && !self.shedding.contains(trace);
-        self.shedding.extend(self.all.get(&hash).map(|pin| pin.trace).filter(has_room));
         if self.get_mut(hash).is_some_and(|pin| !std::mem::replace(&mut pin.evicted, true)) {
             self.changed(hash);
         }

@@ -8,8 +8,8 @@ use backtrail_model::{Epoch, Ledger, Rank, RefusedTriggers, Source, TraceId, Tri
 use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
+use super::long_visits::Key;
 use super::pin::{Pending, Pin};
-use super::pins::MOST_SHEDDING;
 use super::steps::Steps;
 use super::visits::Visit;
 use super::{Agent, new_map};
@@ -42,8 +42,6 @@ pub struct Totals {
     /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
     pub steps: Box<Steps>,
-    /// Running visits of pins that have shed records. The pool may lack their Begins, or other visits' Ends.
-    pub long_visits: Vec<(TraceId, Visit)>,
 }
 
 impl Totals {
@@ -100,6 +98,11 @@ enum Entry<'a> {
         #[serde(borrow)]
         bytes: Option<&'a serde_bytes::Bytes>,
     },
+    /// A long visit, or that it is no longer running.
+    Visit {
+        key: Key,
+        visit: Option<Visit>,
+    },
 }
 
 impl Agent {
@@ -115,13 +118,14 @@ impl Agent {
         if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
             return;
         }
-        self.note_long_visits();
         let mut out = std::mem::take(&mut self.changes.encoded);
         let transaction = self.pool.log.end_transaction(&mut self.pool.memory);
         self.changes.committed = transaction;
         let totals = Entry::Totals { transaction, totals: Cow::Borrowed(&self.totals) };
         self.sources.unsaved.iter().for_each(|&number| append(&self.source_entry(number), &mut out));
         self.sources.unsaved.clear();
+        self.visits.long.unsaved.iter().for_each(|&key| append(&self.visit_entry(key), &mut out));
+        self.visits.long.unsaved.clear();
         templates.into_iter().for_each(|number| append(&self.template_entry(number), &mut out));
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
@@ -141,6 +145,7 @@ impl Agent {
             out.clear();
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
             self.templates.numbers().for_each(|number| append(&self.template_entry(number), &mut out));
+            self.visits.long.all.keys().for_each(|&key| append(&self.visit_entry(key), &mut out));
             self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
             append(&totals, &mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
@@ -154,10 +159,8 @@ impl Agent {
         self.changes.encoded = out;
     }
 
-    fn note_long_visits(&mut self) {
-        self.pins.shedding.retain(|&trace| self.visits.is_running(trace));
-        let of_trace = |&trace| self.visits.running_in(trace, MOST_SHEDDING).map(move |visit| (trace, visit));
-        self.totals.long_visits = self.pins.shedding.iter().flat_map(of_trace).take(MOST_SHEDDING).collect();
+    fn visit_entry(&self, key: Key) -> Entry<'_> {
+        Entry::Visit { key, visit: self.visits.long.all.get(&key).copied() }
     }
 
     fn source_entry(&self, number: u32) -> Entry<'_> {
@@ -198,6 +201,8 @@ impl Agent {
                     self.templates.restore(number, bytes.map(AsRef::as_ref)).map_err(|_| Unusable::Corrupt)?;
                 }
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
+                Entry::Visit { key, visit: Some(visit) } => drop(self.visits.long.all.insert(key, visit)),
+                Entry::Visit { key, visit: None } => drop(self.visits.long.all.remove(&key)),
             }
         }
         self.changes.committed = committed;
@@ -217,10 +222,11 @@ impl Agent {
             }
             !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
         })?;
-        let long_visits = &self.totals.long_visits;
-        long_visits.iter().for_each(|&(trace, visit)| self.visits.restore(trace, visit));
-        self.pins.shedding.extend(long_visits.iter().map(|&(trace, _)| trace));
-        self.pins.shedding.dedup();
+        let is_past = |visit: &Visit| visit.since_ms.max(visit.doubted_ms.unwrap_or(0)) <= now.ms;
+        if !(self.visits.long.is_within_budget() && self.visits.long.all.values().all(is_past)) {
+            return Err(Unusable::Corrupt);
+        }
+        self.visits.restore_long();
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }
@@ -230,8 +236,7 @@ impl Agent {
         self.visits.excuse_given_up(self.totals.given_up_ms, self.settings.horizon_ms);
         self.visits.disarm(now.ms, |trace, visit| {
             let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
-            let is_saved = long_visits.iter().any(|(its_trace, saved)| (*its_trace, saved.id) == (trace, visit.id));
-            !is_saved && (may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace)))
+            may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
         for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);

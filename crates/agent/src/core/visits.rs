@@ -8,6 +8,7 @@ use backtrail_model::work::step;
 use backtrail_model::{ClusterKey, TraceId};
 use serde::{Deserialize, Serialize};
 
+use super::long_visits::LongVisits;
 use super::{Map, new_map};
 use crate::pool::log::LONGEST_OPEN_MS;
 
@@ -23,7 +24,7 @@ pub enum State {
     GivenUp,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Visit {
     pub id: u64,
     pub process: Option<u64>,
@@ -116,10 +117,11 @@ pub struct Visits {
     pub unexamined_ms: Option<(u64, u64)>,
     /// When an End last found no room. Its Begin may be still to come.
     end_dropped_ms: Option<u64>,
+    pub long: LongVisits,
 }
 
 impl Visits {
-    pub fn new(key: ClusterKey, limit: usize) -> Self {
+    pub fn new(key: ClusterKey, limit: usize, journal_budget: usize) -> Self {
         Self {
             by_trace: new_map(key),
             len: 0,
@@ -128,6 +130,7 @@ impl Visits {
             untracked_since_ms: new_map(key),
             unexamined_ms: None,
             end_dropped_ms: None,
+            long: LongVisits::new(key, journal_budget),
         }
     }
 
@@ -141,6 +144,7 @@ impl Visits {
     /// Returns whether the visit had been given up.
     pub fn end(&mut self, header: &Header, now_ms: u64) -> bool {
         let visit = Visit { flags: 0, state: State::Ended, ..Visit::running(header, None, now_ms) };
+        self.long.remove((header.trace, header.visit));
         self.pair(header.trace, visit) == Some(State::GivenUp)
     }
 
@@ -195,17 +199,13 @@ impl Visits {
         Self::remove(self.by_trace.entry(trace), id, &mut self.len);
     }
 
-    /// The trace's first `most` visits, if they are running.
-    pub fn running_in(&self, trace: TraceId, most: usize) -> impl Iterator<Item = Visit> {
-        let visits = self.by_trace.get(&trace).into_iter().flat_map(|it| it.first.iter().chain(it.others.values()));
-        visits.take(most).filter(|visit| visit.state == State::Running).copied()
-    }
-
-    /// Puts back a visit from the journal, in the place of what the pool shows of it.
-    pub fn restore(&mut self, trace: TraceId, visit: Visit) {
-        self.forget(trace, visit.id);
-        self.by_trace.entry(trace).or_default().insert(visit);
-        self.len += 1;
+    /// Puts the journal's visits in the place of what the pool shows of them.
+    pub fn restore_long(&mut self) {
+        for (&(trace, id), &visit) in &self.long.all {
+            Self::remove(self.by_trace.entry(trace), id, &mut self.len);
+            self.by_trace.entry(trace).or_default().insert(Visit { id, state: State::Running, ..visit });
+            self.len += 1;
+        }
     }
 
     /// Whether the table has the visit, and fires for it.
@@ -245,10 +245,12 @@ impl Visits {
         self.doubt(now_ms, |visit| visit.process == process);
     }
 
-    /// The chosen visits may have ended long ago: nothing fires for them, and they are soon forgotten.
+    /// The chosen visits may have ended long ago, unless the journal has them: nothing fires for them, and they are soon forgotten.
     pub fn disarm(&mut self, now_ms: u64, chosen: impl Fn(TraceId, &Visit) -> bool) {
-        for (_, visit) in self.iter_mut().filter(|(trace, visit)| chosen(*trace, visit)) {
-            (visit.flags, visit.doubted_ms) = (0, Some(now_ms));
+        for (&trace, visits) in &mut self.by_trace {
+            let is_chosen =
+                |visit: &&mut Visit| chosen(trace, visit) && !self.long.all.contains_key(&(trace, visit.id));
+            visits.iter_mut().filter(is_chosen).for_each(|visit| (visit.flags, visit.doubted_ms) = (0, Some(now_ms)));
         }
     }
 

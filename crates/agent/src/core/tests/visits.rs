@@ -396,6 +396,7 @@ fn a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_d
         rig.fire(1, Class::Slow);
         (0..100).for_each(|burst| rig.record(&Vec::from_iter((0..200).map(|it| span(1, 200 * burst + it, 468)))));
         rig.store(1, Class::Slow, None);
+        rig.wait(2_000);
         rig = rig.restart().restart();
         rig.wait(2 * HORIZON_MS);
         assert!(rig.agent.visits.is_running(id(1)));
@@ -406,4 +407,34 @@ fn a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_d
         rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
         assert_eq!(rig.counts(Class::Error).fired, u64::from(!ends));
     }
+}
+
+/// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart.
+fn crashes_of_evicted_visits(count: u64) -> u64 {
+    let mut rig = Rig::new(8 * MIN_POOL_BYTES);
+    rig.record(&Vec::from_iter((1..=count).map(|trace| begin(trace, 1, flag::AUTOMATIC))));
+    rig.wait(HORIZON_MS);
+    rig.fill(4 << 20);
+    rig.record(&[end(1, 1)]);
+    rig = rig.restart();
+    rig.wait(2 * HORIZON_MS);
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    rig.counts(Class::Error).fired
+}
+
+#[test]
+fn a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted() {
+    assert_eq!(crashes_of_evicted_visits(10), 9);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a restart forgets")]
+fn known_issue_a_restart_remembers_any_number_of_visits_whose_begins_were_evicted() {
+    assert_eq!(
+        crashes_of_evicted_visits(100),
+        99,
+        "KNOWN ISSUE: a restart forgets long visits past the journal's room"
+    );
 }
