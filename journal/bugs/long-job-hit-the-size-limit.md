@@ -11,6 +11,6 @@ has that many of their visit. A change of redaction ends the marks.
 
 Skipping by the stored count alone needs nothing from the agent, but is wrong once a host has evicted a stored start: it would skip new spans.
 
-**Tests.** `the_stored_start_of_a_running_visit_is_called_a_repeat_until_the_rules_change`, `a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks`.
+**Tests.** `the_stored_start_of_a_running_visit_is_called_a_repeat`, `a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks`.
 
 **What is left.** The repeats still cross the link. A restart of the agent costs one whole copy.

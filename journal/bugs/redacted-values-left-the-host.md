@@ -38,7 +38,7 @@ and a span with a hidden path has none in its name but its route: `a_hidden_path
 That tester's hand-made spans also leaked a value in capitals and with escapes. Both sides are now compared without those: `a_hidden_value_does_not_leave_in_another_spelling`. A value that is cut short, hashed or otherwise encoded cannot be told.
 
 **Unfinished visits.** A visit that is running or has crashed has a name and no attributes. Making an alias of every such name would hide the operation of every crash and hang. So the agent learns which names
-ended with nothing hidden in them, and only those leave. With redaction on it decodes each visit's top span for that. An operation that has not yet ended once under this agent, or that is renamed before it ends, is an alias in a crash or a hang.
+ended with nothing hidden in them, and only those leave. With redaction on it decodes each visit's top span for that, which about doubled an agent's CPU in one short run of unflagged Rust traffic. An operation that has not yet ended once under this agent, or that is renamed before it ends, is an alias in a crash or a hang.
 Tests: `a_redacted_value_does_not_leave_in_the_name_of_an_unfinished_span`, `an_unfinished_visit_keeps_a_name_that_a_finished_one_has_shown_to_be_plain`.
 
 **Other spans.** A pin now reads its records for their hidden values before it sends them, and keeps the hashes. With redaction on, a flagged trace's newest 512 KiB are decoded twice. A set for the whole host was ruled out, since it would

@@ -404,3 +404,19 @@ fn a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted
     let counts = rig.counts(Class::Error);
     assert_eq!((counts.fired, counts.refused_total(), counts.pending()), (2, 1, 0), "no refusal goes uncounted");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a restored trigger")]
+fn known_issue_a_restored_trigger_that_was_never_reported_is_counted() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.sent.clear();
+    rig.agent.ingest(rig.now, &Batch { triggers: &[fired(1, Class::Error)], ..Batch::new(PROCESS) });
+    rig.agent.renew(Renewal::Copy, Epoch(5), rig.now);
+    rig = rig.restart();
+    rig.store(1, Class::Error, None);
+    assert_eq!(
+        rig.counts(Class::Error).merged,
+        1,
+        "KNOWN ISSUE: a restored trigger is left to an epoch that never told of it"
+    );
+}
