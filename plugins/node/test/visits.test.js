@@ -480,6 +480,31 @@ test("a gRPC stream whose pipeline breaks since its client has left has not fail
   assert.deepEqual([outlines().at(-1).at(-1), spooled().flatMap((span) => span.status?.code ?? [])], ["end 1", [0]]);
 });
 
+knownIssue("a_grpc_loop_that_ends_since_its_client_has_left_has_not_failed", "its abort comes first", async (_, issue) => {
+  const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
+  const [own, method] = [new grpc.Server(), { path: "/S/echo", requestStream: true, responseStream: true }];
+  let stopped;
+  const echo = async (call) => {
+    try {
+      for await (const message of call) call.write(message);
+      call.end();
+    } catch (error) {
+      call.emit("error", error);
+    }
+    setImmediate(stopped);
+  };
+  own.addService({ echo: { ...method, requestDeserialize: same, responseSerialize: same } }, { echo });
+  const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
+  const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
+  const request = session.request({ ":method": "POST", ":path": method.path, "content-type": "application/grpc", te: "trailers" });
+  request.once("data", () => request.close(require("node:http2").constants.NGHTTP2_CANCEL)).write(Buffer.alloc(5));
+  await new Promise((resolve) => (stopped = resolve));
+  session.destroy();
+  own.forceShutdown();
+  assert.equal(outlines().at(-1).at(-1), "end 1");
+  if (spooled().some((span) => span.status?.code === 2)) throw issue;
+});
+
 test("a gRPC stream is marked once it has sent a message", async () => {
   const isMarked = () => exporter.getFinishedSpans().some((span) => span.name === "http send");
   const handler = async (call) => {
