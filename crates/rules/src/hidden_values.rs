@@ -56,3 +56,13 @@ impl HiddenValues {
         found
     }
 }
+
+#[test]
+fn a_value_that_follows_an_escape_is_a_word_of_its_own() {
+    let mut values = HiddenValues::default();
+    ["4111222233334444", "adalovelace"].iter().for_each(|value| values.insert(value.as_bytes()));
+    for text in ["q=card%204111222233334444", "next=%2Fusers%2Fadalovelace", r"user\nadalovelace"] {
+        assert!(!values.repeated_in(text.as_bytes()).is_empty(), "{text}");
+    }
+    assert!(values.repeated_in(b"204111222233334444 Fadalovelace").is_empty());
+}

@@ -126,14 +126,20 @@ fn without<'a>(
     out.into()
 }
 
-/// Whether this place is neither inside a number nor inside a word, where a capital begins a new one.
+/// Whether this place is neither inside a number nor inside a word, where a capital begins a new one. The last
+/// character of an escape is part of neither.
 pub fn is_boundary(name: &[u8], place: usize) -> bool {
     let Some((before, after)) = place.checked_sub(1).and_then(|last| name.get(last).zip(name.get(place))) else {
         return true;
     };
     let is_in_word = before.is_ascii_alphabetic() && after.is_ascii_lowercase()
         || before.is_ascii_uppercase() && after.is_ascii_uppercase();
-    !(is_in_word || before.is_ascii_digit() && after.is_ascii_digit())
+    let follows_escape = match name[..place] {
+        [.., b'\\', b'n' | b'r' | b't'] => true,
+        [.., b'%', high, low] => high.is_ascii_hexdigit() && low.is_ascii_hexdigit(),
+        _ => false,
+    };
+    follows_escape || !(is_in_word || before.is_ascii_digit() && after.is_ascii_digit())
 }
 
 #[test]
