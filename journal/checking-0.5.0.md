@@ -24,8 +24,9 @@ Testers who wrote none of the fixes recorded what clients sent and got back, and
 | e9bf414 | 10,480, beside 340,000 failures in storms | 158, and 144 killed applications | No false `complete`, lost revision or foreign span |
 | e9bf414, two overloads | 160,000 | 28 | An exact ledger, and no refused error |
 | up to b061a3c | 10,598 | 168 | No false `complete`, lost revision, duplicate or foreign span. 22 traces missed their 10 s while faults overlapped. |
+| 9430bba | 3,670 | 63, among them most hosts paused at once | No false `complete`, unnamed host, lost revision or duplicate. 35 gaps [stayed `unreachable`](bugs/unreachable-after-a-leave-and-return.md), and 185 stayed `unanswered`, of which two were read. |
 
-The machine's load average was between 100 and 1,200 throughout, so these say little about the 2 s and the 10 s.
+The machine's load average was between 100 and 1,200 in all but the last, so these say little about the 2 s and the 10 s.
 
 ## What this taught
 
