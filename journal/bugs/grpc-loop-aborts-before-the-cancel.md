@@ -1,14 +1,18 @@
-# A Node gRPC handler that reads with `for await` fires an error when its client cancels (open)
+# A Node gRPC handler that reads with `for await` fired an error when its client cancelled
 
 **Found by** a tester of the plug-ins' fixes. It is older than those.
 
 **How it showed.** A handler of a two-way stream loops over its call with `for await`. Its client cancels, and the trace is stored as `error`, with "The operation was aborted".
 
-**Cause.** Node's HTTP/2 ends the request's side of the stream before it reports the reset. The loop then ends, and destroys the call with an `AbortError`, which the stock instrumentation records as a failure.
+**Cause.** Node's HTTP/2 client ends its side of a stream before it resets it. The loop then ends, and destroys the call with an `AbortError`, which the stock instrumentation records as a failure.
 At that moment the call's `cancelled` is still false.
 
-**Wrong guess.** The error was thought to fall between the cancel and the tick on which the plug-in ends the span, so that checking `cancelled` would do.
+**Wrong guesses.** The error was thought to fall between the cancel and the tick on which the plug-in ends the span, so that checking `cancelled` would do.
+Then the case was given up, since passing over every such `AbortError` would hide a real failure: a client that has only finished sending never gets its status.
+The reset code that tells the two apart was thought to be out of reach, but the plug-in already walks down to the call that holds the stream.
 
-**Not built.** Passing over every such `AbortError` would hide the same error where the client only finished sending and still waits. Telling the two apart takes the HTTP/2 stream's reset code, which grpc-js keeps to itself.
+**Fix.** At such an abort the plug-in ends the span as cancelled. If the stream has not been reset 250 ms later, it fails the request as it does any that fails late.
 
-**Test.** `known_issue_a_grpc_loop_that_ends_since_its_client_has_left_has_not_failed`.
+**Tests.** "a gRPC loop that ends since its client has left has not failed" failed without the fix. "a gRPC loop that aborts its call while its client still waits has failed" guards the other side.
+
+**Cost.** That real failure fires 250 ms later.

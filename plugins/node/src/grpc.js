@@ -13,13 +13,15 @@ const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
 const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
 // A handler whose client has left gets this long to answer, and is then taken to have stopped.
 const ANSWER_WAIT_MS = 5000;
+// Node's client ends its side of a stream just before it resets it. The reset gets this long to follow.
+const RESET_WAIT_MS = 250;
 // What a pipeline or a write gives for a call that its client has closed.
 const CLOSED_STREAM = /^ERR_STREAM_(PREMATURE_CLOSE|DESTROYED|UNABLE_TO_PIPE)$/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
 
-/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport}} Transport The call beneath a handler's, or an interceptor's. */
+/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number}}} Transport The call beneath a handler's, or an interceptor's. */
 /** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport}} Call */
 /** @typedef {(...answer: unknown[]) => unknown} Answer */
 
@@ -29,14 +31,20 @@ const leftUnanswered = new WeakSet();
  * @property {(span: Span, code: number, type: string) => void} onLateFailure For a span that has ended.
  */
 
+/** @type {(call: Call) => Transport | undefined} The one beneath all interceptors. */
+function baseOf(call) {
+  let base = call.call;
+  while (base?.nextCall) base = base.nextCall;
+  return base;
+}
+
 /**
  * The server answers INTERNAL by itself when it cannot encode a response.
  * @param {Call} call
  * @param {() => void} onInternal
  */
 function watchEncoding(call, onInternal) {
-  let base = call.call;
-  while (base?.nextCall) base = base.nextCall;
+  const base = baseOf(call);
   const stockSend = base?.sendStatus;
   if (!base || !stockSend) return;
   base.sendStatus = function (status) {
@@ -103,6 +111,15 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
     // A handler that aborts its work because its client has left has not failed.
     if (isLeft && name !== "AbortError" && !CLOSED_STREAM.test(String(code))) fail(error, Number.isInteger(code) ? code : UNKNOWN);
   };
+  // A `for await` aborts a two-way call at the end of its requests. That fails only a client which still waits.
+  /** @type {(error: unknown) => void} */
+  const holdAbort = (error) => {
+    if (answer || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
+    leave(Date.now());
+    // A timer can run before the reset that has arrived is read.
+    setTimeout(setImmediate, RESET_WAIT_MS, () => baseOf(call)?.stream?.rstCode || fail(error)).unref();
+  };
+  call.prependListener(errorMonitor, holdAbort);
   if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
   watchEncoding(call, () => fail(undefined, INTERNAL));
   call.on(errorMonitor, noteError).once("cancelled", () => {

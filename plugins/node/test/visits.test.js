@@ -480,29 +480,47 @@ test("a gRPC stream whose pipeline breaks since its client has left has not fail
   assert.deepEqual([outlines().at(-1).at(-1), spooled().flatMap((span) => span.status?.code ?? [])], ["end 1", [0]]);
 });
 
-knownIssue("a_grpc_loop_that_ends_since_its_client_has_left_has_not_failed", "its abort comes first", async (_, issue) => {
+/** Calls an echo that reads with `for await`, and stops the request at its first answer. Gives the status codes once `isOver`. */
+async function stoppedEcho(stop, isOver) {
   const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
   const [own, method] = [new grpc.Server(), { path: "/S/echo", requestStream: true, responseStream: true }];
-  let stopped;
+  let closed;
   const echo = async (call) => {
+    call.once("cancelled", () => setImmediate(closed));
     try {
       for await (const message of call) call.write(message);
       call.end();
     } catch (error) {
       call.emit("error", error);
     }
-    setImmediate(stopped);
   };
   own.addService({ echo: { ...method, requestDeserialize: same, responseSerialize: same } }, { echo });
   const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
   const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
   const request = session.request({ ":method": "POST", ":path": method.path, "content-type": "application/grpc", te: "trailers" });
-  request.once("data", () => request.close(require("node:http2").constants.NGHTTP2_CANCEL)).write(Buffer.alloc(5));
-  await new Promise((resolve) => (stopped = resolve));
-  session.destroy();
-  own.forceShutdown();
-  assert.equal(outlines().at(-1).at(-1), "end 1");
-  if (spooled().some((span) => span.status?.code === 2)) throw issue;
+  request.once("data", () => stop(request)).write(Buffer.alloc(5));
+  try {
+    await isOver(new Promise((resolve) => (closed = resolve)));
+    return spooled().map((span) => span.status?.code);
+  } finally {
+    session.destroy();
+    own.forceShutdown();
+  }
+}
+
+test("a gRPC loop that ends since its client has left has not failed", async () => {
+  const { setTimeout: sleep } = require("node:timers/promises");
+  const cancel = (request) => request.close(require("node:http2").constants.NGHTTP2_CANCEL);
+  const codes = await stoppedEcho(cancel, (closed) => closed.then(() => sleep(600)));
+  assert.deepEqual([outlines().at(-1).at(-1), codes.includes(2)], ["end 1", false]);
+});
+
+test("a gRPC loop that aborts its call while its client still waits has failed", async () => {
+  const [deadline, { setTimeout: sleep }] = [AbortSignal.timeout(30_000), require("node:timers/promises")];
+  const hasFailed = async () => {
+    while (!spooled().some((span) => span.status?.code === 2)) await sleep(10, null, { signal: deadline });
+  };
+  assert.equal((await stoppedEcho((request) => request.end(), hasFailed)).at(-1), 2);
 });
 
 test("a gRPC stream is marked once it has sent a message", async () => {
