@@ -2,7 +2,7 @@
 
 | what showed | found by | cause | fix | test |
 | --- | --- | --- | --- | --- |
-| A removed host was listed for a week in requests that entered at a stock SDK. | A tester of forwarding | Nothing dates such a request, so every loss counted. | No verdict covers a removed host, so its departure counts for a minute, or where a caller is missing. Such a trace is never `complete`. | `a_removed_host_is_listed_for_only_a_minute_in_requests_that_enter_at_a_stock_sdk` |
+| A removed host was listed for a week in requests that entered at a stock SDK. | A tester of forwarding | Nothing dates such a request, so every loss counted. | Counting a departure for only a minute was [undone](removed-host-in-no-gap.md): the gap is true. | |
 | The gap for a first export stayed if its coordinator died. | A tester of the fixes | Only that coordinator knew to look again. | The pack's directory marks such a seal, in the byte that marked a silent host. An heir takes those of the last 45 s, last of all its work. | `the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_time` |
 | An heir doubted a trace for a pool that was lost after its watch. | The same | Only a later seal showed that the dead had seen the watch end. | The store's leader tells of their last syncs. A leader that is new knows none, and the doubt is then given as before. | `an_heir_doubts_a_trace_for_a_pool_that_was_lost_after_its_watch_only_if_its_sealer_had_died_by_then` |
 | A reboot just before a request made it `unverified`. | The simulator | A slow link dates a pool late. | A pool is older than its first greeting. | `a_pool_that_was_lost_just_before_a_request_casts_no_doubt_however_slow_its_link` |

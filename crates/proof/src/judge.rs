@@ -162,14 +162,6 @@ impl Case<'_> {
             if is_undated || is_stored_empty { self.began_by.min(self.newcomers_since) } else { self.began_by };
         new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));
         let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
-        // No verdict covers a host that is out of the roster, so an old departure counts only where a caller is missing.
-        if lists_all && !lacks_caller {
-            let left_long_before = |host| {
-                let vanished_at = self.roll.and_then(|roll| roll.answer(host)?.vanished_at);
-                vanished_at.is_some_and(|at| at < self.before_birth.lost)
-            };
-            search.doubts.retain(|&(host, doubt)| !(doubt == Doubt::Unreachable && left_long_before(host)));
-        }
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }

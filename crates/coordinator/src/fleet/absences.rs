@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backtrail_model::{Awaits, Crumb, HostId, TraceId};
+use backtrail_model::{Awaits, Crumb, HostId, RosterEntry, TraceId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::Watched;
 
@@ -17,6 +17,8 @@ use crate::time::{DEADLINE, DELIVERY, HORIZON, SILENCE, Time};
 pub(super) const MOST_TRACES: usize = 4_000_000;
 /// The traces with a running visit that are remembered for one pool. Nothing says here when a visit has ended.
 const MOST_RUNNING: usize = 4096;
+/// The hosts that have left whose traces are remembered. Most never return.
+const MOST_DEPARTED: usize = 1024;
 /// A revisit that could not be made is tried again after this long.
 const RETRY: Time = 2 * SILENCE;
 /// After this, busy hosts are about to forget the time since the seal, and a roll call would only add doubts.
@@ -41,6 +43,8 @@ struct Waiting {
 pub(crate) struct Absences {
     /// By the hosts that they wait for, sorted. The traces of one storm share a few such lists.
     waiting: BTreeMap<Box<[HostId]>, Waiting>,
+    /// The lists of one host that has left the fleet, which it may join again.
+    departed: BTreeMap<HostId, Vec<TraceId>>,
     /// Newest last, and taken from there: hosts are likeliest to hold those still.
     due: Vec<TraceId>,
     /// With the time from which each may be made, in order.
@@ -148,15 +152,21 @@ impl Absences {
             if waiting.partly_back_since.is_some_and(|since| now - since >= DELIVERY / 2 || are_all_back()) {
                 self.due.append(&mut waiting.traces);
             } else if awaited().next().is_none() {
-                self.len -= std::mem::take(&mut waiting.traces).len();
+                let traces = std::mem::take(&mut waiting.traces);
+                match hosts[..] {
+                    [host] if !is_stand_in(host) => self.departed.entry(host).or_default().extend(traces),
+                    _ => self.len -= traces.len(),
+                }
             }
             !waiting.traces.is_empty()
         });
+        let rejoined = self.departed.extract_if(.., |&id, _| fleet.get(id).is_some_and(is_back));
+        self.due.extend(rejoined.flat_map(|(_, traces)| traces));
     }
 
     /// The last round trip of a host that has just resumed includes its absence, and on a quiet cluster no other follows.
     fn ping_doubtful(&self, fleet: &mut Fleet, now: Time) {
-        for &id in self.waiting.keys().flatten() {
+        for &id in self.waiting.keys().flatten().chain(self.departed.keys()) {
             let is_doubtful = |&index: &_| was_slow(&fleet[index], fleet, now) && fleet[index].is_idle_since(now);
             if let Some(index) = fleet.find(id).filter(is_doubtful) {
                 fleet.send(index, ToAgent::Ping);
@@ -166,6 +176,12 @@ impl Absences {
 
     /// Every trace lists a dead host until it is removed. The oldest of those make way for hosts that are likelier to return.
     fn make_room(&mut self, fleet: &Fleet) {
+        let is_full = self.len >= MOST_TRACES - MOST_TRACES / 8;
+        while (is_full || self.departed.len() > MOST_DEPARTED)
+            && let Some((_, traces)) = self.departed.pop_first()
+        {
+            self.len -= traces.len();
+        }
         if self.len < MOST_TRACES - MOST_TRACES / 8 {
             return;
         }
@@ -175,6 +191,10 @@ impl Absences {
             waiting.traces.shrink_to_fit();
         }
     }
+}
+
+fn is_stand_in(id: HostId) -> bool {
+    id == HostId::of(RosterEntry::LEFT)
 }
 
 fn was_slow(host: &Host, fleet: &Fleet, now: Time) -> bool {

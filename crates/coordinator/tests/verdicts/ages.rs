@@ -251,15 +251,18 @@ fn an_old_caller_behind_a_hop_that_replaces_the_parent_is_missed_if_the_request_
 }
 
 #[test]
-fn a_removed_host_is_listed_for_only_a_minute_in_requests_that_enter_at_a_stock_sdk() {
-    for (wait_ms, is_listed) in [(30_000, true), (100_000, false)] {
+fn a_host_that_was_removed_long_ago_is_listed_where_nothing_dates_the_request() {
+    // A root whose export was held up, and a message from a stock SDK that waited in its queue.
+    let arrivals: [fn(&mut Rig); 2] = [|rig| rig.loose_span(0, 0, 10), |rig| _ = rig.visit(0, 70, "")];
+    for (arrive, wait_ms) in arrivals.into_iter().flat_map(|arrive| [(arrive, 30_000), (arrive, 100_000)]) {
         let mut rig = Rig::new(4);
+        rig.describe(3, |info| info.uncounted = true);
+        rig.visit(2, 70, "");
         rig.kill(2);
-        rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap().departed = true;
-        rig.roster_version += 1;
+        rig.list_as_departed(2, true);
         rig.run(wait_ms);
-        rig.loose_span(0, 0, 10);
-        assert_eq!(rig.collect(0, 7100)[0].contains("host-2"), is_listed);
+        arrive(&mut rig);
+        assert!(rig.collect(0, 7100)[0].contains("host-2"), "after {wait_ms} ms: {:?}", rig.verdicts());
     }
 }
 

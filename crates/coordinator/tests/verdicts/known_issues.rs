@@ -162,31 +162,3 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     assert!(verdicts != ["2 spans, host-2 evicted"], "KNOWN ISSUE: a bystander is taken to have served the request");
     assert_eq!(verdicts, ["2 spans"]);
 }
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a host that had left")]
-fn known_issue_a_dialled_host_that_had_left_is_no_longer_unreachable_once_it_is_back() {
-    let verdicts = [false, true].map(|has_left| {
-        let mut rig = Rig::new(4);
-        let list_as_departed = |rig: &mut Rig, departed| {
-            rig.roster.iter_mut().for_each(|entry| entry.departed = departed && entry.info.name == "host-1");
-            rig.roster_version += 1;
-        };
-        if has_left {
-            rig.say_goodbye(1, Default::default(), Default::default());
-        }
-        rig.kill(1);
-        list_as_departed(&mut rig, has_left);
-        rig.run(500);
-        let entry = rig.begin(0, 0, "");
-        rig.send_call(entry, 1, Via::Dialled);
-        rig.end(&[entry], 0);
-        assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unreachable"]);
-        rig.start(1);
-        list_as_departed(&mut rig, false);
-        rig.run(20_000);
-        rig.verdicts().pop().unwrap()
-    });
-    assert_eq!(verdicts[0], "1 spans, host-1 unanswered");
-    assert_eq!(verdicts[1], verdicts[0], "KNOWN ISSUE: a host that had left stays unreachable after its return");
-}

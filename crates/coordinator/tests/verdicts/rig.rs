@@ -208,6 +208,12 @@ impl Rig {
         self.send(host, ToCoordinator::Goodbye(Box::new(goodbye)));
     }
 
+    pub fn list_as_departed(&mut self, host: usize, departed: bool) {
+        let name = &self.hosts[host].info.name;
+        self.roster.iter_mut().find(|entry| entry.info.name == *name).unwrap().departed = departed;
+        self.roster_version += 1;
+    }
+
     /// The host ends its pin and its stream, for want of room at that rank.
     pub fn give_up(&mut self, host: usize, rank: Rank) {
         self.hosts[host].stream = None;

@@ -165,3 +165,30 @@ fn a_new_coordinator_denies_no_trace_until_the_hosts_have_had_time_to_dial() {
         assert_eq!(rig.pending, has_trigger.then(Vec::new));
     }
 }
+
+#[test]
+fn a_dialled_host_that_had_left_is_no_longer_unreachable_once_it_is_back() {
+    for (has_left, is_forgotten) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new(4);
+        if has_left {
+            rig.say_goodbye(1, Default::default(), Default::default());
+        }
+        rig.kill(1);
+        rig.list_as_departed(1, has_left);
+        rig.run(500);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Dialled);
+        rig.end(&[entry], 0);
+        assert_eq!(rig.collect(0, 7100), ["1 spans, host-1 unreachable"]);
+        if is_forgotten {
+            rig.roster.retain(|entry| entry.info.name != "host-1");
+            rig.run(70_000);
+        }
+        rig.start(1);
+        if !is_forgotten {
+            rig.list_as_departed(1, false);
+        }
+        rig.run(20_000);
+        assert_eq!(rig.verdicts().pop().unwrap(), "1 spans, host-1 unanswered");
+    }
+}
