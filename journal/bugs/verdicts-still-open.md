@@ -51,6 +51,3 @@ Ending the wait before the last call took it from 61 to 3 of 500 traces. Coverin
 **A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time, and one whose trace has an open call waits up to 6 s. In the seeds that were read they were a backlog, not a loop. No fix was tried.
 
 **Slow triggers can be refused as `pin_space` on a host with a large pool.** Found by the simulator (seed 90445684), behind coordinators with far too little memory. They are counted. The cause was not found, and the seed is too slow for a test. Its requests are unusually large, so the pins may really be full.
-
-**Late work can be lost under overload on a pool of 128 KiB.** Found by the simulator, in 2 of about 300,000 seeds. In one, the host had sent the visit to a coordinator that lost the race to seal, and then gave up its pin. In both the host is listed, but only as `unverified`.
-Nothing was changed for it. Other changes have moved both seeds, so no test shows it.

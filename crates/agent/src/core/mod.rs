@@ -139,8 +139,6 @@ pub struct Agent {
     links: Links,
     reports: Reports,
     judge: Judge,
-    /// Stored or watched traces with work that found no room for its pin.
-    unpinned: Map<TraceId, watch::PutOff>,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When stale visits, sources and watches are next looked for.
@@ -187,7 +185,6 @@ impl Agent {
             links: Links::new(&settings.coordinators, now.ms),
             reports: Reports::new(now.ms),
             judge: Judge::default(),
-            unpinned: new_map(key),
             cursors: Vec::new(),
             sweep_ms: now.ms,
             examined_ms: 0,

@@ -160,7 +160,8 @@ pub struct Pin {
     pub orphaned_ms: Option<u64>,
     /// It has records that no acknowledged revision is known to have.
     pub unstored: bool,
-    /// When one of those came, if that is known: the first since the pin was made or last stored.
+    /// When one of those came, if that is known: the first since the pin was made, or the
+    /// first that the last revision surely lacks.
     pub unstored_at_ms: Option<u64>,
     pub late_loss: LateLoss,
     /// The place up to which an acknowledged revision has the stream.

@@ -1,8 +1,8 @@
 //! The table of pins and its two budgets: journal bytes, which bound their number, and bytes carried round the log.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use backtrail_model::record::Record;
 use backtrail_model::work::step;
@@ -10,7 +10,7 @@ use backtrail_model::{ClusterKey, Rank, TraceId};
 
 use super::Now;
 use super::pin::{Part, Pin};
-use super::watch::Ending;
+use super::watch::{Ending, LateLoss, PutOff};
 use super::{Agent, Map, new_map};
 use crate::pool::log::Keeper;
 
@@ -33,8 +33,9 @@ pub struct Pins {
     pub touched: Vec<u64>,
     pub unsaved: Vec<u64>,
     /// Taken out of the table for want of room, and yet to be refused.
-    #[allow(clippy::vec_box)]
-    pub given_up: Vec<Box<Pin>>,
+    pub given_up: BTreeMap<u64, Box<Pin>>,
+    /// Stored or watched traces with work that found no room for its pin.
+    pub put_off: Map<u64, PutOff>,
     timers: BinaryHeap<Reverse<(u64, u64)>>,
     /// Every pin at its present rank, among entries that are out of date. It is kept only while room is short.
     victims: Option<BinaryHeap<Victim>>,
@@ -52,7 +53,8 @@ impl Pins {
             all: new_map(key),
             touched: Vec::new(),
             unsaved: Vec::new(),
-            given_up: Vec::new(),
+            given_up: BTreeMap::new(),
+            put_off: new_map(key),
             timers: BinaryHeap::new(),
             victims: None,
             charged: 0,
@@ -165,7 +167,7 @@ impl Pins {
 
     fn give_up(&mut self, hash: u64) {
         let pin = self.remove(hash);
-        self.given_up.extend(pin);
+        self.given_up.extend(pin.map(|pin| (hash, pin)));
     }
 
     /// A record of a pinned trace was appended.
@@ -267,6 +269,17 @@ impl Keeper for Pins {
         let before = std::mem::replace(part, Part { extent: Some(to), carried: weight as u32 }).carried as usize;
         pin.carried = pin.carried - before + weight;
         self.carried[pin.rank as usize] = self.carried[pin.rank as usize] - before + weight;
+    }
+
+    #[inline]
+    fn lost(&mut self, hash: u64, last_ms: u64) {
+        let is_unstored = |unstored_at_ms: Option<u64>| unstored_at_ms.is_some_and(|at_ms| at_ms <= last_ms);
+        if let Some(pin) = self.given_up.get_mut(&hash).filter(|pin| is_unstored(pin.unstored_at_ms)) {
+            pin.late_loss = LateLoss::Untold;
+        }
+        if let Some(put_off) = self.put_off.get_mut(&hash) {
+            put_off.is_lost |= is_unstored(put_off.unstored_at_ms);
+        }
     }
 }
 

@@ -4,8 +4,8 @@ use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, Trac
 use backtrail_wire::link::{Offer, Outcome, ToCoordinator};
 
 use super::Agent;
-use super::pin::{Offered, Pending, Pin, Subscription};
-use super::watch::{Ending, LateLoss};
+use super::pin::{Offered, Pending, Pin};
+use super::watch::Ending;
 
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank.
 /// It is as many as a revision lists.
@@ -79,7 +79,7 @@ impl Agent {
 
     /// Turns the pins that lost their room into refusals.
     pub(super) fn refuse_given_up(&mut self) {
-        while let Some(mut pin) = self.pins.given_up.pop() {
+        while let Some((hash, mut pin)) = self.pins.given_up.pop_last() {
             self.reports.pins_given_up += 1;
             for pending in &pin.pending {
                 self.refuse_pending(pin.trace, pending, RefusalReason::PinSpace);
@@ -92,9 +92,8 @@ impl Agent {
                 self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace, rank: pin.rank });
             }
             self.links.detach(&mut pin);
-            let hash = self.settings.key.hash(pin.trace);
             if pin.unstored && pin.held.is_none() && (self.ending(hash).is_some() || self.was_called(hash)) {
-                self.put_off(pin.trace, pin.unstored_at_ms);
+                self.put_off_pin(hash, &pin);
             }
             self.doubt_ending(hash);
         }
@@ -127,17 +126,13 @@ impl Agent {
         let was_late = pin.pending.is_empty() && pin.asked.is_none();
         pin.quiet_ms = now_ms;
         pin.has_outcome |= matches!(outcome, Outcome::Stored { .. } | Outcome::Refused { .. });
+        if !matches!(outcome, Outcome::Stored { .. }) {
+            pin.late_loss.forget_offer(link);
+        }
         match outcome {
             Outcome::Stored { class, by, taken } => {
-                let whole = |ended: &Subscription| ended.caught_up == pin.version && taken >= ended.sent;
-                if ended.is_some() && pin.late_loss == LateLoss::Told(link as u16) {
-                    pin.late_loss = LateLoss::None;
-                }
-                if pin.late_loss == LateLoss::None {
-                    pin.unstored &= !ended.as_ref().is_some_and(whole);
-                    pin.unstored_at_ms.take_if(|_| taken > 0 || !pin.unstored);
-                }
                 if let Some(ended) = &ended {
+                    pin.settle_late_work(ended, taken, &self.pool.log);
                     pin.note_stored(ended.place_after(taken), self.visits.is_running(trace), &mut self.pool);
                 }
                 (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
@@ -158,6 +153,10 @@ impl Agent {
                 self.settle(hash, by, |pending| {
                     pending.class <= class && (pending.offered || pending.cause.related_to.is_some())
                 });
+                // What was put off before this stream is now stored, or the pin answers for it.
+                if let Some(put_off) = self.pins.put_off.get_mut(&hash).filter(|_| taken > 0) {
+                    put_off.unstored_at_ms = None;
+                }
                 self.note_ending(hash, if unstored { Ending::Unsure } else { Ending::Stored(class) });
             }
             Outcome::Closed => {

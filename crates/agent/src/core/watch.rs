@@ -6,8 +6,10 @@ use bytes::Bytes;
 
 use super::Agent;
 use super::links::Link;
+use super::pin::{Pin, Subscription};
 use super::triggers::LATER_RETRY_MS;
 use crate::pool::chains::fingerprint;
+use crate::pool::log::Log;
 
 /// A watch outlasts its horizon by this much where there is room, to cover records that waited in a ring and a last look.
 const WATCH_SLACK_MS: u64 = 10_000;
@@ -15,9 +17,12 @@ const WATCH_SLACK_MS: u64 = 10_000;
 /// Late work that has no pin.
 #[derive(Clone, Copy, Debug)]
 pub struct PutOff {
+    trace: TraceId,
     since_ms: u64,
     /// When a record came that no revision has, if that is known.
-    unstored_at_ms: Option<u64>,
+    pub unstored_at_ms: Option<u64>,
+    /// Such a record has been evicted.
+    pub is_lost: bool,
 }
 
 /// Whether a pin's trace has lost late work that no revision yet tells of.
@@ -27,6 +32,33 @@ pub enum LateLoss {
     Untold,
     /// An offer on this link has said so.
     Told(u16),
+}
+
+impl LateLoss {
+    /// The link's coordinator has kept no offer from this host, so its next revision need not tell of the loss.
+    pub fn forget_offer(&mut self, link: usize) {
+        if *self == Self::Told(link as u16) {
+            *self = Self::Untold;
+        }
+    }
+}
+
+impl Pin {
+    /// A revision has the first `taken` bytes of a stream that has ended.
+    pub fn settle_late_work(&mut self, ended: &Subscription, taken: u64, log: &Log) {
+        if ![LateLoss::None, LateLoss::Told(ended.link)].contains(&self.late_loss) {
+            return;
+        }
+        self.late_loss = LateLoss::None;
+        self.unstored &= ended.caught_up != self.version || taken < ended.sent;
+        if !self.unstored {
+            self.unstored_at_ms = None;
+        } else if taken > 0 {
+            // The revision lacks the parts that the stream did not reach, and the end of the last part.
+            let unreached = self.parts.iter().skip(ended.part as usize + 1).chain(self.parts.last());
+            self.unstored_at_ms = unreached.filter_map(|part| Some(log.extent_last_ms(part.extent?))).min();
+        }
+    }
 }
 
 /// What is known of a trace whose pin has ended. It takes the place of the low bits of its hash.
@@ -176,29 +208,35 @@ impl Agent {
 
     /// Remembers late work that has no pin, to pin what is left of it when there is room.
     pub(super) fn put_off(&mut self, trace: TraceId, unstored_at_ms: Option<u64>) {
-        if self.unpinned.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
+        if self.pins.put_off.len() >= self.pool.memory.len() / POOL_BYTES_FOR_EACH_UNPINNED {
             return self.need_last_looks();
         }
-        let put_off = self.unpinned.entry(trace).or_insert(PutOff { since_ms: self.now.ms, unstored_at_ms });
-        put_off.unstored_at_ms = put_off.unstored_at_ms.or(unstored_at_ms);
+        let new = PutOff { trace, since_ms: self.now.ms, unstored_at_ms, is_lost: false };
+        let put_off = self.pins.put_off.entry(self.settings.key.hash(trace)).or_insert(new);
+        put_off.unstored_at_ms = earliest(put_off.unstored_at_ms, unstored_at_ms);
+    }
+
+    /// The same for a pin that was given up.
+    pub(super) fn put_off_pin(&mut self, hash: u64, pin: &Pin) {
+        self.put_off(pin.trace, pin.unstored_at_ms);
+        if let Some(put_off) = self.pins.put_off.get_mut(&hash) {
+            put_off.is_lost |= pin.late_loss != LateLoss::None;
+        }
     }
 
     pub(super) fn retry_late_work(&mut self) {
-        let is_due = |(_, put_off): &(&TraceId, &PutOff)| self.now.ms >= put_off.since_ms + LATER_RETRY_MS;
-        let due: Vec<TraceId> = self.unpinned.iter().filter(is_due).map(|(&trace, _)| trace).collect();
-        for trace in due {
-            let hash = self.settings.key.hash(trace);
+        let due = self.pins.put_off.iter().filter(|(_, put_off)| self.now.ms >= put_off.since_ms + LATER_RETRY_MS);
+        let due: Vec<(u64, TraceId)> = due.map(|(&hash, put_off)| (hash, put_off.trace)).collect();
+        for (hash, trace) in due {
             if !self.pin(trace, hash, Rank::Slow, 0) {
                 return;
             }
-            let unstored_at_ms = self.unpinned.remove(&trace).and_then(|put_off| put_off.unstored_at_ms);
+            let put_off = self.pins.put_off.remove(&hash).expect("only a retry ends it");
             let pin = self.pins.get_mut(hash).expect("it was just pinned");
-            // The pool evicts oldest first, so the unstored record is gone if nothing as old is left.
-            let mut extents = pin.parts.iter().filter_map(|part| part.extent);
-            if unstored_at_ms.is_some_and(|at_ms| extents.all(|extent| self.pool.log.extent_ms(extent) > at_ms)) {
+            if put_off.is_lost {
                 (pin.evicted, pin.late_loss) = (true, LateLoss::Untold);
             }
-            pin.unstored_at_ms = unstored_at_ms.or(pin.unstored_at_ms);
+            pin.unstored_at_ms = earliest(put_off.unstored_at_ms, pin.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
             pin.unstored |= pin.evicted;
             self.pins.raise(hash, Rank::Slow);
@@ -214,4 +252,8 @@ impl Agent {
             pool.called.expire(&mut pool.memory, long_ago);
         }
     }
+}
+
+fn earliest(one_ms: Option<u64>, other_ms: Option<u64>) -> Option<u64> {
+    one_ms.into_iter().chain(other_ms).min()
 }

@@ -55,21 +55,6 @@ fn late_work_stays_pinned_when_a_restarted_coordinator_refuses_a_trigger_without
 }
 
 #[test]
-fn late_work_that_is_evicted_for_want_of_a_pin_is_offered_as_lost() {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.call_roll(0, &[1]);
-    (2..200).for_each(|trace| rig.ask(0, trace, Class::Error));
-    rig.record(&[span(1, 0, 50)]);
-    assert!(!rig.is_pinned(1));
-    rig.wait(2_000);
-    rig.fill(2 << 20);
-    (2..200).for_each(|trace| rig.release(0, trace, Outcome::Closed));
-    rig.wait(2_000);
-    let reasons: Vec<_> = rig.offers().into_iter().map(|(_, offer)| offer.reason).collect();
-    assert_eq!(reasons.first(), Some(&OfferReason::LateAndLost));
-}
-
-#[test]
 fn a_trigger_whose_revision_was_put_off_is_offered_again_after_a_wait() {
     let mut rig = Rig::new(1 << 20);
     rig.record(&[span(1, 0, 50)]);
@@ -148,4 +133,121 @@ fn a_host_that_has_had_to_forget_stored_traces_does_not_vouch_for_their_watch() 
     assert!(!rig.call_roll(0, &[]).has_kept_watches);
     rig.wait(2 * HORIZON_MS);
     assert!(rig.call_roll(0, &[]).has_kept_watches);
+}
+
+/// Trace 1 is stored, and a late span of it was evicted while errors took every pin. The host has just offered that loss.
+fn with_loss_offered() -> Rig {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1]);
+    (2..200).for_each(|trace| rig.ask(0, trace, Class::Error));
+    rig.record(&[span(1, 0, 50)]);
+    assert!(!rig.is_pinned(1));
+    rig.wait(2_000);
+    rig.fill(2 << 20);
+    assert_eq!(late_offer_once_there_is_room(&mut rig), OfferReason::LateAndLost);
+    rig
+}
+
+fn late_offer_once_there_is_room(rig: &mut Rig) -> OfferReason {
+    (2..200).for_each(|trace| rig.release(0, trace, Outcome::Closed));
+    rig.offers();
+    rig.wait(4_100);
+    rig.offers().into_iter().rfind(|(_, offer)| offer.trace == id(1)).expect("late work is offered").1.reason
+}
+
+/// Another host's offer has the same coordinator collect the trace. Returns what this host offers after that.
+fn offers_after_a_revision(rig: &mut Rig) -> Vec<OfferReason> {
+    rig.pull(0, 1);
+    rig.offers();
+    rig.release(0, 1, Outcome::Stored { class: Class::Error, by: None, taken: 0 });
+    rig.wait(2_100);
+    rig.offers().into_iter().map(|(_, offer)| offer.reason).collect()
+}
+
+#[test]
+fn late_work_that_is_evicted_for_want_of_a_pin_is_offered_as_lost_until_a_revision_has_heard() {
+    assert_eq!(offers_after_a_revision(&mut with_loss_offered()), []);
+}
+
+#[test]
+fn a_loss_whose_offer_found_no_room_is_offered_again() {
+    let mut rig = with_loss_offered();
+    rig.answer_offer(0, 1, Outcome::Later);
+    assert_eq!(offers_after_a_revision(&mut rig), [OfferReason::LateAndLost]);
+}
+
+#[test]
+fn a_loss_whose_offer_went_with_its_link_is_offered_again() {
+    let mut rig = with_loss_offered();
+    rig.agent.link_up(rig.now, 0);
+    rig.agent.receive(rig.now, 0, ask(1, 1, Class::Error));
+    assert_eq!(offers_after_a_revision(&mut rig), [OfferReason::LateAndLost]);
+}
+
+/// Trace 1 is watched, and its late span is pinned and has been sent to coordinator 0.
+fn with_late_span_sent() -> Rig {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1]);
+    rig.record(&[span(1, 0, 50)]);
+    rig.ask(0, 1, Class::Slow);
+    rig
+}
+
+fn release_as_stored(rig: &mut Rig, taken: u64) {
+    rig.release(0, 1, Outcome::Stored { class: Class::Slow, by: None, taken });
+}
+
+fn crowd_out(rig: &mut Rig) {
+    (2..200).for_each(|trace| rig.ask(0, trace, Class::Error));
+    assert!(!rig.is_pinned(1));
+}
+
+/// Records unflagged traces until the pool holds only so many extents of trace 1.
+fn evict_down_to(rig: &mut Rig, extents: usize) {
+    while rig.agent.pool.log.extents(KEY.hash(id(1))).count() > extents {
+        rig.fill(4_000);
+        rig.wait(1);
+    }
+}
+
+#[test]
+fn late_work_that_came_during_a_seal_and_then_lost_its_pin_is_offered_as_lost() {
+    let mut rig = with_late_span_sent();
+    let taken = rig.agent.sent_bytes();
+    rig.record(&[span(1, 1, 50)]);
+    release_as_stored(&mut rig, taken);
+    crowd_out(&mut rig);
+    evict_down_to(&mut rig, 0);
+    assert_eq!(late_offer_once_there_is_room(&mut rig), OfferReason::LateAndLost);
+}
+
+#[test]
+fn late_work_is_offered_as_lost_though_an_older_record_was_carried_past_it() {
+    let mut rig = with_late_span_sent();
+    let taken = rig.agent.sent_bytes();
+    release_as_stored(&mut rig, taken);
+    rig.wait(10);
+    rig.fill(40_000);
+    rig.record(&[span(1, 1, 50)]);
+    let first_extent = |rig: &Rig| rig.agent.pins.get(KEY.hash(id(1))).unwrap().parts[0].extent;
+    let before = first_extent(&rig);
+    while first_extent(&rig) == before {
+        rig.fill(4_000);
+    }
+    crowd_out(&mut rig);
+    evict_down_to(&mut rig, 1);
+    assert_eq!(late_offer_once_there_is_room(&mut rig), OfferReason::LateAndLost);
+}
+
+#[test]
+fn late_work_that_was_put_off_and_then_stored_is_not_lost_by_its_eviction() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.call_roll(0, &[1]);
+    crowd_out(&mut rig);
+    rig.record(&[span(1, 0, 50)]);
+    (2..200).for_each(|trace| rig.release(0, trace, Outcome::Closed));
+    rig.store(1, Class::Error, None);
+    evict_down_to(&mut rig, 0);
+    rig.wait(4_000);
+    assert!(rig.offers().iter().all(|(_, offer)| offer.reason != OfferReason::LateAndLost));
 }

@@ -25,6 +25,9 @@ pub trait Keeper {
 
     /// A kept extent has a new number, and takes `weight` bytes of the ring.
     fn moved(&mut self, hash: u64, from: u64, to: u64, weight: usize);
+
+    /// An extent is gone, whose last record came at about `last_ms`.
+    fn lost(&mut self, hash: u64, last_ms: u64);
 }
 
 /// An extent of the oldest block.
@@ -66,6 +69,7 @@ impl Log {
         let carried_whole = leaving.iter().any(|extent| extent.keep.is_some()) && self.carry(around, number, &leaving);
         if !carried_whole {
             let lost = leaving.iter().filter(|extent| extent.keep.is_none()).map(|lost| lost.extent.hash);
+            lost.clone().for_each(|hash| around.keeper.lost(hash, block.head.last_ms));
             // A trace is noted once a segment, so that its entry is never older than its last evicted record.
             let segment = around.evicted.renew_segment(around.memory, block.head.last_ms);
             let unnoted = |&hash: &u64| {
