@@ -12,7 +12,7 @@ that is not listed now makes a revision, also one that comes while a seal is in 
 read of the store and a small seal for each late trigger. The tests are the two that follow the first in `headlines.rs`.
 
 **The count.** Two limits still left triggers out: a revision's 32, and a host's 8 while its room for pins is half taken, of which a read said nothing. Higher limits would only move them, so a revision now counts its triggers.
-An offer says how many it stands for, and is made once more at its release if that rose. Offering it at each rise broke the bound on a flood's offers. Offers are repeated freely, so the seal keeps a hash of each one's ID with its highest number, and any coordinator can go on from that.
+An offer says how many it stands for, and is made again after its release if that rose. Offering it at each rise broke the bound on a flood's offers. Offers are repeated freely, so the seal keeps a hash of each one's ID with its highest number, and any coordinator can go on from that.
 A highest sequence number for each host was dropped, since offers are read by rank and not in order.
 
 It costs pack format 6, about 11 bytes a trace, and a revision for a late trigger past the 32nd. Counting stops at 4,096 IDs or after revision 256, so that it cannot use up a trace's revisions, and a read then says that there may be more.
@@ -21,8 +21,17 @@ and `a_read_counts_the_triggers_and_says_when_there_may_be_more`. They replace t
 
 Testers of the count found two faults. A trace from before it was called exact unless it listed 32, though older agents merged triggers unlisted. It now always says that there may be more, which the tests of stored packs check.
 
-**Still open** is the second. A release settles every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, are then only in the coordinator's memory, and one that was killed left 34 of 200 counted.
-A fix needs a release that says what the revision has counted, and a pending trigger that the ledger has already settled. It was not tried. The test is `known_issue_a_trigger_is_offered_until_a_revision_has_counted_it`.
+**A count that was too low, and called exact,** was the second. A release settled every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, were then only in the coordinator's memory, and one that was killed left 34 of 200 counted.
+Reading for the same mistake found two more. A full store, or a full coordinator, answered `Stored` for a trigger that no revision had. And the last revision of a trace that had reached a limit called its count exact.
+
+A coordinator now names the triggers that the store has, in a `Covered` message before the release, and an agent ends no other. The rest stay pending, so they also outlive the agent's restart. A last revision stops the count.
+A digest of the covered triggers would have fitted in the release, but would never match during a flood. A sum could let an old trigger stand in for a missing one.
+It costs link version 9, one message of about 40 bytes for each origin of a revision, and a pin that stays while the store is too full for a late trigger's revision.
+Tests: `a_trigger_is_offered_until_a_revision_has_counted_it`, `a_trigger_that_was_offered_too_late_for_a_seal_outlives_its_release`, `a_host_is_told_of_only_the_triggers_that_the_store_has`.
+
+**Only 8 were listed** from a host whose room for pins was half taken. A review found that this had become a limit in the promises, with no fix. A host now keeps 32 apart while it has any room. One that finds none is counted with an earlier one, where it used to be refused.
+The cost falls on a host where every trace has 32 triggers: the default pool then pins about 1,800 of them, not 4,400, by calculation. Folding triggers later, when the room is needed, was ruled out, since one that has been offered would count twice.
+Test: `every_trigger_of_a_trace_is_offered_to_be_listed`.
 
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

@@ -10,7 +10,7 @@ use backtrail_model::plain::append;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 pub const HEADER_LEN: usize = 9;
 /// The most bytes in a payload, before or after compression. It leaves room for the largest record.
 pub const MAX_PAYLOAD: usize = 32 << 20;
@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_frame_from_another_version_is_named() {
-        let error = Codec::default().decode::<u8>(&[1, 0, 0, 0, 9, 0, 0, 0, 0, 1], drop).unwrap_err();
-        assert!(matches!(error, FrameError::Version(9)));
+        let error = Codec::default().decode::<u8>(&[1, 0, 0, 0, 99, 0, 0, 0, 0, 1], drop).unwrap_err();
+        assert!(matches!(error, FrameError::Version(99)));
     }
 }

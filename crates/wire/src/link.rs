@@ -157,7 +157,7 @@ pub struct Offer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferReason {
     /// A trigger that fired here. Each pending trigger is offered, even while the trace has a subscriber. It also stands
-    /// for `repeats` later ones that the host had no room to keep apart, and is offered again at its release if that rose.
+    /// for `repeats` later ones that the host had no room to keep apart, and is offered after each release until it is [covered](ToAgent::Covered).
     Fired { trigger: Trigger, cause: Cause, repeats: u32 },
     /// Every subscriber vanished two seconds ago without a release. `trigger` is from the last `Ask`.
     Orphaned { trigger: Trigger },
@@ -340,16 +340,23 @@ pub enum ToAgent {
     Reported {
         sequence: u64,
     },
+    /// Comes just before an [`Outcome::Stored`]. The trace's acknowledged revisions count these triggers of the host, each
+    /// for so many, and list those that they have room for. Or else counting has stopped, and they say so.
+    Covered {
+        trace: TraceId,
+        triggers: Vec<(TriggerId, u32)>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// An acknowledged revision covers the first `taken` bytes of the subscription's records.
     ///
-    /// Pending triggers of `class` or lower end: as stored if they are `by`, otherwise as merged. A higher one, or one
-    /// that has never been offered, is offered. The pin ends unless it has further records (a `Late` offer), a running visit or another live
-    /// subscriber. A `taken` of zero asks for such an offer, where the verdict still needs work. The agent then watches the trace for one horizon, and merges by itself a further trigger of
-    /// `class` or lower, other than a manual one, if no record has arrived since.
+    /// Pending triggers of `class` or lower end if they are related or [covered](ToAgent::Covered): as stored if they are
+    /// `by`, otherwise as merged. The others are offered again. The pin ends unless it has further records (a `Late`
+    /// offer), a running visit or another live subscriber. A `taken` of zero asks for such an offer, where the verdict
+    /// still needs work. The agent then watches the trace for one horizon, and merges by itself a further related trigger
+    /// if no record has arrived since.
     Stored { class: Class, by: Option<TriggerId>, taken: u64 },
     /// Pending triggers of `class` or lower end as refused, unless another live link subscribes to the trace. The
     /// pin ends when no trigger or subscriber is left, unless an earlier revision is owed late work.

@@ -239,6 +239,7 @@ impl Agent {
                 self.links[link].roll_calls.push(Owed::RollAnswer(call));
             }
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
+            ToAgent::Covered { trace, triggers } => self.note_covered(trace, &triggers),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
             ToAgent::Welcome => self.send_pong(link),

@@ -1,6 +1,6 @@
 //! What each pin needs next: an offer, a timer, a turn on a link, or its end.
 
-use backtrail_model::{Epoch, HostId, Trigger, TriggerId};
+use backtrail_model::{Trigger, TriggerId};
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
@@ -25,9 +25,8 @@ fn retry_ms(offered: Offered) -> u64 {
 }
 
 impl Pending {
-    pub(super) fn offer(&mut self, host: HostId, epoch: Epoch) -> OfferReason {
-        (self.offered, self.offered_repeats) = (true, self.repeats);
-        let id = TriggerId { host, epoch, sequence: self.sequence };
+    fn offer(&mut self, id: TriggerId) -> OfferReason {
+        self.offered = true;
         let trigger = Trigger { id, class: self.class, kind: self.cause.kind(), unix_us: self.unix_us };
         OfferReason::Fired { trigger, cause: self.cause.clone(), repeats: self.repeats }
     }
@@ -133,7 +132,7 @@ impl Agent {
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
             offer(
-                pending.offer(self.host, self.totals.former_epoch(pending.sequence).unwrap_or(self.pool.epoch)),
+                pending.offer(self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence)),
                 pending.since_ms,
             );
         }

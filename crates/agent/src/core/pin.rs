@@ -34,8 +34,9 @@ pub struct Pending {
     pub cause: Cause,
     #[serde(skip)]
     pub offered: bool,
+    /// How many of the `1 + repeats` triggers an acknowledged revision is known to count.
     #[serde(skip)]
-    pub offered_repeats: u32,
+    pub covered: u32,
 }
 
 /// One extent of the piece.

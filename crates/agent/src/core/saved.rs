@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Epoch, Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger};
+use backtrail_model::{Epoch, HostId, Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger, TriggerId};
 use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
@@ -48,6 +48,10 @@ impl Totals {
     /// The epoch that has counted this trigger, unless that is the present one.
     pub fn former_epoch(&self, sequence: u64) -> Option<Epoch> {
         self.former_epochs.iter().find(|&&(end, _)| sequence < end).map(|&(_, epoch)| epoch)
+    }
+
+    pub fn trigger_id(&self, host: HostId, present: Epoch, sequence: u64) -> TriggerId {
+        TriggerId { host, epoch: self.former_epoch(sequence).unwrap_or(present), sequence }
     }
 }
 

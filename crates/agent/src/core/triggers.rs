@@ -1,7 +1,7 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
-use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
-use backtrail_wire::link::{Offer, Outcome, ToCoordinator};
+use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
+use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
 use super::pin::{Offered, Pending, Pin};
@@ -10,8 +10,8 @@ use super::watch::Ending;
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank.
 /// It is as many as a revision lists.
 const MOST_PENDING: usize = 32;
-/// The same for a related trigger, and while the host is short of room for pins.
-const MOST_PENDING_CROWDED: usize = 8;
+/// The same for a related trigger, which no revision has to list.
+const MOST_PENDING_RELATED: usize = 8;
 /// Another coordinator may be about to seal a trace that its owner calls unflagged, or be waiting for the store. So
 /// the offer is repeated this many times, after a wait that doubles.
 pub(super) const UNFLAGGED_RETRIES: u8 = 5;
@@ -34,33 +34,33 @@ impl Agent {
             return;
         }
         let rank = cause.rank(class);
-        let is_roomy = cause.related_to.is_none() && self.pins.has_spare_room();
-        let most = if is_roomy { MOST_PENDING } else { MOST_PENDING_CROWDED };
-        if let Some(pin) = self.pins.get_mut(hash).filter(|pin| pin.trace == trace && pin.pending.len() >= most)
-            && let Some(earlier) = pin.pending.iter_mut().rfind(|pending| pending.cause.rank(pending.class) == rank)
-            && self.totals.former_epoch(earlier.sequence).is_none()
-        {
-            earlier.repeats += 1;
-            return self.pins.changed(hash);
+        let most = if cause.related_to.is_none() { MOST_PENDING } else { MOST_PENDING_RELATED };
+        if self.pins.get(hash).is_some_and(|pin| pin.pending.len() >= most) && self.repeat(trace, hash, rank) {
+            return;
         }
         if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause)) {
-            return self.refuse(trace, class, RefusalReason::PinSpace, 1);
+            if !self.repeat(trace, hash, rank) {
+                self.refuse(trace, class, RefusalReason::PinSpace, 1);
+            }
+            return;
         }
-        let pending = Pending {
-            sequence,
-            class,
-            unix_us,
-            since_ms: self.now.ms,
-            repeats: 0,
-            cause,
-            offered: false,
-            offered_repeats: 0,
-        };
+        let pending =
+            Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false, covered: 0 };
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         pin.pending.reserve_exact(1);
         pin.pending.push(pending);
         pin.ending = false;
         self.pins.changed(hash);
+    }
+
+    /// Counts a trigger with the trace's last pending one of its rank, which takes no room. Returns whether there is one.
+    fn repeat(&mut self, trace: TraceId, hash: u64, rank: Rank) -> bool {
+        let pin = self.pins.get_mut(hash).filter(|pin| pin.trace == trace);
+        let last = pin.and_then(|pin| pin.pending.iter_mut().rfind(|it| it.cause.rank(it.class) == rank));
+        let Some(last) = last.filter(|last| self.totals.former_epoch(last.sequence).is_none()) else { return false };
+        last.repeats += 1;
+        self.pins.changed(hash);
+        true
     }
 
     fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, count: u32) {
@@ -96,6 +96,15 @@ impl Agent {
                 self.put_off_pin(hash, &pin);
             }
             self.doubt_ending(hash);
+        }
+    }
+
+    pub(super) fn note_covered(&mut self, trace: TraceId, covered: &[(TriggerId, u32)]) {
+        let pin = self.pins.get_mut(self.settings.key.hash(trace)).filter(|pin| pin.trace == trace);
+        for pending in pin.into_iter().flat_map(|pin| &mut pin.pending) {
+            let id = self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence);
+            let counts = covered.iter().filter(|(covered, _)| *covered == id);
+            pending.covered = counts.map(|&(_, count)| count).fold(pending.covered, u32::max);
         }
     }
 
@@ -141,17 +150,9 @@ impl Agent {
                 self.links.set_offered(pin, None, now_ms);
                 // The revision may have been sealed before it heard of an eviction.
                 let unstored = pin.unstored || pin.evicted;
-                // A flood of triggers gets one more offer for each revision, so that the next counts them.
-                let is_uncounted = |it: &&mut Pending| it.offered && it.repeats > it.offered_repeats;
-                for pending in pin.pending.iter_mut().filter(is_uncounted).filter(|it| it.cause.related_to.is_none()) {
-                    let epoch = self.totals.former_epoch(pending.sequence).unwrap_or(self.pool.epoch);
-                    let reason = pending.offer(self.host, epoch);
-                    let offer = Offer { trace, reason, waited_ms: 0, crumbs: pin.crumbs[..].into() };
-                    self.links[link].out.push(ToCoordinator::Offer(Box::new(offer)));
-                }
-                // No coordinator has heard of a trigger that has just fired, so no revision lists it.
+                // The coordinator may stop before another revision, so a trigger that this one lacks stays here.
                 self.settle(hash, by, |pending| {
-                    pending.class <= class && (pending.offered || pending.cause.related_to.is_some())
+                    pending.class <= class && (pending.covered > pending.repeats || pending.cause.related_to.is_some())
                 });
                 // What was put off before this stream is now stored, or the pin answers for it.
                 if let Some(put_off) = self.pins.put_off.get_mut(&hash).filter(|_| taken > 0) {
@@ -230,11 +231,9 @@ impl Agent {
     fn settle(&mut self, hash: u64, by: Option<TriggerId>, is_covered: impl Fn(&Pending) -> bool) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         pin.pending.retain(|pending| {
-            let former = self.totals.former_epoch(pending.sequence);
-            let id =
-                TriggerId { host: self.host, epoch: former.unwrap_or(self.pool.epoch), sequence: pending.sequence };
-            let ends = by == Some(id) || is_covered(pending);
-            if ends && former.is_none() {
+            let id = self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence);
+            let ends = is_covered(pending);
+            if ends && id.epoch == self.pool.epoch {
                 let (counts, stored) = (&mut self.totals.ledger[pending.class as usize], u64::from(by == Some(id)));
                 counts.stored += stored;
                 counts.merged += 1 + u64::from(pending.repeats) - stored;

@@ -254,7 +254,7 @@ impl Fleet {
         if link.outbox.is_empty() {
             self.to_flush[id.0 as usize % PHASES].push(index);
         }
-        link.is_urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. });
+        link.is_urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Covered { .. });
         link.outbox.push(message);
         fetch_end(&link.outbox);
     }

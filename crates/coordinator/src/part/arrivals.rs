@@ -160,7 +160,7 @@ impl Turn<'_> {
         collection.follow(&crumbs, shared);
     }
 
-    /// Lists a trigger whose origin has been told that its trace is stored.
+    /// Lists a trigger that came during the seal. Its origin offers it again too, unless it dies first.
     pub(super) fn list_late_trigger(&mut self, trace: TraceId, (trigger, cause, count): (Trigger, Cause, u32)) {
         if let Some(collection) =
             self.find_or_admit(trace, Some(trigger), 0).ok().and_then(|ticket| self.table.touch(ticket))

@@ -79,7 +79,7 @@ impl Turn<'_> {
                 if now - sealed.at > DELIVERY {
                     collection.next_revisit = Some(Revisit::Search);
                 }
-                let (trace, unlisted) = (collection.trace, std::mem::take(&mut collection.triggers.after_seal));
+                let (trace, unlisted) = (collection.trace, collection.triggers.take_after_seal());
                 self.finish_stored(ticket);
                 unlisted.into_iter().for_each(|late| self.list_late_trigger(trace, late));
             }
@@ -167,8 +167,14 @@ impl Turn<'_> {
             shared.defer(Effect::Revisit(trace, revisit));
         }
         for stream in collection.walk.iter() {
-            let host = &shared.fleet[stream.host];
+            let host = &shared.common().fleet[stream.host];
             let (ticket, outcome) = (stream.is_subscribed(host).then_some(ticket), outcome(host.id, stream.taken));
+            if ticket.is_some() && matches!(outcome, Outcome::Stored { .. }) {
+                let triggers = collection.triggers.covered(host.id);
+                if !triggers.is_empty() {
+                    shared.send(stream.host, ToAgent::Covered { trace, triggers });
+                }
+            }
             // A host with no subscription offers again, unless its offer is answered here.
             if ticket.is_some() || (stream.lead.unread().is_some() && !matches!(outcome, Outcome::Stored { .. })) {
                 shared.send(stream.host, ToAgent::Release { trace, ticket, outcome });

@@ -285,7 +285,9 @@ impl Collection {
 
     /// Whether the stored revision lacks nothing that hosts would stop offering once they were told that it is stored.
     pub(crate) fn owes_only_spans(&self) -> bool {
-        self.base.as_ref().is_some_and(|base| base.class >= self.triggers.class) && self.lost_late_work.is_empty()
+        self.base.as_ref().is_some_and(|base| base.class >= self.triggers.class)
+            && self.lost_late_work.is_empty()
+            && !self.triggers.has_unstored()
     }
 
     /// A trace that waited past its deadline with nothing to store needs a last call for what has now turned up.

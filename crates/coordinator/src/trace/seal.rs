@@ -277,7 +277,7 @@ impl Collection {
             headline: Headline { spans: counts.0, hosts: counts.1, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),
-            trigger_count: self.triggers.count_after(base),
+            trigger_count: self.triggers.count_after(base, self.is_over_limit),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + watch as u64,

@@ -1,6 +1,8 @@
 //! The triggers of one trace.
 
-use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
+use std::collections::BTreeMap;
+
+use backtrail_model::{Cause, Class, Epoch, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
 
 use crate::fleet::Fleet;
 
@@ -20,8 +22,10 @@ pub(crate) struct Triggers {
     /// Those whose origin has yet to be found in the roster, and put in the walk.
     pub unplaced: Vec<(Trigger, Cause)>,
     /// Those that came while a seal was in flight, which cannot list or count them, each with its count.
-    pub after_seal: Vec<(Trigger, Cause, u32)>,
+    after_seal: Vec<(Trigger, Cause, u32)>,
     pub count: TriggerCount,
+    /// The highest count with which each trigger has come to this collection, apart from related ones.
+    heard: BTreeMap<TriggerId, u32>,
     /// The count differs from the stored one.
     is_count_unstored: bool,
     /// How many of the notes are stored.
@@ -41,6 +45,7 @@ impl Triggers {
             unplaced: Vec::new(),
             after_seal: Vec::new(),
             count: TriggerCount::default(),
+            heard: BTreeMap::new(),
             is_count_unstored: false,
             stored: 0,
             manual: Vec::new(),
@@ -51,6 +56,10 @@ impl Triggers {
     pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause, count: u32, is_sealing: bool) {
         let is_counted = cause.related_to.is_none() && self.count.add(trigger.id, count);
         self.is_count_unstored |= is_counted;
+        if cause.related_to.is_none() && count > 0 {
+            let heard = self.heard.entry(trigger.id).or_default();
+            *heard = count.max(*heard);
+        }
         let is_unlisted = || self.notes.len() < TriggerNote::MOST_LISTED && !self.ids.contains(&Some(trigger.id));
         if is_sealing && (is_counted || is_unlisted()) {
             self.after_seal.retain(|(known, _, less)| known.id != trigger.id || *less > count);
@@ -60,6 +69,18 @@ impl Triggers {
         self.highest = self.highest.filter(|highest| highest.rank() >= trigger.rank()).or(Some(trigger));
         self.class = self.class.max(trigger.class);
         self.unplaced.push((trigger, cause));
+    }
+
+    /// Takes those that the seal which has just committed lacks. Their origins are not told that they are covered.
+    pub(crate) fn take_after_seal(&mut self) -> Vec<(Trigger, Cause, u32)> {
+        self.after_seal.iter().for_each(|(trigger, ..)| _ = self.heard.remove(&trigger.id));
+        std::mem::take(&mut self.after_seal)
+    }
+
+    /// The host's triggers that the store has, once the collection has ended as stored.
+    pub(crate) fn covered(&self, host: HostId) -> Vec<(TriggerId, u32)> {
+        let of_host = self.heard.range(TriggerId { host, epoch: Epoch(0), sequence: 0 }..);
+        of_host.take_while(|(id, _)| id.host == host).map(|(&id, &count)| (id, count)).collect()
     }
 
     /// A host that is short of room judges a pin by this trigger's rank. Hosts follow no links for a related trigger, so
@@ -104,10 +125,10 @@ impl Triggers {
         self.count = stored;
     }
 
-    /// The count for the revision that follows `base`.
-    pub(crate) fn count_after(&self, base: u32) -> TriggerCount {
+    /// The count for the revision that follows `base`. No later trigger is counted if that `is_last`.
+    pub(crate) fn count_after(&self, base: u32, is_last: bool) -> TriggerCount {
         let mut count = self.count.clone();
-        if self.is_count_unstored && base >= LAST_COUNTING_REVISION {
+        if is_last || self.is_count_unstored && base >= LAST_COUNTING_REVISION {
             count.stop();
         }
         count

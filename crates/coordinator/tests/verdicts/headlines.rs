@@ -2,7 +2,7 @@
 
 use backtrail_model::record::Body;
 use backtrail_model::{Cause, Class, HostId, Trigger, TriggerId};
-use backtrail_wire::link::OfferReason;
+use backtrail_wire::link::{OfferReason, Outcome};
 
 use crate::chain;
 use crate::rig::{Rig, Via};
@@ -93,6 +93,27 @@ fn a_trigger_that_comes_while_the_seal_is_in_flight_is_listed() {
     rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
     rig.run(1000);
     assert_eq!((rig.revisions.len(), listed(&rig)), (2, 2));
+}
+
+#[test]
+fn a_host_is_told_of_only_the_triggers_that_the_store_has() {
+    let mut rig = chain(Via::Direct);
+    rig.held_seals = Some(Vec::new());
+    fire_together(&mut rig, [1, 2]);
+    fire(&mut rig, 2, 5);
+    fire_together(&mut rig, [3, 3]);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.held_seals = Some(Vec::new());
+    rig.run(1000);
+    assert_eq!(rig.hosts[0].covered, [(1, 1)]);
+    fire_together(&mut rig, [3]);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(1000);
+    assert_eq!(rig.hosts[0].covered, [(1, 1), (2, 6), (3, 1)]);
+
+    rig.is_store_full = true;
+    fire_together(&mut rig, [4]);
+    assert_eq!((rig.hosts[0].covered.len(), rig.hosts[0].released.last()), (3, Some(&Outcome::Later)));
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub struct Host {
     pub is_told_busy: bool,
     pub asked_as: Option<Class>,
     pub released: Vec<Outcome>,
+    /// The sequence number and the count of each trigger that it was told is covered.
+    pub covered: Vec<(u64, u32)>,
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
     cursors: Vec<Cursor>,
@@ -504,6 +506,9 @@ impl Rig {
             ToAgent::Release { outcome, .. } => {
                 host.stream = None;
                 host.released.push(outcome);
+            }
+            ToAgent::Covered { triggers, .. } => {
+                host.covered.extend(triggers.into_iter().map(|(id, count)| (id.sequence, count)));
             }
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
             ToAgent::Welcome | ToAgent::Ping => {

@@ -125,6 +125,8 @@ struct Rig {
     now: Now,
     /// What the agent has sent and the test has not taken yet.
     sent: Vec<(usize, ToCoordinator)>,
+    /// The triggers that were offered and that no revision has yet, each with its count.
+    uncovered: Vec<(TraceId, TriggerId, u32)>,
     /// Links that do not answer pings.
     paused: [bool; LINKS],
     next_filler: u64,
@@ -138,7 +140,14 @@ impl Rig {
     fn open(memory: Memory, now: Now) -> Self {
         let mut agent = Agent::open(settings(now.ms), memory, now);
         (0..LINKS).for_each(|link| agent.link_up(now, link));
-        let mut rig = Self { agent, now, sent: Vec::new(), paused: [false; LINKS], next_filler: now.ms << 32 };
+        let mut rig = Self {
+            agent,
+            now,
+            sent: Vec::new(),
+            uncovered: Vec::new(),
+            paused: [false; LINKS],
+            next_filler: now.ms << 32,
+        };
         rig.advance();
         rig
     }
@@ -153,6 +162,11 @@ impl Rig {
             for message in std::mem::take(self.agent.output(link)) {
                 if message == ToCoordinator::Ping && !self.paused[link] {
                     self.agent.receive(self.now, link, ToAgent::Pong);
+                }
+                if let ToCoordinator::Offer(offer) = &message
+                    && let OfferReason::Fired { trigger, repeats, .. } = offer.reason
+                {
+                    self.uncovered.push((offer.trace, trigger.id, 1 + repeats));
                 }
                 self.sent.push((link, message));
             }
@@ -190,7 +204,13 @@ impl Rig {
         self.ingest(Batch { triggers: &[fired(trace, class)], ..Batch::new(PROCESS) });
     }
 
+    /// A revision covers every trigger that has been offered.
     fn receive(&mut self, link: usize, message: ToAgent) {
+        if let ToAgent::Release { trace, outcome: Outcome::Stored { .. }, .. } = message {
+            let covered = self.uncovered.extract_if(.., |(of, ..)| *of == trace);
+            let triggers = covered.map(|(_, id, count)| (id, count)).collect();
+            self.agent.receive(self.now, link, ToAgent::Covered { trace, triggers });
+        }
         self.agent.receive(self.now, link, message);
         self.advance();
     }

@@ -228,7 +228,7 @@ fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
     (0..5_000).for_each(|_| rig.fire(1, Class::Error));
     let offers = rig.offers();
     assert_eq!(offers.len(), 32);
-    rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id));
+    (0..2).for_each(|_| drop(rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id))));
     assert_eq!(rig.counts(Class::Error), Counts { fired: 5_000, stored: 1, merged: 4_999, ..Counts::default() });
 }
 
@@ -346,19 +346,19 @@ fn triggers_offered_beside(other_pins: u64, fired: u64) -> (usize, u32) {
 
 #[test]
 fn every_trigger_of_a_trace_is_offered_to_be_listed() {
-    assert_eq!(triggers_offered_beside(0, 32), (32, 32));
+    assert_eq!([0, 50].map(|other_pins| triggers_offered_beside(other_pins, 32)), [(32, 32); 2]);
 }
 
 #[test]
 fn triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted() {
     assert_eq!(triggers_offered_beside(0, 40), (32, 40));
-    assert_eq!(triggers_offered_beside(50, 32), (8, 32));
+    let (offered, counted) = triggers_offered_beside(80, 32);
+    assert!(offered < 32 && counted == 32, "a host with no room at all refuses none of them: {offered}, {counted}");
 }
 
 /// The coordinator may stop before the revision that would count them.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: uncounted triggers are offered only once")]
-fn known_issue_a_trigger_is_offered_until_a_revision_has_counted_it() {
+fn a_trigger_is_offered_until_a_revision_has_counted_it() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     (0..40).for_each(|_| rig.fire(1, Class::Error));
     rig.offers();
@@ -366,7 +366,22 @@ fn known_issue_a_trigger_is_offered_until_a_revision_has_counted_it() {
     let has_repeats = |(_, offer): &(_, Offer)| matches!(offer.reason, OfferReason::Fired { repeats: 8, .. });
     assert!(rig.offers().iter().any(has_repeats));
     rig.wait(2_100);
-    assert!(rig.offers().iter().any(has_repeats), "KNOWN ISSUE: uncounted triggers are offered only once");
+    assert!(rig.offers().iter().any(has_repeats));
+    rig = rig.restart();
+    assert!(rig.offers().iter().any(has_repeats));
+    rig.store(1, Class::Error, None);
+    assert_eq!((rig.counts(Class::Error).merged, rig.is_pinned(1)), (40, false));
+}
+
+#[test]
+fn a_trigger_that_was_offered_too_late_for_a_seal_outlives_its_release() {
+    let mut rig = flagged(1, Class::Error);
+    rig.fire(1, Class::Error);
+    let [first, late] = rig.offers().try_into().unwrap();
+    rig.uncovered.pop();
+    rig.store(1, Class::Error, Some(trigger_of(&first.1).id));
+    assert_eq!(rig.offers(), [late]);
+    assert_eq!(rig.counts(Class::Error), Counts { fired: 2, stored: 1, ..Counts::default() });
 }
 
 #[test]
