@@ -16,6 +16,12 @@ That is still an error: a process that overflows its ring and then dies may well
 
 **Visits whose Begin was gone.** A restart rebuilt open visits from the Begins in the pool. So it forgot a job that had outgrown its pin, as a tester of the fixes showed, and any unflagged stream or job that was older than the pool's history.
 Their deaths fired nothing. A first fix kept four visits of pins that shed, which left the unflagged ones. The journal now keeps each visit of a process that is open at half the history, in a fortieth of its room. That costs one look-up for each End while it has any.
-Test: `a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted`. The room is bounded: `known_issue_a_restart_remembers_any_number_of_visits_whose_begins_were_evicted`.
+Test: `a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted`.
+
+**That room held 2,700 visits** in the default pool, which a host with WebSockets passes easily. Long visits now take whatever a snapshot of the journal leaves unused, up to 15/16 of it, those of pinned traces first. Any that pins push out come back with the next sweep.
+A region of their own was ruled out, since it would cost every host 2% of its history, and would not commit with the journal. The cost is on a host that has so many: about 55 bytes each in every snapshot, and a snapshot at each sweep while they do not all fit.
+Tests: `a_restart_remembers_as_many_visits_whose_begins_were_evicted_as_the_table_holds`, `long_visits_give_way_to_pins_in_the_journal_and_return_after_them`.
+
+No fix can keep any number, since each has a random ID and memory is bounded: `known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted`. `untracked_visits_total` counts the visits past the table, and a larger pool has a larger one.
 
 **What is left.** The ring does not say which Ends it dropped, so such requests are still stored. A visit that was given up is not journalled, and a restart can forget it.

@@ -5,9 +5,6 @@ use backtrail_model::{ClusterKey, TraceId};
 use super::visits::Visit;
 use super::{Map, new_map};
 
-/// At least the length of a visit's journal entry.
-const CHARGE: usize = 72;
-
 /// A trace and a visit's ID.
 pub type Key = (TraceId, u64);
 
@@ -17,20 +14,16 @@ pub struct LongVisits {
     pub all: Map<Key, Visit>,
     /// Those whose journal entry is out of date.
     pub unsaved: Vec<Key>,
-    most: usize,
 }
 
 impl LongVisits {
-    pub fn new(key: ClusterKey, budget: usize) -> Self {
-        Self { all: new_map(key), unsaved: Vec::new(), most: budget / CHARGE }
+    pub fn new(key: ClusterKey) -> Self {
+        Self { all: new_map(key), unsaved: Vec::new() }
     }
 
-    /// A quarter of the room is for pinned traces alone.
-    pub fn keep(&mut self, trace: TraceId, visit: Visit, is_pinned: bool) {
-        let (key, most) = ((trace, visit.id), if is_pinned { self.most } else { self.most * 3 / 4 });
-        if self.all.get(&key).map_or(self.all.len() < most, |kept| *kept != visit) {
-            self.all.insert(key, visit);
-            self.unsaved.push(key);
+    pub fn keep(&mut self, trace: TraceId, visit: Visit) {
+        if self.all.insert((trace, visit.id), visit) != Some(visit) {
+            self.unsaved.push((trace, visit.id));
         }
     }
 
@@ -39,9 +32,5 @@ impl LongVisits {
         if !self.all.is_empty() && self.all.remove(&key).is_some() {
             self.unsaved.push(key);
         }
-    }
-
-    pub fn is_within_budget(&self) -> bool {
-        self.all.len() <= self.most
     }
 }

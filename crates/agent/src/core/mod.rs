@@ -176,12 +176,12 @@ impl Agent {
             replaced,
             totals: Totals::default(),
             changes: Changes::default(),
-            // With the totals, the four budgets leave some of the journal for changes between snapshots.
+            // With the totals, the three budgets leave some of the journal for changes between snapshots.
             sources: Sources::new(key, journal / 5),
             templates: Learner::new(journal / 10),
             adopted: new_map(key),
             pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
-            visits: Visits::new(key, (pool.memory.len() / 2048).max(1024), journal / 40),
+            visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),
             reports: Reports::new(now.ms),
             judge: Judge::default(),

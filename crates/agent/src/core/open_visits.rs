@@ -162,9 +162,7 @@ impl Agent {
             pins.get(key.hash(trace)).is_some() || is_hung || visit.is_rewound
         });
         given_up.iter().for_each(|&visit| self.visits.long.remove(visit));
-        for (trace, visit) in long {
-            self.visits.long.keep(trace, visit, self.pins.get(key.hash(trace)).is_some());
-        }
+        long.into_iter().for_each(|(trace, visit)| self.visits.long.keep(trace, visit));
         self.changes.any |= !self.visits.long.unsaved.is_empty();
         for (trace, visit, survey) in self.survey(&due).into_iter().chain(self.untracked_hangs(half_ms)) {
             let is_exported = visit.process.is_none();

@@ -17,6 +17,8 @@ use crate::pool::Unusable;
 
 /// At least the length of an [`Entry::Refusal`].
 const REFUSAL_BYTES: usize = 32;
+/// Long visits leave one part in this many of the journal to refusals, and to the changes that follow a snapshot.
+const UNFILLED_SHARE: usize = 16;
 
 /// Figures that change with most transactions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -149,9 +151,9 @@ impl Agent {
             out.clear();
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
             self.templates.numbers().for_each(|number| append(&self.template_entry(number), &mut out));
-            self.visits.long.all.keys().for_each(|&key| append(&self.visit_entry(key), &mut out));
             self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
             append(&totals, &mut out);
+            self.append_long_visits(&mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
             let room = self.pool.journal.capacity().saturating_sub(out.len()) / REFUSAL_BYTES;
             let newest = self.reports.refusals.range(self.reports.refusals.len().saturating_sub(room)..);
@@ -161,6 +163,23 @@ impl Agent {
         out.clear();
         out.shrink_to(64 << 10);
         self.changes.encoded = out;
+    }
+
+    /// Long visits take the room in a snapshot that the budgets leave unused, those of pinned traces first. The next sweep
+    /// brings back any that were left out.
+    fn append_long_visits(&mut self, out: &mut Vec<u8>) {
+        let capacity = self.pool.journal.capacity();
+        let most = capacity - capacity / UNFILLED_SHARE;
+        let mut keys = Vec::from_iter(self.visits.long.all.keys().copied());
+        keys.sort_by_cached_key(|&(trace, _)| !self.is_pinned(trace));
+        for key in keys {
+            let before = out.len();
+            append(&self.visit_entry(key), out);
+            if out.len() > most {
+                out.truncate(before);
+                self.visits.long.all.remove(&key);
+            }
+        }
     }
 
     fn visit_entry(&self, key: Key) -> Entry<'_> {
@@ -227,7 +246,7 @@ impl Agent {
             !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
         })?;
         let is_past = |visit: &Visit| visit.since_ms.max(visit.doubted_ms.unwrap_or(0)) <= now.ms;
-        if !(self.visits.long.is_within_budget() && self.visits.long.all.values().all(is_past)) {
+        if !self.visits.long.all.values().all(is_past) {
             return Err(Unusable::Corrupt);
         }
         self.visits.restore_long();

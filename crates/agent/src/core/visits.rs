@@ -121,7 +121,7 @@ pub struct Visits {
 }
 
 impl Visits {
-    pub fn new(key: ClusterKey, limit: usize, journal_budget: usize) -> Self {
+    pub fn new(key: ClusterKey, limit: usize) -> Self {
         Self {
             by_trace: new_map(key),
             len: 0,
@@ -130,7 +130,7 @@ impl Visits {
             untracked_since_ms: new_map(key),
             unexamined_ms: None,
             end_dropped_ms: None,
-            long: LongVisits::new(key, journal_budget),
+            long: LongVisits::new(key),
         }
     }
 

@@ -430,11 +430,31 @@ fn a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a restart forgets")]
-fn known_issue_a_restart_remembers_any_number_of_visits_whose_begins_were_evicted() {
-    assert_eq!(
-        crashes_of_evicted_visits(100),
-        99,
-        "KNOWN ISSUE: a restart forgets long visits past the journal's room"
-    );
+fn a_restart_remembers_as_many_visits_whose_begins_were_evicted_as_the_table_holds() {
+    assert_eq!(crashes_of_evicted_visits(1_024), 1_023);
+}
+
+#[test]
+fn long_visits_give_way_to_pins_in_the_journal_and_return_after_them() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&Vec::from_iter((1..=250).map(|trace| begin(trace, 1, flag::AUTOMATIC))));
+    rig.wait(HORIZON_MS);
+    rig.fill(1 << 20);
+    let cause = Cause { operation: "x".repeat(120).into(), ..Cause::default() };
+    let triggers =
+        Vec::from_iter((1_000..1_030).map(|trace| Fired { cause: cause.clone(), ..fired(trace, Class::Error) }));
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+    assert!(rig.agent.visits.long.all.len() < 250 && rig.counts(Class::Error).pending() == 30);
+    (1_000..1_030).for_each(|trace| drop(rig.store(trace, Class::Error, None)));
+    rig.wait(2_000);
+    rig = rig.restart();
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    assert_eq!(rig.counts(Class::Error).fired, 30 + 250);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a visit that")]
+fn known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted() {
+    let crashes = crashes_of_evicted_visits(1_100);
+    assert_eq!(crashes, 1_099, "KNOWN ISSUE: a visit that is in neither the table nor the pool is forgotten");
 }
