@@ -47,5 +47,15 @@ decode every span of every request. Test: `a_redacted_value_does_not_leave_in_an
 Testers of that fix found two faults in it. A name that gained a second alias between two revisions made its span two, so an identity now takes a name with an alias into its mask alone:
 `a_span_is_the_same_one_after_its_name_has_gained_a_second_alias`. And `'%ada'` was read only as an escape, and is now read both ways: `a_percent_sign_before_a_hidden_value_is_no_escape`.
 
+**Escapes.** A review suspected, and a test confirmed, that a value which was percent-encoded twice leaked. A tester of the clients found at the same time that one layer of backslashes was enough, as in Python's `KeyError` and `json.dumps`: backslashes were dropped and not decoded, so `\n` and `\u00e9` matched nothing.
+A text is now read before and after each layer of either kind, in every order. One with over 32 readings, or over 1 MiB of decoded ones, is hidden whole. Comparing only the fully decoded forms was ruled out, since `%25ada` then loses its `ad`.
+Test: `a_hidden_value_does_not_leave_however_often_it_is_escaped`, of whose 18 spellings 16 leaked.
+
+**Resources and triggers.** The hidden values of a resource and a scope are now learnt like another span's: by a pin, and by the judge, once for each source. A new pending trigger has its pin read the trace, and loses the values that it repeats from its name and label.
+That is done once, when it fires, since a stored note is matched by its cause. It costs a hash of the resource for each request, and the reading of a trace that may then be refused; neither was timed.
+Tests: `a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_message`, `a_redacted_value_of_another_span_does_not_leave_in_a_trigger`.
+
+**Still open.** A duration leaves for every request, so to hide its children's values the agent would decode every span of every request: `known_issue_a_redacted_value_of_another_span_does_not_leave_with_a_duration`.
+
 **Still open, with no fix.** An agent cannot hide a value that it has not seen, and a value must not go to another host to be looked for. Holding a running trace back until its last span would lose hangs.
 See `known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to_end`.

@@ -135,16 +135,17 @@ fn label(span: &[u8]) -> Text {
 /// path or address. A protocol's status, such as `HTTP 503`, stays as it is.
 pub fn failure_label(message: &[u8]) -> Text {
     let message = shortened(message, 4 * MAX_LABEL_LEN);
-    if let Some((protocol, code)) = message.split_once(' ')
-        && code.len() <= 3
-        && [HTTP, GRPC].contains(&protocol)
-    {
+    if is_protocol_status(&message) {
         return message;
     }
     let start = message.split([':', '"', '\n']).next().unwrap_or_default();
     let is_particular = |word: &str| word.contains(|c: char| c.is_numeric() || "/@=".contains(c));
     let words: Vec<&str> = start.split_whitespace().filter(|word| !is_particular(word)).collect();
     shortened(words.join(" ").as_bytes(), MAX_LABEL_LEN)
+}
+
+pub(crate) fn is_protocol_status(label: &str) -> bool {
+    label.split_once(' ').is_some_and(|(protocol, code)| code.len() <= 3 && [HTTP, GRPC].contains(&protocol))
 }
 
 /// At most `max_len` bytes of valid text. Shortening it again changes nothing.

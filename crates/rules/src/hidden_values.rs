@@ -5,9 +5,8 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-use crate::names::is_boundary;
 use crate::redact::{MOST_COMPARED, SHORTEST_REPEATED};
-use crate::spelling::{Reading, readings};
+use crate::spelling::{Reading, Spelt, spellings};
 
 /// A longer value is looked for only in its own span.
 const LONGEST: usize = 256;
@@ -24,8 +23,8 @@ fn hash(bytes: &[u8], is_whole: bool) -> u64 {
 
 impl HiddenValues {
     pub fn insert(&mut self, value: &[u8]) {
-        for Reading { plain, .. } in readings(value) {
-            if (SHORTEST_REPEATED..=LONGEST).contains(&plain.len()) && self.0.len() < MOST_HASHES {
+        for plain in spellings(value) {
+            if plain.len() <= LONGEST && self.0.len() < MOST_HASHES {
                 self.0.extend([hash(&plain[..SHORTEST_REPEATED], false), hash(&plain, true)]);
             }
         }
@@ -33,27 +32,35 @@ impl HiddenValues {
 
     /// The parts of `text` that spell a value, as whole words or numbers. It is all of a text that takes too long to search.
     pub fn repeated_in<'a>(&self, text: &'a [u8]) -> Vec<&'a [u8]> {
-        readings(text).flat_map(|reading| self.repeated_in_reading(text, &reading)).collect()
+        let (spelt, mut compared) = (Spelt::new(text), 0);
+        let each = spelt.readings.iter().map(|reading| self.repeated_in_reading(text, reading, &mut compared));
+        let found: Option<Vec<_>> = each.collect();
+        found.filter(|_| !spelt.is_too_deep).map_or(vec![text], |found| found.concat())
     }
 
-    fn repeated_in_reading<'a>(&self, text: &'a [u8], reading: &Reading) -> Vec<&'a [u8]> {
-        let (mut found, mut compared) = (Vec::new(), 0);
+    fn repeated_in_reading<'a>(
+        &self,
+        text: &'a [u8],
+        reading: &Reading,
+        compared: &mut usize,
+    ) -> Option<Vec<&'a [u8]>> {
+        let mut found = Vec::new();
         for (start, head) in reading.plain.windows(SHORTEST_REPEATED).enumerate() {
-            if !is_boundary(text, reading.place_of(start..start + 1).start) || !self.0.contains(&hash(head, false)) {
+            if !reading.is_boundary(text, start) || !self.0.contains(&hash(head, false)) {
                 continue;
             }
             for end in start + SHORTEST_REPEATED..=reading.plain.len().min(start + LONGEST) {
-                let place = reading.place_of(start..end);
-                if is_boundary(text, place.end) {
-                    compared += end - start;
-                    found.extend(self.0.contains(&hash(&reading.plain[start..end], true)).then(|| &text[place]));
+                if reading.is_boundary(text, end) {
+                    *compared += end - start;
+                    let is_value = self.0.contains(&hash(&reading.plain[start..end], true));
+                    found.extend(is_value.then(|| &text[reading.place_of(start..end)]));
                 }
             }
-            if compared > MOST_COMPARED {
-                return vec![text];
+            if *compared > MOST_COMPARED {
+                return None;
             }
         }
-        found
+        Some(found)
     }
 }
 

@@ -11,6 +11,7 @@ use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
 use crate::file::BuiltIn;
 use crate::operations::{self, Map, Operations};
 use crate::plain_names::PlainNames;
+use crate::source_redactors::SourceRedactors;
 use crate::{Redactor, Rules, bucket, failure, failure_label, has_failed, routine};
 
 const MAX_OPERATIONS: usize = 2048;
@@ -49,6 +50,7 @@ pub struct Judge {
     labels: BTreeMap<(TraceId, u64), (Text, Text)>,
     labels_made: u64,
     plain_names: PlainNames,
+    source_redactors: SourceRedactors,
 }
 
 #[derive(Debug, Default)]
@@ -97,6 +99,7 @@ impl Default for Judge {
             labels: BTreeMap::new(),
             labels_made: 0,
             plain_names: PlainNames::default(),
+            source_redactors: SourceRedactors::default(),
         };
         judge.set_rules(Rules::default());
         judge
@@ -111,7 +114,7 @@ impl Judge {
             self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
         }
         if rules.redact != self.rules.redact {
-            self.plain_names = PlainNames::default();
+            (self.plain_names, self.source_redactors) = Default::default();
             for (_, _, operation) in self.operations.iter_mut() {
                 operation.latest.clear();
                 operation.unreported.clear();
@@ -182,7 +185,8 @@ impl Judge {
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         let head = LazyCell::new(|| SpanHead::scan(span));
         if header.flags & flag::TOP != 0 && !self.rules.redact.is_empty() {
-            self.plain_names.note(head.name, *self.rules.redact.name(head.name, span) == *head.name);
+            let redactor = self.source_redactors.get(&self.rules.redact, source);
+            self.plain_names.note(head.name, *redactor.name(head.name, span) == *head.name);
         }
         if !self.may_fire[usize::from(header.flags)] {
             return None;
@@ -225,16 +229,18 @@ impl Judge {
             }
             *recent = Some((header.trace, class));
         }
-        Some((class, Cause { threshold_ns, ..self.cause(rule, span, source) }))
+        let rule = Text::from(rule);
+        Some((class, Cause { threshold_ns, ..self.cause(&rule, span, source) }))
     }
 
     /// Describes a trigger that `span` fired.
-    pub fn cause(&self, rule: &str, span: &[u8], source: &Source) -> Cause {
+    pub fn cause(&mut self, rule: &str, span: &[u8], source: &Source) -> Cause {
+        let redactor = self.source_redactors.get(&self.rules.redact, source);
         Cause {
             rule: rule.into(),
-            service: operations::name(self.redactor().service(&source.service).as_bytes()),
-            operation: operations::name(&self.redactor().name(SpanHead::scan(span).name, span)),
-            error: failure(span, self.redactor()).unwrap_or_default(),
+            service: operations::name(redactor.service(&source.service).as_bytes()),
+            operation: operations::name(&redactor.name(SpanHead::scan(span).name, span)),
+            error: failure(span, redactor).unwrap_or_default(),
             ..Cause::default()
         }
     }
@@ -244,7 +250,7 @@ impl Judge {
         let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
-        let name = self.rules.redact.name(head.name, span);
+        let name = self.source_redactors.get(&self.rules.redact, source).name(head.name, span);
         if let Ok(name) = str::from_utf8(&name)
             && let Some(operation) = self.operations.get_mut(&service, name)
         {

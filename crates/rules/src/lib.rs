@@ -6,6 +6,7 @@
 mod attribute;
 mod bucket;
 mod callee;
+mod escapes;
 mod failure;
 mod file;
 mod hidden_values;
@@ -18,6 +19,7 @@ mod pattern;
 mod plain_names;
 mod redact;
 mod routine;
+mod source_redactors;
 mod spelling;
 
 pub use callee::Callee;

@@ -104,11 +104,11 @@ fn without<'a>(
     }
     let (spelt, mut is_hidden) = (Spelt::new(name), Vec::new());
     for value in values.iter().filter(|value| !is_method(value)) {
-        for Range { start, end } in spelt.repeats_of(value) {
+        for (Range { start, end }, is_words) in spelt.repeats_of(value) {
             if route.as_ref().is_some_and(|route| route.start <= start && end <= route.end) {
                 continue;
             }
-            if value.len() >= SHORTEST_INSIDE_A_WORD || is_boundary(name, start) && is_boundary(name, end) {
+            if value.len() >= SHORTEST_INSIDE_A_WORD || is_words {
                 is_hidden.resize(name.len(), false);
                 is_hidden[start..end].fill(true);
             }
@@ -126,20 +126,14 @@ fn without<'a>(
     out.into()
 }
 
-/// Whether this place is neither inside a number nor inside a word, where a capital begins a new one. The last
-/// character of an escape is part of neither.
+/// Whether this place is neither inside a number nor inside a word, where a capital begins a new one.
 pub fn is_boundary(name: &[u8], place: usize) -> bool {
     let Some((before, after)) = place.checked_sub(1).and_then(|last| name.get(last).zip(name.get(place))) else {
         return true;
     };
     let is_in_word = before.is_ascii_alphabetic() && after.is_ascii_lowercase()
         || before.is_ascii_uppercase() && after.is_ascii_uppercase();
-    let follows_escape = match name[..place] {
-        [.., b'\\', b'n' | b'r' | b't'] => true,
-        [.., b'%', high, low] => high.is_ascii_hexdigit() && low.is_ascii_hexdigit(),
-        _ => false,
-    };
-    follows_escape || !(is_in_word || before.is_ascii_digit() && after.is_ascii_digit())
+    !(is_in_word || before.is_ascii_digit() && after.is_ascii_digit())
 }
 
 #[test]

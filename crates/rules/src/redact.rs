@@ -7,12 +7,12 @@ use std::sync::Arc;
 use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 use backtrail_model::record::{self, Body, Record};
-use backtrail_model::{ClusterKey, Source, Text};
+use backtrail_model::{Cause, ClusterKey, Source, Text};
 use serde::Deserialize;
 
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
-use crate::failure::{STATUS_ERROR, has_failed};
+use crate::failure::{STATUS_ERROR, has_failed, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
 use crate::pattern::Pattern;
@@ -89,6 +89,9 @@ impl Message {
 }
 
 impl Redactor {
+    /// The most bytes that [`Redactor::conceal_cause`] adds.
+    pub const MOST_CAUSE_GROWTH: usize = 128;
+
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
     }
@@ -124,10 +127,32 @@ impl Redactor {
 
     /// Hides this span's hidden values in the names and status messages of other spans too. It is for one trace's copy of the redactor.
     pub fn learn(&mut self, span: &[u8]) {
+        self.learn_from(span, Message::Span);
+    }
+
+    /// The same for the hidden values of a resource and a scope.
+    pub fn learn_source(&mut self, source: &Source) {
+        self.learn_from(&source.resource, Message::Attributes(field::RESOURCE_ATTRIBUTES));
+        self.learn_from(&source.scope, Message::Attributes(field::SCOPE_ATTRIBUTES));
+    }
+
+    fn learn_from(&mut self, bytes: &[u8], message: Message) {
         let mut search = Search::new(self, "");
-        search.rewrite(span, Message::Span, 0);
+        search.rewrite(bytes, message, 0);
         let texts = Vec::from_iter(search.hidden_texts().into_iter().map(Cow::into_owned));
         texts.iter().for_each(|text| Arc::make_mut(self.others.get_or_insert_default()).insert(text));
+    }
+
+    /// Takes the values from [`Redactor::learn`] out of a trigger's name and label.
+    pub fn conceal_cause(&self, cause: &mut Cause) {
+        let name = cause.operation.as_bytes();
+        let values = self.others_in(name).map(Cow::Borrowed).collect();
+        if let Cow::Owned(name) = Secrets::new(values, None, Some(self.cluster_key)).conceal(name) {
+            cause.operation = shortened(&name, Self::MOST_CAUSE_GROWTH);
+        }
+        if !is_protocol_status(&cause.error) && self.others_in(cause.error.as_bytes()).next().is_some() {
+            cause.error = Text::default();
+        }
     }
 
     /// The values from [`Redactor::learn`] that the text repeats.
@@ -339,7 +364,8 @@ impl<'a> Search<'a> {
         let texts = self.hidden_texts();
         let is_repeated = || {
             let message = Spelt::new(message);
-            texts.iter().any(|text| !message.repeats_of(text).is_empty())
+            texts.len().saturating_mul(message.len()) > MOST_COMPARED
+                || texts.iter().any(|text| !message.repeats_of(text).is_empty())
         };
         texts.len().saturating_mul(message.len()) > MOST_COMPARED
             || !texts.is_empty() && is_repeated()

@@ -2,28 +2,27 @@
 
 use std::ops::Range;
 
-/// A text without ASCII's capitals and backslashes, and with a space for each `+`.
+use crate::escapes::{self, Decoded};
+use crate::names::is_boundary;
+use crate::redact::SHORTEST_REPEATED;
+
+/// A text may be read in this many ways, which may have this many bytes in all beyond those of the first.
+const MOST_READINGS: usize = 32;
+const MOST_DECODED_BYTES: usize = 1 << 20;
+
+/// A text with some layers of escapes undone.
 pub struct Reading {
+    /// Without ASCII's capitals and backslashes, and with a space for each `+`.
     pub plain: Vec<u8>,
     /// Where each byte was in the text.
     places: Vec<Range<usize>>,
 }
 
 impl Reading {
-    fn new(text: &[u8], decodes: bool) -> Self {
-        let (mut start, digit) = (0, |byte: &u8| char::from(*byte).to_digit(16));
-        let bytes = std::iter::from_fn(|| {
-            let escaped = match &text[start..] {
-                [b'%', high, low, ..] if decodes => {
-                    digit(high).zip(digit(low)).map(|(high, low)| ((high << 4 | low) as u8, 3))
-                }
-                _ => None,
-            };
-            let (byte, len) = escaped.or_else(|| Some((*text.get(start)?, 1)))?;
-            start += len;
-            Some((if byte == b'+' { b' ' } else { byte.to_ascii_lowercase() }, start - len..start))
-        });
-        let (plain, places) = bytes.filter(|(byte, _)| *byte != b'\\').unzip();
+    fn new(Decoded { bytes, places }: Decoded) -> Self {
+        let kept = bytes.into_iter().zip(places).filter(|(byte, _)| *byte != b'\\');
+        let plain = |byte: u8| if byte == b'+' { b' ' } else { byte.to_ascii_lowercase() };
+        let (plain, places) = kept.map(|(byte, place)| (plain(byte), place)).unzip();
         Self { plain, places }
     }
 
@@ -31,41 +30,74 @@ impl Reading {
     pub fn place_of(&self, part: Range<usize>) -> Range<usize> {
         self.places[part.start].start..self.places[part.end - 1].end
     }
-}
 
-/// A `%` may begin an escape or not, as in `LIKE '%ada%'`, so a text that has one is read both ways.
-pub fn readings(text: &[u8]) -> impl Iterator<Item = Reading> {
-    [false, true]
-        .into_iter()
-        .filter(|&decodes| !decodes || text.contains(&b'%'))
-        .map(|decodes| Reading::new(text, decodes))
+    /// Whether a word or a number of `text` may begin or end at this place in `plain`. One may after any escape.
+    pub fn is_boundary(&self, text: &[u8], place: usize) -> bool {
+        let Some(before) = place.checked_sub(1).map(|last| &self.places[last]) else { return true };
+        before.len() > 1 || is_boundary(text, before.end)
+    }
 }
 
 /// A text that is ready to be searched for any spelling of a value.
 pub struct Spelt<'a> {
     text: &'a [u8],
-    readings: Vec<Reading>,
+    pub readings: Vec<Reading>,
+    /// It has more readings than these, so it may repeat anything.
+    pub is_too_deep: bool,
 }
 
 impl<'a> Spelt<'a> {
+    /// A `%` or a backslash may begin an escape or not, as in `LIKE '%ada%'`, and an escaped text may be escaped again in
+    /// another way. So the text is read before and after each layer, in every order.
     pub fn new(text: &'a [u8]) -> Self {
-        Self { text, readings: readings(text).collect() }
+        let (mut all, mut next, mut room, mut is_too_deep) = (vec![Decoded::of(text)], 0, MOST_DECODED_BYTES, false);
+        while next < all.len() && !is_too_deep {
+            for syntax in escapes::SYNTAXES {
+                let is_new = |decoded: &Decoded| all.iter().all(|known| known.bytes != decoded.bytes);
+                let Some(decoded) = all[next].decode(syntax).filter(is_new) else { continue };
+                is_too_deep |= all.len() == MOST_READINGS || decoded.bytes.len() > room;
+                if !is_too_deep {
+                    room -= decoded.bytes.len();
+                    all.push(decoded);
+                }
+            }
+            next += 1;
+        }
+        Self { text, readings: all.into_iter().map(Reading::new).collect(), is_too_deep }
     }
 
-    /// The places that have the value as it is, and then those that have it in any spelling.
-    pub fn repeats_of(&self, value: &[u8]) -> Vec<Range<usize>> {
-        let mut found = Vec::from_iter(memchr::memmem::find_iter(self.text, value).map(|at| at..at + value.len()));
-        for Reading { plain: value, .. } in
-            readings(value).filter(|it| it.plain.len() >= crate::redact::SHORTEST_REPEATED)
-        {
-            for text in &self.readings {
-                found.extend(
-                    memchr::memmem::find_iter(&text.plain, &value).map(|at| text.place_of(at..at + value.len())),
-                );
+    /// The bytes that a search for one spelling compares.
+    pub fn len(&self) -> usize {
+        self.readings.iter().map(|reading| reading.plain.len()).sum::<usize>().max(self.text.len())
+    }
+
+    /// The places that have the value as it is, and then those that have it in any spelling. Each says whether it is whole words.
+    pub fn repeats_of(&self, value: &[u8]) -> Vec<(Range<usize>, bool)> {
+        if self.is_too_deep {
+            return vec![(0..self.text.len(), true)];
+        }
+        let is_words = |at| is_boundary(self.text, at) && is_boundary(self.text, at + value.len());
+        let as_it_is = memchr::memmem::find_iter(self.text, value);
+        let mut found = Vec::from_iter(as_it_is.map(|at| (at..at + value.len(), is_words(at))));
+        for value in spellings(value) {
+            for reading in &self.readings {
+                found.extend(memchr::memmem::find_iter(&reading.plain, &value).map(|start| {
+                    let end = start + value.len();
+                    let is_words = reading.is_boundary(self.text, start) && reading.is_boundary(self.text, end);
+                    (reading.place_of(start..end), is_words)
+                }));
             }
         }
         found
     }
+}
+
+/// What a [`Reading`] of a text that repeats the value may have.
+pub fn spellings(value: &[u8]) -> Vec<Vec<u8>> {
+    let mut all = Vec::from_iter(Spelt::new(value).readings.into_iter().map(|reading| reading.plain));
+    all.retain(|plain| plain.len() >= SHORTEST_REPEATED);
+    all.dedup();
+    all
 }
 
 /// The path of a URL or of a request's target, unless that is all of `text`.

@@ -1,9 +1,12 @@
 //! A pin's own copy of the redactor, which has learnt the values that the trace's spans hide.
 
+use std::collections::BTreeSet;
+
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::Learner;
 
 use super::pin::Pin;
+use super::sources::{Held, Sources};
 use super::templates::span_of;
 use crate::pool::Pool;
 
@@ -19,17 +22,38 @@ pub struct PinRedactor {
     version: u64,
     /// Only the last part can grow, so the others are read once.
     parts_read: usize,
+    /// The number and the generation of each source that it has learnt.
+    sources: BTreeSet<(u32, u32)>,
+}
+
+impl PinRedactor {
+    pub fn learn_source(&mut self, number: u32, held: &Held) {
+        if self.sources.insert((number, held.generation)) {
+            self.redactor.learn_source(&held.source);
+        }
+    }
 }
 
 impl Pin {
     /// Brings the pin's redactor up to date, if anything is redacted. Returns the bytes that it read.
-    pub fn learn_hidden_values(&mut self, judge: &Judge, templates: &Learner, pool: &mut Pool) -> usize {
+    pub fn learn_hidden_values(
+        &mut self,
+        judge: &Judge,
+        templates: &Learner,
+        sources: &Sources,
+        pool: &mut Pool,
+    ) -> usize {
         self.redactor.take_if(|own| own.rules != judge.version());
         if judge.redactor().is_empty() || self.redactor.as_ref().is_some_and(|own| own.version == self.version) {
             return 0;
         }
-        let new =
-            || PinRedactor { redactor: judge.redactor().clone(), rules: judge.version(), version: 0, parts_read: 0 };
+        let new = || PinRedactor {
+            redactor: judge.redactor().clone(),
+            rules: judge.version(),
+            version: 0,
+            parts_read: 0,
+            sources: BTreeSet::new(),
+        };
         let (own, mut read) = (self.redactor.get_or_insert_with(|| Box::new(new())), 0);
         for extent in self.parts[own.parts_read..].iter().rev().filter_map(|part| part.extent) {
             if read >= MOST_READ_BYTES {
@@ -37,6 +61,10 @@ impl Pin {
             }
             for (record, bytes) in pool.log.read(&pool.memory, extent, self.trace) {
                 read += bytes.len();
+                let number = record.header.source;
+                if let Some(held) = sources.get(number).filter(|_| record.body.has_source()) {
+                    own.learn_source(number, held);
+                }
                 span_of(templates, record.body).into_iter().for_each(|span| own.redactor.learn(&span));
             }
         }

@@ -108,8 +108,11 @@ impl Agent {
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
-        let learnt =
-            if has_records { pin.learn_hidden_values(&self.judge, &self.templates, &mut self.pool) } else { 0 };
+        let learnt = if has_records {
+            pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool)
+        } else {
+            0
+        };
         let subscription = &mut pin.subscriptions[place];
         let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
         // A stream that has lost its stored start begins with a repeat all the same, if only an empty one.
@@ -118,7 +121,6 @@ impl Agent {
             has_records && pin.evicted && subscription.sent == 0 && !subscription.told_repeat && stored > (0, 0);
         if has_records {
             piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
-            let redactor = pin.redactor.as_ref().map_or(self.judge.redactor(), |own| &own.redactor);
             'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
                 newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));
@@ -136,6 +138,11 @@ impl Agent {
                     is_repeat = is_stored;
                     let number = record.header.source;
                     let source = record.body.has_source().then(|| self.sources.named(number, came_ms));
+                    // The middle of a giant trace was not read beforehand.
+                    if let Some((own, held)) = pin.redactor.as_mut().zip(source.flatten()) {
+                        own.learn_source(number, held);
+                    }
+                    let redactor = pin.redactor.as_ref().map_or(self.judge.redactor(), |own| &own.redactor);
                     let before = (piece.records.len(), piece.templates.len());
                     // A record is evicted with its source.
                     let appended = (!matches!(source, Some(None))).then(|| {

@@ -1,6 +1,7 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
 use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
+use backtrail_rules::Redactor;
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
@@ -19,7 +20,7 @@ const UNFLAGGED_RETRY_MS: u64 = 1_000;
 pub const LATER_RETRY_MS: u64 = 2_000;
 
 impl Agent {
-    pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, cause: Cause) {
+    pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause) {
         let (hash, sequence) = (self.settings.key.hash(trace), self.totals.next_trigger);
         self.totals.next_trigger += 1;
         self.totals.ledger[class as usize].fired += 1;
@@ -38,15 +39,21 @@ impl Agent {
         if self.pins.get(hash).is_some_and(|pin| pin.pending.len() >= most) && self.repeat(trace, hash, rank) {
             return;
         }
-        if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause)) {
+        let may_repeat_a_secret = !self.judge.redactor().is_empty() && cause.related_to.is_none();
+        let growth = if may_repeat_a_secret { Redactor::MOST_CAUSE_GROWTH } else { 0 };
+        if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause) + growth) {
             if !self.repeat(trace, hash, rank) {
                 self.refuse(trace, class, RefusalReason::PinSpace, 1);
             }
             return;
         }
+        let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        if may_repeat_a_secret {
+            pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool);
+            pin.redactor.iter().for_each(|own| own.redactor.conceal_cause(&mut cause));
+        }
         let pending =
             Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false, covered: 0 };
-        let pin = self.pins.get_mut(hash).expect("it was just pinned");
         pin.pending.reserve_exact(1);
         pin.pending.push(pending);
         pin.ending = false;

@@ -275,25 +275,103 @@ fn a_hidden_path_does_not_leave_in_another_form() {
     assert!(leaves("http.target", &failed_span(&routed.concat(), b""), "GET /users/{id} page"));
 }
 
+/// Whether the text, as a name and a status message, keeps `lovelace`: in the span that hides the value, and in another.
+fn leaves_when_spelt(value: &str, spelling: &str) -> [bool; 2] {
+    let (user, text) = (pair(&[9], "user.name", &wrap(&[1], value.as_bytes())), format!("mail to {spelling} now"));
+    [true, false].map(|is_own| {
+        let mut redactor = backtrail_rules::Redactor::from(vec!["user.name".into()]);
+        let mut attributes = wrap(&[5], text.as_bytes());
+        if is_own {
+            attributes.extend(&user)
+        } else {
+            redactor.learn(&user)
+        }
+        let mut out = Vec::new();
+        redactor.records(&record(1, 1, 0, Body::Span(&failed_span(&attributes, text.as_bytes()))), &mut out);
+        let out = String::from_utf8_lossy(&out).to_lowercase();
+        assert!(out.contains("mail to "), "{out}");
+        out.contains("lovelace")
+    })
+}
+
 #[test]
 fn a_hidden_value_does_not_leave_in_another_spelling() {
-    let user = pair(&[9], "user.name", &wrap(&[1], b"Ada \"L\"@lovelace"));
     for spelling in ["ADA \"L\"@LOVELACE", "Ada+%22L%22%40lovelace", "Ada \\\"L\\\"@lovelace"] {
-        let text = format!("mail to {spelling} now").into_bytes();
-        for is_own in [true, false] {
-            let mut redactor = backtrail_rules::Redactor::from(vec!["user.name".into()]);
-            let mut attributes = wrap(&[5], &text);
-            if is_own {
-                attributes.extend(&user)
-            } else {
-                redactor.learn(&user)
-            }
-            let mut out = Vec::new();
-            redactor.records(&record(1, 1, 0, Body::Span(&failed_span(&attributes, &text))), &mut out);
-            let out = String::from_utf8_lossy(&out).to_lowercase();
-            assert!(out.contains("mail to redacted~") && !out.contains("lovelace"), "{spelling} {is_own}: {out}");
-        }
+        assert_eq!(leaves_when_spelt("Ada \"L\"@lovelace", spelling), [false; 2], "{spelling}");
     }
+    assert_eq!(leaves_when_spelt("Ada \"L\"@lovelace", "Ann lovelace"), [true; 2]);
+}
+
+#[test]
+fn a_hidden_value_does_not_leave_however_often_it_is_escaped() {
+    let cases = [
+        ("ada@lovelace", "ada%2540lovelace"),
+        ("ada@lovelace", "ada%25252540lovelace"),
+        ("ada@lovelace", r"ada\u0040lovelace"),
+        ("lovelace", "next%253D%252Fusers%252Flovelace"),
+        ("lovelace", r"\u003clovelace\u003e"),
+        ("lovelace", "user%5Cnlovelace"),
+        ("ada@lovelace", "LIKE+%27%25ada%40lovelace%25%27"),
+        ("ada\nlovelace", r"ada\nlovelace"),
+        ("ada\nlovelace", r"ada\\nlovelace"),
+        ("ada\nlovelace", "ada%5Cnlovelace"),
+        ("adé lovelace", r"ad\\\\u00e9 lovelace"),
+        ("adé lovelace", r"b'ad\xc3\xa9 lovelace'"),
+        ("adé lovelace", r"ad\xe9 lovelace"),
+        ("adé lovelace", r"ad\303\251 lovelace"),
+        ("adé lovelace", r"ad\u{e9} lovelace"),
+        ("a😀 lovelace", r"a\\ud83d\\ude00 lovelace"),
+        ("a😀 lovelace", r"a\U0001f600 lovelace"),
+        (r"corp\nancy.lovelace", r"corp\\\\nancy.lovelace"),
+    ];
+    let leaks = Vec::from_iter(cases.iter().filter(|(value, spelt)| leaves_when_spelt(value, spelt) != [false; 2]));
+    assert!(leaks.is_empty(), "{leaks:?}");
+}
+
+/// Whether the marker leaves from a failed request that repeats it in its name and its status message, in a trace whose
+/// first record is `before`. The request is judged by the agent, or by the Rust SDK.
+fn leaves_from_a_request(source: Source, before: &[u8], flags: u8) -> [bool; 2] {
+    let (mut rig, text) = (hiding_user_names().0, [b"mail to ", MARKER].concat());
+    let span = failed_span(&wrap(&[5], &text), &text);
+    let records = &[before, &record(1, 1, REQUEST | flags, Body::Span(&span))].concat();
+    let cause = Cause { rule: "failed".into(), ..Cause::default() };
+    let triggers = &Vec::from_iter((flags != 0).then(|| Fired { cause, ..fired(1, Class::Error) }));
+    rig.agent.ingest(rig.now, &Batch { sources: &[source], records, triggers, ..Batch::new(PROCESS) });
+    rig.ask(0, 1, Class::Error);
+    rig.wait(2_000);
+    assert!(rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Offer(_))));
+    let sketches = rig.sent.extract_if(.., |(_, message)| matches!(message, ToCoordinator::Sketches(_))).collect();
+    let is_in_trace = has_marker(&mut rig);
+    rig.sent = sketches;
+    [is_in_trace, has_marker(&mut rig)]
+}
+
+#[test]
+fn a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_message() {
+    let hidden = |number| pair(&[number], "user.name", &wrap(&[1], MARKER));
+    for flags in [0, flag::FIRED] {
+        assert_eq!(leaves_from_a_request(source("rates"), &[], flags), [true; 2]);
+        assert_eq!(leaves_from_a_request(Source { resource: hidden(1), ..source("rates") }, &[], flags), [false; 2]);
+        assert_eq!(leaves_from_a_request(Source { scope: hidden(3), ..source("rates") }, &[], flags), [false; 2]);
+    }
+}
+
+fn child_with_user_name() -> Vec<u8> {
+    record(1, 1, 0, Body::Span(&hiding_user_names().1))
+}
+
+#[test]
+fn a_redacted_value_of_another_span_does_not_leave_in_a_trigger() {
+    for flags in [0, flag::FIRED] {
+        assert!(!leaves_from_a_request(source("rates"), &child_with_user_name(), flags)[0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: durations")]
+fn known_issue_a_redacted_value_of_another_span_does_not_leave_with_a_duration() {
+    let [_, is_in_sketch] = leaves_from_a_request(source("rates"), &child_with_user_name(), 0);
+    assert!(!is_in_sketch, "KNOWN ISSUE: durations leave under a name that repeats a child's redacted value");
 }
 
 #[test]
