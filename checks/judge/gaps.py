@@ -60,7 +60,9 @@ def _is_doubt_of_the_fleet(case: Case, body: Body, gap: Gap) -> bool:
     """Any host may have an unknown stock SDK that served the request, or have lost the entry before it joined."""
     if gap.cause == "no_counts":
         return case.request.via == "otlp" and not gap.hosts
-    return gap.cause == "crashed" and bool(body.spans) and 0 in case.lacking(body)
+    # The entry's spans can outlast the record of its beginning.
+    is_harmed = any(other.host == case.request.visits[0].host and not other.cause for other in body.gaps)
+    return gap.cause == "crashed" and (0 in case.lacking(body) or is_harmed)
 
 
 def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> bool:

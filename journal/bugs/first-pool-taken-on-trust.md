@@ -27,4 +27,8 @@ The test is `a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_i
 That left a host which had joined earlier. Where a caller is missing and nothing names its host, one gap now names every host that is in no other doubt
 (`a_caller_that_nothing_names_may_have_been_lost_before_any_host_joined`, harsh seed 40004002). A gap for each was tried first, and hid the one host that was known to have lost something.
 Harsh seeds 40003246 and 40000636 showed two more ways to miss a newcomer: a later revision took the request to have begun as late as the first one's seal, and a trace with no record at all counted as dated.
-[What is still open](verdicts-still-open.md) has the rest.
+
+Last, that gap was given only for a caller that nothing names, and left out the cluster's founders behind a named one. So the host of that caller's own caller could be in no gap, as could any host if no record was left (harsh seed 90033348).
+It is now given wherever the entry may be missing with a known part, and names every host that is in no other doubt.
+Tests: `a_host_that_began_the_cluster_is_named_where_it_may_have_lost_a_missing_callers_caller` and `a_host_that_joined_long_ago_is_named_where_no_record_of_the_request_is_left`.
+The cost is one more `unverified` gap in each partial trace that has lost its entry. Sixteen scripted verdicts gained it, and the three checkers accept it there.

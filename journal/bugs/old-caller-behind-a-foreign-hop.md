@@ -12,4 +12,9 @@ since its IDs may be request IDs or 64 bits long.
 
 **Not chosen.** Counting every loss for every outside parent would leave none `complete` once any host had evicted anything.
 
-**Cost.** Trace IDs have 96 random bits. A request that began outside is [still open](verdicts-still-open.md).
+**Where the trace ID has no mark,** a second sign now serves. A caller that waits for its reply is alive when its callee begins, so only a message can hide an old one. A visit's facts say whether it is a consumer:
+by a flag on the Rust SDK's Begin, or by the kind of a plug-in's top span. Nothing dates a request whose consumer has a missing parent and no trail, so every loss counts.
+Tests: `a_message_whose_sender_is_missing_may_be_of_any_age`, and `a_message_whose_sender_is_here_is_as_old_as_its_request` as its control.
+
+**Cost.** Trace IDs have 96 random bits. A message from a traced producer outside the fleet is `unverified` once any host has lost or forgotten a record, as a busy host does all the time.
+A queue that delivers by a request is [still open](verdicts-still-open.md).

@@ -32,7 +32,7 @@ is refused. One that the old epoch never reported, and that ends as merged, is i
 
 **A snapshot of a running machine** takes back the kernel's state too, so only another machine can notice. The agent now tells each coordinator its last transaction, with frames that leave anyway.
 A coordinator repeats it on the next link, and an agent that never told it so much takes a new epoch before it answers anything. The link is version 7 for that.
-Comparing with the pool's present transaction was ruled out, since a restored agent commits while it redials, and could catch up. So was the jump in the host's boot clock, which a pause also gives.
+Comparing with the pool's present transaction was ruled out, since a restored agent commits while it redials, and could catch up.
 Tests: `a_restored_snapshot_of_the_machine_takes_a_new_epoch`, `a_pool_that_dials_again_is_told_how_far_it_had_got_and_a_new_pool_is_not`. No real virtual machine was restored.
 
 A `chmod` of the two files beside an idle agent also made a false copy. They are now written each second and at a stop: `a_change_of_mode_while_the_agent_runs_keeps_the_epoch`.
@@ -41,5 +41,10 @@ A `chmod` of the two files beside an idle agent also made a false copy. They are
 number was not enough, since a restored agent sends statuses into its dead links and catches up. So the numbers grow in uneven steps, and the agent looks for the very number among those that it has sent.
 Tests: `a_restored_snapshot_is_noticed_though_the_coordinators_have_restarted`, `a_new_coordinator_tells_a_pool_of_its_last_report_in_the_store`.
 
-**Still open, with no fix.** If no other machine heard the host after the snapshot, every machine is in the state that a pause of the host would have left. That is so when the host was cut off, or ran for only seconds more.
-Doubting every host whose clock has lost time would turn each live migration into a lost pool. See `known_issue_a_restored_snapshot_is_noticed_though_no_other_machine_has_heard_more`.
+**If no other machine heard the host after the snapshot,** the only sign is its boot clock, which has lost the time since. A coordinator that finds over 2 s missing from it now believes none of that pool's answers,
+and tells it to take a new epoch. It looks at a frame's pong first, since that follows the answers. Both ends read their clocks after their input, so a paused process cannot give that sign.
+A virtual machine that stands still for over 2 s gives it too, and costs what a lost pool does, though its records are kept. A live migration is usually shorter.
+Test: `a_pool_whose_clock_has_lost_time_may_be_a_restored_snapshot_and_vouches_for_nothing`.
+
+**Still open, with no fix.** If the clock is put forward as the machine resumes, or no coordinator has measured it before, every machine is in the state that a cut of the host's links would have left.
+See `known_issue_a_restored_snapshot_is_noticed_though_no_other_machine_has_heard_more`.

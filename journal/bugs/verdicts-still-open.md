@@ -16,12 +16,9 @@ every trace would have to wait. That was tried in the simulator, whose SDKs expo
 So a sound fix exists, and that run broke no deadline. It was not taken. With the real delay every trace would take 5.4 s, and none that ends over 0.8 s after its trigger would be `complete` in revision 1.
 By arithmetic a storm's 20 kB traces would also fill the quarter of each coordinator's memory that may wait, past which each needs a second revision. It was not run on real processes.
 
-**An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark.** [The mark](old-caller-behind-a-foreign-hop.md) covers requests that began in the Rust SDK or a plug-in. For the others the records
-are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no trace with an outside parent `complete` once any host has evicted anything.
-
-**A pool that was lost before its host joined can leave that host unnamed, behind a second loss.** [Every host is named](first-pool-taken-on-trust.md) where a caller is missing that nothing names. Here the missing caller's host
-is known, and the caller's own caller is not even known to exist. Hosts that joined after the cluster began are now named there too
-(`a_host_that_joined_long_ago_is_named_where_a_missing_callers_own_caller_is_unknown`). Naming the founders was not done: it would add a gap to each such trace of a quiet cluster, for requests from before it existed. Harsh seed 90033348 shows a trace with no record.
+**An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark and the callee is no consumer.** [The mark and the consumer's flag](old-caller-behind-a-foreign-hop.md) cover the rest. Here the records
+are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no request from behind a load balancer `complete` once any host has evicted anything.
+A host cannot remember every trace that it has forgotten, and a lost pool remembers nothing, so no longer look back is sound either.
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
@@ -32,8 +29,9 @@ A review tried removing it all, which cured the waits but took the seeds with an
 
 **A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. A read names the hosts.
 
-**Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. A stripped message beside a database call may belong to either, so the trace is `unverified`. Two bare links to one message
-pass for links to two. Doubting every such count would leave no batch `complete`, and the roll call still finds every visit that has begun.
+**Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. Two bare links to one message pass for links to two.
+A bare link holds only the trace and the span, which the span's messages share, so a second delivery and a second message leave the same records. Doubting every such count would leave no such batch `complete`.
+The verdict itself stays true: the roll call finds every visit that has begun, and a message that is still queued has none.
 
 **Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have. Counting IDs up in each process was weighed, and not tried: 2,000 processes would still collide in one such trace in 70,000, and a fork that the library does not see would repeat every ID.
 

@@ -72,6 +72,8 @@ pub mod flag {
     pub const ENTRY: u8 = 2;
     /// Span: the visit's own span, which covers the work that its caller waited for.
     pub const TOP: u8 = 4;
+    /// Begin: the visit consumes a message. One that came through OTLP shows that by the kind of its top span instead.
+    pub const CONSUMER: u8 = 4;
     /// Span: its status is an error.
     pub const FAILED: u8 = 8;
     /// Span: the SDK has already fired the error trigger for it.

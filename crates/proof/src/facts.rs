@@ -59,6 +59,9 @@ pub struct Visit {
     pub end: Option<u32>,
     /// Its process died before all its records had reached the agent.
     pub has_crashed: bool,
+    /// It is known to have taken a message. The revisions of 0.4.0 and earlier never say so.
+    #[serde(skip)]
+    pub is_consumer: bool,
     /// The spans, calls and replies that have arrived, apart from those that are [`Mark`]s.
     pub records: u32,
     pub spans: u32,
@@ -66,14 +69,15 @@ pub struct Visit {
 
 impl Visit {
     pub fn new(id: VisitId) -> Self {
-        let (begin, end) = (None, None);
-        Self { id, layer: FRESH, stream: 0, epoch_tag: 0, begin, end, has_crashed: false, records: 0, spans: 0 }
+        let (begin, end, has_crashed, is_consumer) = (None, None, false, false);
+        Self { id, layer: FRESH, stream: 0, epoch_tag: 0, begin, end, has_crashed, is_consumer, records: 0, spans: 0 }
     }
 
     fn absorb(&mut self, other: &Self, counts: impl Fn(u32, u32) -> u32) {
         self.begin = self.begin.or(other.begin);
         self.end = self.end.max(other.end);
         self.has_crashed |= other.has_crashed;
+        self.is_consumer |= other.is_consumer;
         self.records = counts(self.records, other.records);
         self.spans = counts(self.spans, other.spans);
     }

@@ -25,8 +25,6 @@ pub struct Case<'a> {
     pub began_by: Moment,
     /// Takes that moment's place where nothing dates the request, if it is earlier.
     pub newcomers_since: Moment,
-    /// The hosts whose first pools are older began the fleet together.
-    pub founded_by: Moment,
     /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
@@ -147,10 +145,11 @@ impl Case<'_> {
         stock_hosts.dedup();
         open.extend(stock_hosts.into_iter().map(Obligation::Counts));
 
-        // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped.
+        // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped. A
+        // broker that replaces the parent ID can likewise hide a sender of any age.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
         let lacks_caller = !shape.has_root && open.iter().any(Obligation::may_hide_entry);
-        let may_lack_entry = lacks_caller || (!shape.has_root && has_stock_sdks);
+        let may_lack_entry = lacks_caller || (!shape.has_root && (has_stock_sdks || shape.lacks_a_sender()));
         // An exporter can hold a span for as long as its agent is away, so the span's arrival does not date the request.
         let is_undated = may_lack_entry || self.facts.loose().any(|mark| mark.parent_span == 0);
         let lists_all = is_undated && self.roll.is_none_or(|roll| roll.losses() <= MOST_LISTED);
@@ -165,16 +164,10 @@ impl Case<'_> {
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
-        // A caller that nothing names may have been in a pool that no coordinator knew, on any host and at any time. So may
-        // the caller of a missing caller, though that is not worth a gap for the time before the fleet began.
-        let has_unknown_caller = open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
-        if lists_all
-            && !shape.has_root
-            && (has_unknown_caller || open.iter().any(|it| matches!(it, Obligation::Caller(_))))
-        {
-            let joined_since = if has_unknown_caller { Moment::MIN } else { self.founded_by };
+        // What came before the records that are here may have been in a pool that no coordinator knew, on any host.
+        if lists_all && (lacks_caller || is_stored_empty) {
             let is_unlisted = |host: &HostId| search.doubts.binary_search_by_key(host, |doubt| doubt.0).is_err();
-            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(joined_since));
+            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(Moment::MIN));
             let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
             open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
         }

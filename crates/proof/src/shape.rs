@@ -93,6 +93,17 @@ impl<'a> Shape<'a> {
         })
     }
 
+    /// The parent of each consumer whose message had no trail.
+    fn consumed_parents(&self) -> impl Iterator<Item = u64> + '_ {
+        let begins = self.visits.iter().filter(|visit| visit.is_consumer).filter_map(|visit| visit.begin);
+        begins.filter(|begin| begin.call.is_none()).map(|begin| begin.parent_span)
+    }
+
+    /// Whether a message has come from a sender that is not here. It may have waited in its queue for any time.
+    pub(crate) fn lacks_a_sender(&self) -> bool {
+        self.consumed_parents().any(|parent| self.outside_parents.binary_search(&parent).is_ok())
+    }
+
     /// The host and layer of each visit whose parent is missing, and may be a stock SDK's span.
     pub(crate) fn called_by_strangers(&self) -> Vec<(HostId, u32)> {
         if self.outside_parents.is_empty() && self.missing_hops.is_empty() {
@@ -232,6 +243,8 @@ impl<'a> Shape<'a> {
                 *spare_visits.entry((is_caller.then_some(parent), visit.id.host)).or_default() += 1;
             }
         }
+        let mut consumers = HashMap::<u64, usize>::default();
+        self.consumed_parents().for_each(|parent| *consumers.entry(parent).or_default() += 1);
         let mut take_visit =
             |key| spare_visits.get_mut(&key).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
         // A span that a call's trail came through has its call, and is no other's receiver.
@@ -251,13 +264,19 @@ impl<'a> Shape<'a> {
             let first = self.edges.partition_point(|edge| edge.id.span < parent);
             let count = self.edges[first..].partition_point(|edge| edge.id.span == parent);
             let siblings = &mut self.edges[first..first + count];
+            // A consumer has taken a message, whatever other calls the span made.
+            let mut receivers = run.len();
+            let messages = siblings.iter_mut().filter(|edge| edge.sent.is_message && !edge.is_matched);
+            for edge in messages.filter(|edge| edge.call.reply.is_none()).take(consumers.remove(&parent).unwrap_or(0)) {
+                (edge.is_matched, edge.is_guessed, receivers) = (true, true, receivers.saturating_sub(1));
+            }
             // Calls with a plain reply take the receivers first, so that one which is still on its way is waited for. A reply
             // with a trail comes last, since only a visit that got a trail sends one.
             let is_elsewhere = |replier: Crumb| run.binary_search(&(parent, replier.host)).is_err();
             let turn = |edge: &Edge| edge.call.reply.map_or(1, |reply| if reply.has_trail { 2 } else { 0 });
             siblings.sort_by_key(|edge| (turn(edge), edge.missing_replier.is_some_and(is_elsewhere)));
             let (mut unmatched, mut guesses) = (siblings.iter_mut().filter(|edge| !edge.is_matched), 0);
-            for edge in unmatched.by_ref().take(run.len()) {
+            for edge in unmatched.by_ref().take(receivers) {
                 (edge.is_matched, guesses) = (true, guesses + usize::from(edge.call.reply.is_some()));
                 edge.is_guessed = edge.call.reply.is_none();
                 edge.missing_replier

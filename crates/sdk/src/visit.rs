@@ -257,6 +257,7 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
     draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
     let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
     let start_boot_ms = shared.clock.boot_ms(visit.watch, start_unix_ns);
+    let flags = flags | if kind == Kind::Consumer { flag::CONSUMER } else { 0 };
     let head = move || -> [u8; HEADER_LEN + 21] {
         let (start, parent) = (start_unix_ns.to_le_bytes(), caller.to_le_bytes());
         of.head(kind::BEGIN, flags, [&start, &parent, &start_boot_ms.to_le_bytes(), &[trail_len]], len)

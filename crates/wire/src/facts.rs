@@ -29,6 +29,7 @@ mod visit_flag {
     pub const ENDED_OTHERWISE: u16 = 32;
     pub const CRASHED: u16 = 64;
     pub const RECEIPT: u16 = 128;
+    pub const CONSUMER: u16 = 256;
 }
 
 mod call_flag {
@@ -112,6 +113,7 @@ fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>)
         (ENDED_OTHERWISE, other_end.is_some()),
         (CRASHED, visit.has_crashed),
         (RECEIPT, visit.is_receipt()),
+        (CONSUMER, visit.is_consumer),
     ]);
     append(&(flags, place(pool_of(visit)), visit.id.id.to_le_bytes(), visit.records, visit.spans), out);
     other_end.inspect(|end| append(end, out));
@@ -246,6 +248,7 @@ impl Reader<'_> {
             begin,
             end,
             has_crashed: has(CRASHED),
+            is_consumer: has(CONSUMER),
             records,
             spans,
             ..Visit::new(id)

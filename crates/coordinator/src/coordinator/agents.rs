@@ -34,10 +34,26 @@ impl Coordinator {
     pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares }: Inbound) {
         self.set_time(now);
         let mut messages = messages.into_iter();
-        let handle = |read: &Read| self.handle_read(read, messages.by_ref().take(read.messages));
+        let handle = |read: &Read| {
+            self.check_clock(read, &messages.as_slice()[..read.messages]);
+            self.handle_read(read, messages.by_ref().take(read.messages))
+        };
         let senders: Senders = reads.iter().map(handle).collect();
         for (part, share) in self.parts.iter_mut().zip(shares).filter(|(_, share)| !share.items.is_empty()) {
             part.input.add(share, &senders);
+        }
+    }
+
+    /// A pong comes after the answers of its turn, so it is looked at before any of them is believed.
+    fn check_clock(&mut self, read: &Read, messages: &[ToCoordinator]) {
+        let Common { fleet, now, .. } = &mut self.common;
+        let first_pong = messages.iter().find(|message| matches!(message, ToCoordinator::Pong { .. }));
+        if let Some(&ToCoordinator::Pong { sent_at_ms, .. }) = first_pong
+            && let Some(host) = read.link.and_then(|link| self.links.host(link))
+            && fleet[host].note_standstill(sent_at_ms, *now)
+            && let Some(message) = fleet[host].heard_of(fleet[host].info.epoch)
+        {
+            fleet.send(host, message);
         }
     }
 
@@ -77,6 +93,7 @@ impl Coordinator {
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
         let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
+            ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
             ToCoordinator::RollAnswer(answer) => {
                 fleet[host].note_answer(&answer, *now);
                 match answer.round >= RollCall::INHERITED {

@@ -190,7 +190,8 @@ impl Coordinator {
         let now = now.as_micros() as Time;
         assert!(now >= self.common.now, "time does not go back");
         if now - self.common.now > SILENCE / 2 {
-            (self.common.fleet.stalled_at, self.common.fleet.resumed_at) = (Some(now), now);
+            let fleet = &mut self.common.fleet;
+            (fleet.stalled_at, fleet.resumed_at) = (fleet.stalled_at.max(Some(now)), now);
         }
         // No host is blamed for the time in which this process could not hear it.
         if now - self.ticked_at > SILENCE / 2 {

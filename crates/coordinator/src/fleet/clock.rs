@@ -48,6 +48,11 @@ impl RemoteClock {
         self.bounds.is_some_and(|bounds| bounds.most - bounds.least > BLURRED)
     }
 
+    /// The least time that the remote clock has lost since it was measured, by the answer to that ping.
+    pub(super) fn lost_by(self, pinged_at: Time, remote_ms: u64, now: Time) -> Time {
+        self.bounds(now).map_or(0, |(_, most)| pinged_at - millis(remote_ms.saturating_add(1)) - most)
+    }
+
     pub(crate) fn note_pong(&mut self, pinged_at: Time, remote_ms: u64, now: Time) {
         let (least, most) = (pinged_at - millis(remote_ms.saturating_add(1)), now - millis(remote_ms));
         let narrowed = self.bounds(now).map(|known| (known.0.max(least), known.1.min(most)));

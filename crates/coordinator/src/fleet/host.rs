@@ -14,6 +14,8 @@ use crate::ids::LinkId;
 use crate::time::{DEADLINE, DELIVERY, LONG_AGO, NEVER, STALL, Time, millis};
 
 const LOST_EPOCHS_KEPT: usize = 8;
+/// A boot clock may stand still for this long, as in a live migration. Restoring a snapshot takes longer.
+const LONGEST_STANDSTILL: Time = millis(2000);
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -116,6 +118,8 @@ pub(crate) struct Host {
     pub(super) linked_epoch: Option<Epoch>,
     /// A pool, and the last transaction that it told of.
     pub progress: Option<(Epoch, u64)>,
+    /// A pool whose clock has lost time. Its machine may have been restored from a snapshot, and lack what it ran meanwhile.
+    pub(super) rewound_epoch: Option<Epoch>,
     /// The sequence number of the stored pool's last status, when the roster was read.
     pub(super) stored_sequence: u64,
     pub(super) down_since: Time,
@@ -185,6 +189,25 @@ impl Host {
 
     pub(crate) fn export_delay(&self) -> Time {
         millis(self.info.export_delay_ms.into())
+    }
+
+    /// Looks at a pong that has yet to be taken. Returns whether it is the first sign that the pool may have gone back.
+    pub(crate) fn note_standstill(&mut self, sent_at_ms: u64, now: Time) -> bool {
+        let pinged_at = self.link.as_ref().and_then(|link| link.pings.front());
+        pinged_at.is_some_and(|&at| self.clock.lost_by(at, sent_at_ms, now) > LONGEST_STANDSTILL)
+            && self.rewound_epoch.replace(self.info.epoch) != Some(self.info.epoch)
+    }
+
+    /// Whether its pool can vouch for nothing until it has taken a new epoch.
+    pub(crate) fn is_rewound(&self) -> bool {
+        self.rewound_epoch == Some(self.info.epoch)
+    }
+
+    /// Tells a pool of the host how far it had got. No pool has got as far as a rewound one is told, so that takes a new epoch.
+    pub(crate) fn heard_of(&self, epoch: Epoch) -> Option<ToAgent> {
+        let told = self.progress.filter(|&(told_by, _)| told_by == epoch).map(|(_, transaction)| transaction);
+        let transaction = if self.rewound_epoch == Some(epoch) { u64::MAX } else { told? };
+        Some(ToAgent::HeardOf { transaction })
     }
 
     pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Time) {

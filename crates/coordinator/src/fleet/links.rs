@@ -102,9 +102,8 @@ impl Links {
         }
         let mut link = Box::new(Link::new(id, now));
         link.pings.push_back(now);
-        let progress = fleet[index].progress.filter(|&(epoch, _)| epoch == info.epoch);
-        let heard_of = progress.map(|(_, transaction)| ToAgent::HeardOf { transaction });
-        let greeting = [heard_of, fleet[index].last_report(info.epoch), Some(ToAgent::Welcome)];
+        let greeting =
+            [fleet[index].heard_of(info.epoch), fleet[index].last_report(info.epoch), Some(ToAgent::Welcome)];
         self.actions.push((id, LinkAction::Send(greeting.into_iter().flatten().collect())));
         self.hosts.insert(id, index);
         self.has_news = true;

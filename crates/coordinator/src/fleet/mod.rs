@@ -65,8 +65,8 @@ pub(crate) struct Fleet {
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
-    /// The end of this process's last stall, or when it read an old goodbye, until the roster has been read again. Hosts
-    /// may have joined meanwhile.
+    /// The end of this process's last stall or of its hosts' first time to dial, or when it read an old goodbye, until the
+    /// roster has been read again. Hosts may have joined meanwhile.
     pub stalled_at: Option<Time>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
     listening_since: Time,

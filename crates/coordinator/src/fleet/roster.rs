@@ -12,6 +12,8 @@ use crate::time::{HORIZON, NEVER, SILENCE, Time, millis};
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
 const REDIAL: Time = millis(3000);
+/// How long an agent that has no link may take to dial: twice its longest pause between tries.
+const FIRST_DIAL: Time = millis(2000);
 /// A host that first appears this long after all the others is a newcomer.
 const FOUNDING_PAUSE: Time = millis(2000);
 
@@ -99,6 +101,10 @@ impl Fleet {
                 host.is_forgotten = true;
             }
         }
+        // The store may have been restored, and then lacks the hosts that joined after its backup until they dial.
+        if is_first && roster.iter().any(|entry| entry.status_sequence > 0) {
+            self.stalled_at = Some(now + FIRST_DIAL);
+        }
         roster.into_iter().for_each(|entry| self.take_entry(entry, now));
         self.has_changed = true;
         if is_first && !self.is_gathered() {
@@ -184,7 +190,7 @@ impl Fleet {
     /// Only the store can say whether the host of a goodbye that was read late has joined again.
     pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Time) {
         if now - self[index].clock.earliest(goodbye.sent_at_ms, now) > SILENCE {
-            self.stalled_at = Some(now);
+            self.stalled_at = self.stalled_at.max(Some(now));
         }
         let departure = Departure { at: now, farewell: Some(goodbye), is_orderly: true };
         (self[index].departure, self.has_changed) = (Some(departure), true);

@@ -400,7 +400,6 @@ impl Collection {
             changed_at: self.changed_at,
             born_at: self.born_at,
             began_by,
-            founded_by: common.fleet.founded_by,
             newcomers_since: (self.born_at - HORIZON).max(common.fleet.founded_by),
             // A hop outside the fleet may hide a caller inside it, so losses from a while before the request count too. A busy
             // host forgets all the time, so for that the margin is the least history in which a trace can be delivered.

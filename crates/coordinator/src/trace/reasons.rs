@@ -218,7 +218,7 @@ impl<'a> Reasons<'a> {
                 let mut names: Vec<&str> = hosts.iter().filter_map(|&id| Some(&*fleet.get(id)?.info.name)).collect();
                 names.sort_unstable();
                 let who = if names.len() > MOST_LISTED { "any other host".into() } else { names.join(", ") };
-                let detail = "the missing caller may have been lost with a pool from before its host joined";
+                let detail = "the request's first part may have been lost with a pool from before its host joined";
                 doubt(None, Doubt::Crashed, format_compact!("{detail}: {who}"), LONG_AGO)
             }
             Obligation::UnknownCaller(_) => {

@@ -63,7 +63,7 @@ fn a_caller_is_not_disowned_by_a_host_that_has_evicted_the_trace_since_it_was_st
     let callee = rig.call(caller, 2, Via::Queue);
     rig.end(&[caller, callee], 0);
     rig.evict(1);
-    assert_eq!(rig.revise(2, 7100), "2 spans, host-1 evicted");
+    assert_eq!(rig.revise(2, 7100), "2 spans, ? unverified, host-1 evicted");
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn an_older_loss_stops_counting_once_the_entry_is_found() {
     let mut rig = after_a_loss(0);
     rig.pair(Via::Queue);
     rig.kill(0);
-    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 unreachable, host-2 unverified"]);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, ? unverified, host-0 unreachable, host-2 unverified"]);
     rig.start(0);
     rig.run(1000);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
@@ -216,7 +216,7 @@ fn a_forgotten_entry_is_not_blamed_on_a_pool_that_was_lost_before_the_oldest_rec
     let (entry, _) = rig.pair(Via::Direct);
     rig.remove(entry, |_| true);
     (rig.hosts[0].forgot_ms, rig.hosts[0].oldest_ms) = (Some(rig.now_ms), None);
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-0 evicted"]);
 }
 
 #[test]
@@ -325,4 +325,35 @@ fn a_host_that_joined_after_an_evicted_entry_may_have_begun_is_in_doubt() {
     join(&mut rig, "new");
     rig.run(5000);
     assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted, new unverified"]);
+}
+
+#[test]
+fn a_message_whose_sender_is_missing_may_be_of_any_age() {
+    let losses: [fn(&mut Rig); 3] = [|_| {}, |rig| rig.lose_pool(0), |rig| rig.hosts[0].forgot_ms = Some(rig.now_ms)];
+    let verdicts = ["1 spans", "1 spans, host-0 unverified", "1 spans, host-0 unverified"];
+    for (lose, verdict) in losses.into_iter().zip(verdicts) {
+        for is_plug_in in [false, true] {
+            let mut rig = Rig::new(4);
+            lose(&mut rig);
+            rig.run(65_000);
+            // The trace's ID has no mark, and the broker has replaced the parent ID.
+            rig.consume(1, 70, is_plug_in);
+            assert_eq!(rig.collect(1, 7100), [verdict]);
+            rig.replace_coordinator();
+            rig.visit(2, 1, "");
+            assert_eq!(rig.revise(2, 7100).contains("host-0"), verdict.contains("host-0"));
+        }
+    }
+}
+
+#[test]
+fn a_message_whose_sender_is_here_is_as_old_as_its_request() {
+    let mut rig = Rig::new(4);
+    rig.hosts[3].forgot_ms = Some(rig.now_ms);
+    rig.run(65_000);
+    let entry = rig.begin(0, 70, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.consume(1, entry, false);
+    assert_eq!(rig.collect(0, 7100), ["2 spans"]);
 }

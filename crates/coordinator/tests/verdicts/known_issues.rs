@@ -33,21 +33,6 @@ fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a host in no gap")]
-fn known_issue_a_pool_lost_before_joining_can_leave_its_host_unnamed() {
-    let mut rig = Rig::new(3);
-    // Host 1 served the entry into a pool that no coordinator heard of. Its message to host 2 has no trail.
-    let caller = rig.begin(2, backtrail_model::trail::mark_span_id(70), "");
-    let callee = rig.call(caller, 0, Via::Direct);
-    rig.end(&[callee, caller], 0);
-    rig.lose_pool(2);
-    assert_eq!(rig.collect(0, 7100).len(), 1);
-    let gaps = format!("{:?}", rig.revisions[0].1.gaps);
-    assert!(gaps.contains("host-2"));
-    assert!(gaps.contains("host-1"), "KNOWN ISSUE: a host in no gap, behind another host's lost pool");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: span_count")]
 fn known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release() {
     let mut rig = Rig::new(2);
@@ -112,20 +97,6 @@ fn known_issue_a_new_stock_sdk_that_is_a_second_receiver_is_missing_from_a_compl
     rig.loose_span(2, entry, 10);
     assert!(rig.revise(2, 7100).starts_with("3 spans"));
     assert_ne!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: a new stock SDK that nothing points to is not waited for");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a stripped message")]
-fn known_issue_a_stripped_message_beside_a_database_call_is_complete() {
-    let mut rig = Rig::new(4);
-    let entry = rig.begin(0, 0, "");
-    rig.send_call(entry, 1, Via::Outside);
-    rig.send_call(entry, 1, Via::Queue);
-    rig.end(&[entry], 0);
-    rig.visit(1, entry, "");
-    let verdict = rig.collect(0, 7100).remove(0);
-    assert!(verdict.starts_with("2 spans"));
-    assert_eq!(verdict, "2 spans", "KNOWN ISSUE: a stripped message may be either call of its span");
 }
 
 #[test]

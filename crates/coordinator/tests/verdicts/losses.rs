@@ -110,7 +110,7 @@ fn a_lost_caller_may_have_called_a_stock_sdk() {
     rig.describe(3, |info| info.uncounted = true);
     rig.pair(Via::Direct);
     rig.lose_pool(0);
-    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed, host-3 unverified"]);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, ? unverified, host-0 crashed, host-3 unverified"]);
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_crumb_of_a_pool_that_never_registered_names_its_host() {
     rig.lose_pool(0);
     rig.run(3000);
     rig.visit(1, entry, &trail);
-    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, ? unverified, host-0 crashed"]);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_caller_under_an_unknown_epoch_is_not_called_evicted() {
     let consumer = rig.begin(1, entry, &trail);
     let callee = rig.call(consumer, 0, Via::Direct);
     rig.end(&[callee, consumer], 0);
-    assert_eq!(rig.collect(1, 7100), ["2 spans, host-0 crashed"]);
+    assert_eq!(rig.collect(1, 7100), ["2 spans, ? unverified, host-0 crashed"]);
 }
 
 #[test]
@@ -181,7 +181,7 @@ fn a_visit_with_no_beginning_counts_an_older_drop() {
     rig.run(3000);
     let entry = rig.begin(0, 0, "");
     rig.remove(entry, is_begin);
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-0 evicted"]);
 }
 
 #[test]
@@ -195,7 +195,7 @@ fn a_call_from_a_visit_with_no_beginning_counts_its_repliers_older_drop() {
     rig.run(3000);
     rig.end(&[entry], 0);
     rig.hosts[0].oldest_ms = Some(rig.now_ms);
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 evicted, host-1 evicted"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-0 evicted, host-1 evicted"]);
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn an_exported_visit_whose_beginning_went_into_a_lost_pool_has_crashed() {
     rig.run(3000);
     rig.append(0, &rest);
     rig.end(&[entry], 0);
-    assert_eq!(rig.collect(0, 7100), ["1 spans, host-0 crashed"]);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-0 crashed"]);
 }
 
 #[test]
@@ -237,7 +237,10 @@ fn an_exporters_missing_reply_to_an_undated_call_is_not_blamed_on_a_pool_that_it
     rig.end(&[exported, entry], 0);
     rig.remove(unexported, |_| true);
     rig.remove(entry, is_begin);
-    assert_eq!(rig.collect(0, 7100), ["2 spans, host-0 evicted, host-1 running, host-1 unverified, host-1 unverified"]);
+    assert_eq!(
+        rig.collect(0, 7100),
+        ["2 spans, ? unverified, host-0 evicted, host-1 running, host-1 unverified, host-1 unverified"]
+    );
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn an_orphaned_pin_names_its_triggers_origin_even_before_the_roster_is_read() {
         rig.run(1000);
         rig.is_store_down = false;
         rig.run(7000);
-        assert_eq!(rig.verdicts(), ["0 spans, host-1 unreachable"]);
+        assert_eq!(rig.verdicts(), ["0 spans, ? unverified, host-1 unreachable"]);
     }
 }
 

@@ -71,7 +71,7 @@ fn a_trigger_that_outlives_its_requests_only_pool_names_the_crash() {
     let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
     rig.offer(1, OfferReason::Fired { repeats: 0, trigger, cause: <_>::default() });
     rig.run(500);
-    assert_eq!(rig.verdicts(), ["0 spans, host-1 crashed"]);
+    assert_eq!(rig.verdicts(), ["0 spans, ? unverified, host-1 crashed"]);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_trigger_that_outlives_its_pool_is_not_waited_for_because_its_host_has_an_ex
     rig.visit(0, 0, "");
     rig.lose_pool(0);
     rig.run(1000);
-    assert_eq!(rig.collect(0, 1000), ["0 spans, host-0 crashed"]);
+    assert_eq!(rig.collect(0, 1000), ["0 spans, ? unverified, host-0 crashed"]);
 }
 
 #[test]
@@ -124,4 +124,29 @@ fn a_new_coordinator_tells_a_pool_of_its_last_report_in_the_store() {
     rig.lose_pool(1);
     rig.run(1000);
     assert_eq!(rig.hosts[1].reported, [9, 9], "a new pool has made no report");
+}
+
+#[test]
+fn a_pool_whose_clock_has_lost_time_may_be_a_restored_snapshot_and_vouches_for_nothing() {
+    for (clock_lost_ms, is_restored) in [(0, false), (1500, false), (2500, true), (20_000, true)] {
+        let mut rig = Rig::new(4);
+        rig.kill(2);
+        rig.pair(Via::Proxy);
+        rig.run(20_000);
+        rig.hosts[2].clock_lost_ms = clock_lost_ms;
+        rig.start(2);
+        let verdict = if is_restored { "2 spans, host-2 unverified" } else { "2 spans" };
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+        assert_eq!(rig.hosts[2].heard_of.contains(&u64::MAX), is_restored);
+        // It is told on each link, until it has a new epoch.
+        rig.hosts[2].heard_of.clear();
+        rig.describe(2, |_| {});
+        rig.run(1000);
+        assert_eq!(std::mem::take(&mut rig.hosts[2].heard_of).contains(&u64::MAX), is_restored);
+        rig.hosts[2].clock_lost_ms = 0;
+        rig.lose_pool(2);
+        rig.run(1000);
+        assert_eq!(rig.hosts[2].heard_of, [0; 0]);
+        assert!(rig.revisions.last().unwrap().1.gaps.iter().all(|gap| !gap.awaits_host()));
+    }
 }

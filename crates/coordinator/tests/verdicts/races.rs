@@ -75,7 +75,7 @@ fn a_crumb_that_comes_before_the_roster_still_names_its_host() {
     rig.run(500);
     rig.is_store_down = false;
     rig.run(9000);
-    assert_eq!(rig.verdicts(), ["1 spans, host-0 unreachable, host-1 unreachable"]);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified, host-0 unreachable, host-1 unreachable"]);
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
         rig.run(TICK_MS);
         rig.send_call(entry, 2, Via::Outside);
     }
-    assert_eq!(rig.verdicts(), ["2 spans, host-0 running"]);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified, host-0 running"]);
 }
 
 #[test]
@@ -170,4 +170,19 @@ fn a_round_is_put_to_the_hosts_once_more_as_its_watch_ends() {
     let heard = rig.hosts[3].rolls_heard;
     rig.run(70_000);
     assert_eq!(rig.hosts[3].rolls_heard, heard + 1);
+}
+
+#[test]
+fn a_new_coordinator_gives_the_hosts_that_a_restored_roster_lacks_their_time_to_dial() {
+    let mut rig = Rig::new(3);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.visit(2, entry, &trail);
+    rig.kill(2);
+    rig.roster.retain(|entry| entry.info.name != "host-2");
+    rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 1);
+    rig.replace_coordinator();
+    rig.collect(0, 200);
+    rig.start(2);
+    rig.run(1500);
+    assert_eq!(rig.verdicts(), ["3 spans"]);
 }

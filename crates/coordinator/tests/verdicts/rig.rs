@@ -42,6 +42,8 @@ pub struct Host {
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
     pub pong_age_ms: u64,
+    /// Its boot clock has lost this long, as a restored machine's has. Only its pongs show that.
+    pub clock_lost_ms: u64,
     wall_ahead_us: u64,
     stepped_ms: u64,
     /// Its link carries nothing until then, and loses nothing.
@@ -328,11 +330,29 @@ impl Rig {
 
     /// Begins a visit whose one span has the visit's own ID.
     pub fn begin(&mut self, host: usize, parent_span: u64, trail: &str) -> u64 {
+        self.begin_as(0, host, parent_span, trail)
+    }
+
+    /// A whole visit that took a message with no trail. A plug-in says so by its span, and the Rust SDK by its Begin.
+    pub fn consume(&mut self, host: usize, parent_span: u64, is_plug_in: bool) {
+        let visit = self.begin_as(if is_plug_in { 0 } else { flag::CONSUMER }, host, parent_span, "");
+        if is_plug_in {
+            self.remove(visit, |body| matches!(body, Body::Span(_)));
+            self.visits.insert(visit, (host, 0));
+            let mut span = Vec::new();
+            write_field(&mut span, 2, Value::Bytes(&visit.to_be_bytes()));
+            write_field(&mut span, 6, Value::Varint(5));
+            self.write(visit, flag::TOP | flag::REPEATABLE, Body::Span(&span));
+        }
+        self.end(&[visit], 0);
+    }
+
+    fn begin_as(&mut self, flags: u8, host: usize, parent_span: u64, trail: &str) -> u64 {
         let visit = self.visits.len() as u64 + 1;
         self.visits.insert(visit, (host, 0));
         self.write(
             visit,
-            0,
+            flags,
             Body::Begin { start_unix_ns: 1, parent_span, start_boot_ms: 0, trail: trail.as_bytes(), operation: b"op" },
         );
         self.write_span(visit, visit, flag::TOP);
@@ -512,7 +532,7 @@ impl Rig {
             }
             ToAgent::Allow { allowance, .. } => host.allowed = allowance,
             ToAgent::Welcome | ToAgent::Ping => {
-                let sent_at_ms = self.now_ms - host.pong_age_ms;
+                let sent_at_ms = self.now_ms - host.pong_age_ms - host.clock_lost_ms;
                 let unix_us = sent_at_ms * 1000 + host.wall_ahead_us;
                 let stepped_ms = host.stepped_ms;
                 self.send(index, ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms })

@@ -115,7 +115,7 @@ fn a_new_pool_that_leaves_before_it_has_registered_does_not_speak_for_the_old_on
     rig.roster.iter_mut().for_each(|entry| entry.departed = entry.info.name == "host-0");
     rig.roster_version += 1;
     rig.run(500);
-    assert_eq!(rig.collect(1, 7100), ["1 spans, host-0 crashed"]);
+    assert_eq!(rig.collect(1, 7100), ["1 spans, ? unverified, host-0 crashed"]);
 }
 
 #[test]

@@ -296,5 +296,52 @@ fn a_host_that_joined_long_ago_is_named_where_a_missing_callers_own_caller_is_un
     rig.end(&[callee, caller], 0);
     rig.lose_pool(1);
     assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, host-1 crashed"]);
-    assert!(rig.revisions[0].1.gaps[0].detail.ends_with(": new"));
+    assert!(rig.revisions[0].1.gaps[0].detail.ends_with(": host-0, new"));
+}
+
+#[test]
+fn a_stripped_message_beside_a_database_call_is_complete() {
+    // Only a consumer is known to have taken the message, and each takes one.
+    for (messages, consumer, verdict) in [
+        (1, Some(false), "2 spans"),
+        (1, Some(true), "2 spans"),
+        (1, None, "2 spans, ? unverified"),
+        (2, Some(false), "2 spans, ? unanswered"),
+    ] {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Outside);
+        (0..messages).for_each(|_| _ = rig.send_call(entry, 1, Via::Queue));
+        rig.end(&[entry], 0);
+        match consumer {
+            Some(is_plug_in) => rig.consume(1, entry, is_plug_in),
+            None => _ = rig.visit(1, entry, ""),
+        }
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
+
+#[test]
+fn a_host_that_began_the_cluster_is_named_where_it_may_have_lost_a_missing_callers_caller() {
+    let mut rig = Rig::new(3);
+    // Host 1 served the entry into a pool that no coordinator heard of. Its message to host 2 has no trail.
+    let caller = rig.begin(2, mark_span_id(70), "");
+    let callee = rig.call(caller, 0, Via::Direct);
+    rig.end(&[callee, caller], 0);
+    rig.lose_pool(2);
+    assert_eq!(rig.collect(0, 7100).len(), 1);
+    let gaps = format!("{:?}", rig.revisions[0].1.gaps);
+    assert!(gaps.contains("host-2") && gaps.contains("host-1"), "{gaps}");
+}
+
+#[test]
+fn a_host_that_joined_long_ago_is_named_where_no_record_of_the_request_is_left() {
+    let mut rig = Rig::new(2);
+    rig.run(5000);
+    join(&mut rig, "new");
+    rig.run(70_000);
+    rig.evict(0);
+    assert_eq!(rig.collect(0, 7100).len(), 1);
+    let gaps = &rig.revisions[0].1.gaps;
+    assert!(gaps.iter().any(|gap| gap.detail.ends_with("host-1, new")), "{gaps:?}");
 }

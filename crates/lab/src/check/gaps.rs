@@ -108,7 +108,9 @@ impl Case<'_> {
         match cause {
             "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
             "crashed" => {
-                !self.has_all_of(revision, 0) && self.places().any(|place| revision.tally.visits[place].spans > 0)
+                // The entry's spans can outlast the record of its beginning.
+                let is_entrys = |gap: &Gap| gap.reason != "unverified" && gap.names(&self.process(0).host_name);
+                !self.has_all_of(revision, 0) || revision.head.gaps.iter().any(is_entrys)
             }
             _ => false,
         }

@@ -100,7 +100,6 @@ impl Collector {
             born_at: self.born_at,
             began_by: self.born_at,
             newcomers_since: self.born_at,
-            founded_by: self.born_at,
             before_birth: Since { lost: self.born_at - 2 * look_back, forgot: self.born_at - look_back },
             began_inside: false,
             earlier: self.stored.search.as_ref(),

@@ -362,7 +362,8 @@ impl Applications {
                 trail: &trail,
                 operation: b"work",
             };
-            self.write(visit, self.top_flags(visit), body, now, truth);
+            let consumer = if self.visits[visit].inbound.consumer { flag::CONSUMER } else { 0 };
+            self.write(visit, self.top_flags(visit) | consumer, body, now, truth);
         }
         Some(host)
     }

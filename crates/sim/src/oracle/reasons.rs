@@ -76,8 +76,8 @@ impl Case<'_> {
             GapReason::Unverified if awaits_first_export(gap) => self.could_not_wait_for_export(),
             GapReason::Unverified if gap.cause == Some(Doubt::Crashed) => {
                 let lacks_root = self.trace.is_from_outside || !self.is_sound(&self.trace.visits[0]);
-                let is_caller_unsound = |call: &Call| !self.is_sound(&self.trace.visits[call.visit]);
-                lacks_root && (self.trace.calls.iter().any(is_caller_unsound) || !self.trace.forged.is_empty())
+                let is_any_unsound = self.trace.visits.iter().any(|visit| !self.is_sound(visit));
+                lacks_root && (is_any_unsound || !self.trace.forged.is_empty())
             }
             GapReason::Unanswered => self.unmatched_calls().next().is_some() || self.lacks_a_caller(),
             GapReason::Unreachable => has_anonymous_part,

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::facts::{self, Crumbs};
 
 const MAX_NAME_BYTES: usize = 256;
+const KIND_CONSUMER: u8 = 5;
 
 /// What tells a record from another of its visit, given its kind and its bytes after the header.
 pub fn mark_hash(kind: u8, body: &[u8]) -> u64 {
@@ -43,6 +44,7 @@ impl Gatherer {
                 let caller = trail.and_then(|trail| trail.crumbs.nearest());
                 self.crumbs.extend(trail.into_iter().flat_map(|trail| trail.crumbs.iter()));
                 let is_receipt = flags & flag::RECEIPT != 0;
+                self.visit(visit).is_consumer |= flags & flag::CONSUMER != 0;
                 return self.visit(visit).begin = Some(Begin { parent_span, call, caller, is_receipt });
             }
             Body::End { .. } if flags & flag::CRASHED != 0 => return self.visit(visit).has_crashed = true,
@@ -81,6 +83,7 @@ impl Gatherer {
         }
         if !is_loose {
             let visit = self.visit(visit);
+            visit.is_consumer |= flags & flag::TOP != 0 && head.kind == KIND_CONSUMER;
             visit.records += u32::from(!is_marked);
             visit.spans += u32::from(!is_marked && kind == record::kind::SPAN);
         }
