@@ -53,12 +53,13 @@ async fn check_answer(cluster: &Cluster, node: usize, path: &str, old: &Value) {
     .await;
 }
 
-async fn opens_whole(version: &str) {
+async fn opens_whole(name: &str) {
+    let version = name.split('-').next().unwrap();
     // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
     let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
     turn.lock().unwrap();
     let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(100 * 365 * 86_400)));
-    let archive = File::open(format!("{}/tests/stored/{version}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let archive = File::open(format!("{}/tests/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.dir.path()).unwrap();
     let answers = std::fs::read(cluster.dir.path().join("answers.json")).unwrap();
     let answers: BTreeMap<String, Value> = serde_json::from_slice(&answers).unwrap();
@@ -109,4 +110,10 @@ async fn a_store_of_0_4_0_opens_whole() {
 #[tokio::test]
 async fn a_store_of_0_5_0_opens_whole() {
     opens_whole("0.5.0").await;
+}
+
+/// A build before the release wrote it.
+#[tokio::test]
+async fn a_store_with_packs_of_format_5_opens_whole() {
+    opens_whole("0.5.0-format-5").await;
 }
