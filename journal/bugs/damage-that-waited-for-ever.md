@@ -16,5 +16,17 @@ A later tester of the store found both.
 | One node of two had a damaged base and the only intact log, and the other an old copy. The first deleted its log, and up to 19 acknowledged traces read `unknown`. | Any partner with the pair's membership was trusted, though it had just started too. | The partner must have reached this folder's mark of what is committed. Otherwise the log is kept, and the shard waits. | `a_partner_stands_for_its_pair_only_if_it_is_known_to_have_what_was_committed` |
 | A sole survivor of an abandon with a damaged base stalled every shard, and its log advised deleting the only copy. | Abandoned nodes counted as others that could rebuild it. | It mends the base as a lone node does. | `a_sole_survivor_mends_a_damaged_base_as_a_lone_node_does` |
 
-The mark can be half a second old, or more after a loss of power, so a partner that lacks only the very last commits still passes. Comparing with the log's end would stall every pair whose leader died with a write under way.
-The test is `known_issue_one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark`.
+## The mark lags
+
+The mark can be half a second old, or more after a loss of power. So a partner that lacked only the very last commits still passed, and those read `unknown`.
+
+**Fix.** The partner must have reached the end of this folder's segments. That alone would stall every pair whose leader died with a write under way. So a replica that may not delete its log now keeps it, and replaces only the base: it asks
+a fellow for one that reaches its oldest segment. A shard's is made for exactly that position, and the fleet's is the fellow's present state. The usual hearing then picks the longest log.
+
+That also ends a stall that showed on reading: after a restart of all three nodes, the other two waited to hear the damaged replica, which waited for them to elect a leader.
+
+**Not taken.** The stateless base that a lone node makes for itself would give this replica of the fleet another roster than its fellows'.
+
+**Tests.** `one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark` and `nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damaged`. Both failed without the fix.
+
+**Cost.** One more call in the store's protocol. A pair whose damaged replica cannot even list or open its segments now waits for an operator.

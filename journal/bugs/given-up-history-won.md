@@ -20,8 +20,18 @@ A single number from the clock was considered and dropped: abandoned nodes that 
 `a_coordinator_tells_a_copy_with_its_old_settings_that_the_cluster_has_grown` and
 `a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_store`. The model check of recovery does not cover generations.
 
-**Open.** A lone copy with its old settings that no node or coordinator calls still answers `unknown`. Nothing on its disk, in its
-settings or in what it hears differs from a node that never had company, so it has no fix. The test is
-`known_issue_a_copy_with_its_old_settings_that_nobody_calls_answers_as_if_it_were_still_alone`.
+## A lone copy with its old settings
 
-**Cost.** A lone node takes no writes for its first second. A cluster of one opens its replicas again when it grows.
+With no node or coordinator left that knew of the growth, such a copy answered `unknown`, and acknowledged traces that it lost when the others came back.
+
+**Fix.** The file `cluster` shows that it is a copy, and a new coordinator's `--stores` still names the other nodes. A client now names its silent seeds in each poll while the store may be of one node. A copy of a node that was always alone waits until each of them
+answers or is abandoned, and denies no trace until a coordinator has called. The first poll precedes the first write, so nothing is acknowledged in between. Any other node ignores the names, so a store that is about to grow does not stall.
+
+**Test.** `a_copy_with_its_old_settings_denies_nothing_and_waits_for_the_nodes_that_a_new_coordinator_names`, which failed without the fix.
+
+**No fix** is possible for the rest, short of a step by the operator at every start. Take two runs: in one a lone node merely restarts, and in the other its volume is rolled back after the store has grown, while the new nodes are silent. Its files, inodes
+included, its settings and every message that it gets are the same in both, so it acts the same in both, and in the first it must serve. Only its clock differs, and a long outage moves that too. Heeding the coordinators' names without a sign of a copy would stall
+each store whose coordinators get their new list before the new nodes run, and each survivor of an abandon. The same holds between a rightful restore of a lone store and a copy whose coordinators also have their old settings.
+The test is `known_issue_a_volume_that_is_rolled_back_to_before_the_store_grew_denies_no_later_trace`.
+
+**Cost.** A lone node takes no writes for its first second. A cluster of one opens its replicas again when it grows. A lone folder that was copied or moved answers 503 for absent IDs until a coordinator calls. The store's protocol went from 7 to 8.

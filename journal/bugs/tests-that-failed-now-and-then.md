@@ -7,8 +7,8 @@
 | --- | --- | --- |
 | `known_issue_a_copy_with_its_old_settings_…` | A dropped store client went on polling, and so could tell the copy of the others. The failed run had no log, so this is the likely cause. | Its polls end with it: `a_coordinator_that_has_stopped_calls_no_node`. |
 | `a_store_of_…_opens_whole` | A node that takes a leader for slow gives a null `latest_revision`, as the API allows. | The test checks all else in such an answer, and asks until that field is there too. |
-| `restored_nodes_that_were_once_abandoned_…` | Its new coordinator could start before the restored nodes listened. One that meets only the missed node [keeps to it](coordinator-keeps-to-a-missed-node.md). | The coordinator starts once they serve, and the other order is a known issue with its own test. |
+| `restored_nodes_that_were_once_abandoned_…` | Its new coordinator could start before the restored nodes listened. One that meets only the missed node [keeps to it](coordinator-keeps-to-a-missed-node.md). | That is fixed, and the other order has its own test. |
 | `an_expired_trace_reads_expired_once_…` | With a retention of 1 s, the second of two rival seals can come after the first has expired, and wins too. | Such tests send one seal. |
 | `a_shard_without_a_quorum_keeps_its_places_…` | Two nodes were crashed in turn, so the shard could still have a leader when the first was given up. | They crash together. |
 | `a_node_that_was_emptied_before_its_abandon_committed_joins` | It counted voters while a settled group was handing over its lead. | It takes the first count in which every group has a leader. |
-| `a_backup_during_which_a_replica_moved_…` | By reading: three copies from before the move went on before a later copy listened, which then exited. It failed in 2 of about 20 runs. | The later copies start first. |
+| `a_backup_during_which_a_replica_moved_…` | Copies from before the move went on before a later copy listened, which then exited. It failed in 2 of about 20 runs. | That was [a bug of the restore](backup-with-moves.md#a-later-copy-that-started-last). The test is as it was. |

@@ -31,6 +31,7 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use reader::blocking;
+pub use search::SearchBytes;
 pub use store::{
     Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Store, Stored, Stretch,
     Unavailable,
@@ -110,6 +111,10 @@ impl Api {
 
     fn now_unix_ns(&self) -> u64 {
         self.store.now_unix_us().saturating_mul(1000)
+    }
+
+    pub fn search_bytes(&self) -> Arc<SearchBytes> {
+        self.index.bytes.clone()
     }
 
     /// Adds the metrics of the ledger, the search index and forwarding to the node's.

@@ -114,6 +114,10 @@ impl Layout {
         self.members.keys().filter(|node| !self.is_abandoned(node)).eq([address])
     }
 
+    pub fn was_always_alone(&self) -> bool {
+        self.members.len() == 1 && self.bars.is_empty()
+    }
+
     pub fn is_placed(&self, address: &String) -> bool {
         self.places.iter().any(|nodes| nodes.contains(address))
     }

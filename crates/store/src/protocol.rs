@@ -30,8 +30,9 @@ use crate::view::Sightings;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// [`Status`]. A store node gives its own address, which is how a new one joins. `members` are the active ones of
-    /// the caller's layout, if this node's may be older.
-    Status { from: Option<String>, layout_version: u64, members: Vec<String> },
+    /// the caller's layout, if this node's may be older. `named` are the silent nodes in a client's settings, if the
+    /// store may be of one node.
+    Status { from: Option<String>, layout_version: u64, members: Vec<String>, named: Vec<String> },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
     /// With another shard's pack, to keep: its [`Body`].
@@ -136,6 +137,8 @@ pub enum Inner {
         through: u64,
         from: Option<TraceId>,
     },
+    /// A `Base` that reaches this position, for a replica whose own is damaged.
+    Base(Group, u64),
 }
 
 /// Why a trace's prior was not read.

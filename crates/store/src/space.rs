@@ -29,6 +29,11 @@ impl Disk {
         Class::ALL.into_iter().zip(REFUSING).find(|&(_, share)| fits(share)).map(|(class, _)| class)
     }
 
+    /// As [`Self::admits`], for packs of so many bytes. They may pass a class's share, but not the capacity.
+    pub fn admits_packs(self, bytes: u64) -> Option<Class> {
+        self.admits().filter(|_| self.used.saturating_add(bytes) <= self.capacity)
+    }
+
     pub fn takes_refusals(self) -> bool {
         (self.used as f64) < self.capacity as f64 * RECORDING
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
@@ -35,7 +35,17 @@ impl From<io::Error> for Unavailable {
     }
 }
 
+/// What the search index adds to the disk without asking for room, since its traces are stored already.
+#[derive(Default)]
+pub struct SearchBytes {
+    /// The rows that are in memory until they fill a segment.
+    pub drafted: AtomicU64,
+    /// All that has been written as segments since the start.
+    pub written: AtomicU64,
+}
+
 pub(crate) struct Index {
+    pub bytes: Arc<SearchBytes>,
     pub(super) store: Arc<dyn Store>,
     /// The segments that the term index lacks, as of the indexer's last round.
     pub unindexed: AtomicUsize,
@@ -63,11 +73,21 @@ struct ShardIndex {
     /// What follows the last segment.
     draft: Arc<Draft>,
     runs: Vec<Arc<Run>>,
+    bytes: Arc<SearchBytes>,
+    /// This shard's part of [`SearchBytes::drafted`].
+    counted: u64,
+}
+
+impl Drop for ShardIndex {
+    fn drop(&mut self) {
+        self.bytes.drafted.fetch_sub(self.counted, Relaxed);
+    }
 }
 
 impl Index {
     pub fn new(store: Arc<dyn Store>, dir: &Path) -> Self {
-        Self { store, unindexed: AtomicUsize::default(), dir: dir.to_owned(), shards: Mutex::default() }
+        let (bytes, unindexed, shards) = <_>::default();
+        Self { bytes, store, unindexed, dir: dir.to_owned(), shards }
     }
 
     fn shards(&self) -> MutexGuard<'_, BTreeMap<u32, Arc<tokio::sync::Mutex<ShardIndex>>>> {
@@ -83,9 +103,8 @@ impl Index {
     }
 
     fn shard(&self, shard: u32) -> Arc<tokio::sync::Mutex<ShardIndex>> {
-        let dir = self.dir_of(shard);
-        let new =
-            || Arc::new(ShardIndex { shard, dir, segments: None, draft: Arc::default(), runs: Vec::new() }.into());
+        let (dir, bytes, (segments, draft, runs, counted)) = (self.dir_of(shard), self.bytes.clone(), <_>::default());
+        let new = || Arc::new(ShardIndex { shard, dir, segments, draft, runs, bytes, counted }.into());
         self.shards().entry(shard).or_insert_with(new).clone()
     }
 
@@ -163,6 +182,9 @@ impl ShardIndex {
             }
         };
         let result = self.extend(store, &mut segments, oldest_position).await;
+        let drafted = self.draft.file_size() as u64;
+        self.bytes.drafted.fetch_add(drafted, Relaxed);
+        self.bytes.drafted.fetch_sub(std::mem::replace(&mut self.counted, drafted), Relaxed);
         let (draft, runs) = (self.draft.clone(), self.runs.clone());
         let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon, losses };
         self.segments = Some(segments);
@@ -196,8 +218,10 @@ impl ShardIndex {
     }
 
     async fn write(&self, draft: Arc<Draft>) -> io::Result<Arc<Segment>> {
-        let dir = self.dir.clone();
-        blocking(move || draft.write(&dir).map(Arc::new)).await
+        let (dir, size) = (self.dir.clone(), draft.file_size() as u64);
+        let segment = blocking(move || draft.write(&dir)).await?;
+        self.bytes.written.fetch_add(size, Relaxed);
+        Ok(segment.into())
     }
 }
 

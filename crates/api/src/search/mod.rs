@@ -30,6 +30,7 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 pub(crate) use index::Index;
+pub use index::SearchBytes;
 pub(crate) use indexer::Indexer;
 pub(crate) use kinds::kinds;
 pub(crate) use query::{Bounds, Terms};

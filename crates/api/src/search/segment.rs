@@ -117,6 +117,11 @@ impl Draft {
         self.size
     }
 
+    /// Ample for the file, which also has a table, each filter's row number, and checksums.
+    pub fn file_size(&self) -> usize {
+        self.size + self.size / 8
+    }
+
     /// Adds a revision with the filter of each of its entries.
     pub fn add<'a>(&mut self, row: Row, filters: impl IntoIterator<Item = &'a [u8]>) {
         for filter in filters {
@@ -180,7 +185,7 @@ impl Draft {
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
         let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
-        let mut out = Vec::with_capacity(self.size + self.size / 8);
+        let mut out = Vec::with_capacity(self.file_size());
         out.extend_from_slice(&MAGIC);
         out.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
         append_part(&mut out, [&encoded]);

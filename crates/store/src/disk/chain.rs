@@ -10,6 +10,7 @@ use std::path::Path;
 use openraft::LogIdOptionExt;
 
 use super::log::Base;
+use super::record::PAGE;
 use super::segment::{self, Segment};
 use crate::raft::LogId;
 
@@ -25,15 +26,15 @@ pub struct Holder {
 ///
 /// Nothing is changed until every file has been read, so a read that fails costs nothing.
 pub fn load(dir: &Path, base: &Base, mark: Option<LogId>, holder: Option<Holder>) -> io::Result<VecDeque<Segment>> {
-    let firsts = segment::list(dir)?;
-    let ends = firsts.iter().skip(1).copied().chain([u64::MAX]);
-    let found = firsts.iter().zip(ends).map(|(&first, end)| Segment::load(dir, first..end, mark.index()));
-    let found = found.collect::<io::Result<Vec<_>>>()?;
+    let mut found = find(dir, mark.index())?;
     let memberships = found.iter().flat_map(|segment| &segment.memberships).chain([&base.membership]);
     let newest = memberships.max_by_key(|membership| membership.log_id().index());
     let is_alone = holder.is_some_and(|holder| {
         holder.is_sole_member || newest.is_some_and(|newest| newest.nodes().map(|(id, _)| *id).eq([holder.node]))
     });
+    if is_alone && mark.is_none() {
+        found = find_unmarked(dir, base.last)?;
+    }
     // A snapshot from another replica can end among entries that never committed. None of those follows it.
     let conflicts = |segment: &Segment| {
         let last = base.last.filter(|last| (segment.first..segment.next()).contains(&last.index));
@@ -70,4 +71,25 @@ pub fn load(dir: &Path, base: &Base, mark: Option<LogId>, holder: Option<Holder>
         chain.push_back(Segment::missing(last.next_index()..mark.index + 1, mark, 0));
     }
     Ok(chain)
+}
+
+/// Every segment in the folder. Records up to `trusted` are not torn.
+pub(super) fn find(dir: &Path, trusted: Option<u64>) -> io::Result<Vec<Segment>> {
+    let firsts = segment::list(dir)?;
+    let ends = firsts.iter().skip(1).copied().chain([u64::MAX]);
+    firsts.iter().zip(ends).map(|(&first, end)| Segment::load(dir, first..end, trusted)).collect()
+}
+
+/// Every segment of a log that has lost its mark. Any record may have been acknowledged, so none passes for torn, and
+/// bytes that follow the last readable one are a hole.
+fn find_unmarked(dir: &Path, base_last: Option<LogId>) -> io::Result<Vec<Segment>> {
+    let mut found = find(dir, Some(u64::MAX))?;
+    let leader = found.iter().flat_map(Segment::leaders).last().copied().or(base_last);
+    if let Some((last, leader)) = found.last_mut().filter(|last| !last.is_closed).zip(leader) {
+        let rest = segment::path(dir, last.first).metadata()?.len().saturating_sub(last.len());
+        if rest > 0 {
+            last.push_holes(leader, last.next() + 1, (rest as usize).div_ceil(PAGE), false);
+        }
+    }
+    Ok(found)
 }

@@ -193,15 +193,22 @@ async fn a_lone_node_keeps_what_follows_a_damaged_record_among_its_last_writes()
     }
 }
 
+/// Entry 2 has pages 3 and 4, and the last entry has pages 7 and 8.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: damage passes for a torn write")]
-async fn known_issue_a_lone_node_that_has_lost_its_mark_keeps_what_follows_a_damaged_record() {
-    let dir = tempfile::tempdir().unwrap();
-    let entries = committed_log(dir.path(), &["a".into()]).await;
-    let last = entries.last().map(|entry| entry.log_id);
-    std::fs::remove_file(dir.path().join("committed")).unwrap();
-    zero(dir.path(), 3 * 4096..3 * 4096 + 512);
-    assert!(open_as_a(dir.path()).last() == last, "KNOWN ISSUE: damage passes for a torn write, and cuts the log");
+async fn a_lone_node_that_has_lost_its_mark_keeps_what_follows_a_damaged_record() {
+    for (page, damaged) in [(3, 2), (4, 2), (7, 4), (8, 4)] {
+        let dir = tempfile::tempdir().unwrap();
+        let entries = committed_log(dir.path(), &["a".into()]).await;
+        std::fs::remove_file(dir.path().join("committed")).unwrap();
+        zero(dir.path(), page * 4096..page * 4096 + 512);
+        for _ in 0..2 {
+            let log = open_as_a(dir.path());
+            assert_eq!(log.last(), Some(entries[4].log_id), "page {page}");
+            assert_eq!(log.read(damaged..5), Err(ReadError::Damaged(entries[damaged as usize].log_id)));
+            assert_eq!(log.read(3..4).unwrap(), entries[3..4]);
+            log.close().await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use super::log::{Base, Log};
 use super::record::{self, Header};
 use super::segment::{self, Segment};
-use super::{small, writer};
+use super::{chain, small, writer};
 use crate::raft::{Command, Entry, LogId, Note, founding_entry, membership_of};
 
 impl Log {
@@ -17,8 +17,7 @@ impl Log {
     /// before the oldest segment, and has no state. Its voters are the `members`, abandoned ones too, so that a group that
     /// may not have gone on without those yet is founded anew. False if the base is not damaged.
     pub fn replace_damaged_base(dir: &Path, members: &[String]) -> io::Result<bool> {
-        let path = dir.join("base");
-        if !small::load::<Base>(&path).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+        if !Self::has_damaged_base(dir) {
             return Ok(false);
         }
         let (mark, oldest) = (writer::load_mark(dir)?, segment::list(dir)?.first().copied());
@@ -28,13 +27,32 @@ impl Log {
             None => mark,
         };
         let membership = last.and_then(|last| membership_of(&founding_entry(last, members)));
-        small::save(&path, &Base { last, membership: membership.unwrap_or_default(), state: Bytes::new() })?;
+        Self::put_base(dir, &Base { last, membership: membership.unwrap_or_default(), state: Bytes::new() })?;
         Ok(true)
     }
 
-    /// An entry that a log which does not open had committed.
-    pub fn mark(dir: &Path) -> io::Result<Option<LogId>> {
-        writer::load_mark(dir)
+    pub fn has_damaged_base(dir: &Path) -> bool {
+        small::load::<Base>(&dir.join("base")).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+    }
+
+    /// Replaces the base of a log that is not open.
+    pub fn put_base(dir: &Path, base: &Base) -> io::Result<()> {
+        small::save(&dir.join("base"), base)
+    }
+
+    /// The position that a base must reach for the folder's segments to follow it.
+    pub fn before_segments(dir: &Path) -> io::Result<Option<u64>> {
+        match segment::list(dir)?.first() {
+            Some(first) => Ok(first.checked_sub(1)),
+            None => Ok(writer::load_mark(dir)?.index()),
+        }
+    }
+
+    /// The last entry that a log which does not open may have committed. Its mark lags, so its segments count too.
+    pub fn end(dir: &Path) -> io::Result<Option<LogId>> {
+        let segments = chain::find(dir, Some(u64::MAX))?;
+        let filled = segments.iter().filter(|segment| segment.next() > segment.first);
+        Ok(filled.map(|segment| segment.log_id(segment.next() - 1)).max().max(writer::load_mark(dir)?))
     }
 
     /// All that is left of the entry. The record stays as it is, because the index may know of intact traces in it.

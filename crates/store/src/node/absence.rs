@@ -91,6 +91,11 @@ impl Context {
             if lacks_coordinator || collected == Collected::CannotKnow {
                 return Err(unavailable("a coordinator that may be collecting it does not answer"));
             }
+            if self.may_have_grown() {
+                return Err(unavailable(
+                    "this node's folder is a copy, and waits for a coordinator to confirm that it is alone",
+                ));
+            }
             if *absence == Absence::Unknown && *blind_spots != BlindSpots::default() {
                 *absence = Absence::UnknownDespite(blind_spots.clone());
             }

@@ -38,11 +38,11 @@ impl Context {
         let is_foreign = own.zip(caller).is_some_and(|(own, caller)| !own.matches(caller));
         match request {
             Request::Status { .. } if is_foreign => plain(self.status(0)),
-            Request::Status { from, layout_version, members } => {
+            Request::Status { from, layout_version, members, named } => {
                 if let Some(address) = from.filter(|address| is_store && *address != self.address) {
                     self.view.meet(&address);
                 }
-                self.take_hearsay(layout_version, members);
+                self.take_hearsay(layout_version, members, named);
                 plain(self.status(layout_version))
             }
             Request::Inner(Inner::Bootstrap { founders, shards, start }) if is_store => {
@@ -156,6 +156,7 @@ impl Context {
                 plain(Box::pin(self.replica(body.shard)?.has_damaged_body(body, extent)).await)
             }
             Inner::Void { shard, position } => plain(self.replica(shard)?.propose(&Note::Void(position)).await?),
+            Inner::Base(group, position) => plain(self.replica(group)?.base_through(position)?),
             Inner::Holds(group, id, generation) => plain(self.replica(group)?.holds(id, generation)?),
         }
     }

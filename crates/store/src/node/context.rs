@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use backtrail_api::{Api, Unavailable};
+use backtrail_api::{Api, SearchBytes, Unavailable};
 use backtrail_model::ClusterKey;
 use backtrail_node::Node;
 use parking_lot::{Mutex, RwLock};
@@ -61,8 +61,9 @@ pub struct Context {
     pub metrics: Metrics,
     pub index_cache: Arc<lsm_tree::Cache>,
     replicas: RwLock<BTreeMap<Group, Arc<Replica>>>,
-    /// The bytes in the data folder beside the logs, as last measured.
-    pub other_bytes: Mutex<u64>,
+    /// The bytes in the data folder beside the logs as last measured, and [`SearchBytes::written`] just before that.
+    pub other_bytes: Mutex<(u64, u64)>,
+    pub search_bytes: OnceLock<Arc<SearchBytes>>,
     /// The groups whose folders take no writes.
     unwritable: Mutex<BTreeSet<Group>>,
     pub(super) members: Members,
@@ -106,6 +107,7 @@ impl Context {
             index_cache: lsm_tree::Cache::with_capacity_bytes(INDEX_CACHE_BYTES).into(),
             replicas: <_>::default(),
             other_bytes: <_>::default(),
+            search_bytes: <_>::default(),
             unwritable: <_>::default(),
             members: <_>::default(),
             fork: <_>::default(),
@@ -176,11 +178,17 @@ impl Context {
         };
     }
 
+    /// What is bound to be written counts as used: entries that wait for the disk, and search rows that are in memory.
     pub fn disk(&self) -> Disk {
-        let logs = self.replicas().iter().map(|replica| replica.log.disk_bytes()).sum::<u64>();
-        let used = logs + *self.other_bytes.lock();
+        let (replicas, (measured, search_then)) = (self.replicas(), *self.other_bytes.lock());
+        let (drafted, search_now) =
+            self.search_bytes.get().map_or((0, 0), |bytes| (bytes.drafted.load(Relaxed), bytes.written.load(Relaxed)));
+        let unwritten = replicas.iter().map(|replica| replica.log.unwritten_bytes() as u64).sum::<u64>();
+        let logs = replicas.iter().map(|replica| replica.log.disk_bytes()).sum::<u64>();
+        let written = logs + measured + search_now.saturating_sub(search_then);
+        let used = written + unwritten + drafted;
         let free = rustix::fs::fstatvfs(&*self.lock).map_or(0, |stat| stat.f_bavail.saturating_mul(stat.f_frsize));
-        let capacity = used.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk);
+        let capacity = written.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk);
         Disk { used, capacity: if self.unwritable.lock().is_empty() { capacity } else { 0 } }
     }
 

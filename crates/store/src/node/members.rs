@@ -42,6 +42,9 @@ pub struct Members {
     /// The nodes that a copy of a sole survivor's folder calls abandoned. They may have joined again since it was made,
     /// so each is awaited until it answers or is abandoned again.
     pub doubted: Mutex<BTreeSet<String>>,
+    /// The folder is a copy, and nothing has shown yet that no other node holds later entries. See
+    /// [`Context::unheard_since_restore`] and [`Context::may_have_grown`].
+    pub is_restored: AtomicBool,
     hearsay: Mutex<Hearsay>,
     /// The groups of which no live node has had a log since one of their nodes was abandoned. Only these may be founded
     /// again empty.
@@ -54,6 +57,8 @@ pub struct Members {
 struct Hearsay {
     version: u64,
     members: Vec<String>,
+    /// The nodes that coordinators' settings name. They count only for a copy of a node that was always alone.
+    named: BTreeSet<String>,
     /// Those that an operator has abandoned since this process began.
     dismissed: BTreeSet<String>,
 }
@@ -67,14 +72,60 @@ impl Context {
         committed.chain(self.members.declared.lock().keys()).map(|address| node_id(address)).collect()
     }
 
-    /// The other members of a newer layout that this node has only heard of.
+    /// The other members of a newer layout that this node has only heard of, and the silent nodes that may be such.
     pub fn rumoured(&self) -> Vec<String> {
         let (hearsay, version) = (self.members.hearsay.lock(), self.view.layout().map_or(0, |layout| layout.version));
         let members = hearsay.members.iter().filter(|_| hearsay.version > version);
-        members.filter(|node| **node != self.address && !hearsay.dismissed.contains(*node)).cloned().collect()
+        let named = hearsay.named.iter().filter(|node| self.is_lone_copy() && self.has_never_answered(node));
+        let others = members.chain(named).filter(|node| **node != self.address && !hearsay.dismissed.contains(*node));
+        others.cloned().collect()
     }
 
-    pub(super) fn take_hearsay(&self, version: u64, members: Vec<String>) {
+    fn has_never_answered(&self, address: &str) -> bool {
+        let seen = self.view.peer(address).seen();
+        seen.status.or(seen.foreign).is_none()
+    }
+
+    /// Whether this is a copy of a node that was always alone. One whose settings lead to another node has heard from
+    /// that one of any growth.
+    fn is_lone_copy(&self) -> bool {
+        self.members.is_restored.load(Relaxed)
+            && self.view.layout().is_some_and(|layout| layout.was_always_alone())
+            && self.view.seeds().all(|seed| seed.seen().status.is_none_or(|status| status.address == self.address))
+    }
+
+    /// Whether this folder may be a copy from before the store grew. Only a coordinator's settings can tell.
+    pub fn may_have_grown(&self) -> bool {
+        self.is_lone_copy() && (self.notes.coordinator_count() == 0 || !self.rumoured().is_empty())
+    }
+
+    /// The active members that a restored node still waits for. Copies are of different times, so a node that the
+    /// earlier ones do not count as a voter can have the longest log.
+    pub fn unheard_since_restore(&self, is_heard: impl Fn(u64) -> bool) -> Vec<String> {
+        let layout = self.view.layout().filter(|_| self.members.is_restored.load(Relaxed));
+        let abandoned = self.abandoned();
+        let is_awaited = |node: &&String| {
+            let id = node_id(node);
+            !is_heard(id) && !abandoned.contains(&id) && self.view.peer(node).seen().foreign.is_none()
+        };
+        layout.iter().flat_map(|layout| layout.active()).filter(is_awaited).cloned().collect()
+    }
+
+    /// Takes what the folder says of the members, before its layout is offered.
+    pub(super) fn recall(&self, saved: &Owner) {
+        *self.members.joined.lock() = Some(saved.joined);
+        *self.members.declared.lock() = saved.declared.clone();
+        if saved.is_copy && saved.layout.active().count() == 1 {
+            *self.members.doubted.lock() = saved.layout.abandoned().cloned().collect();
+        }
+        self.members.is_restored.store(saved.is_copy, Relaxed);
+    }
+
+    pub(super) fn take_hearsay(&self, version: u64, members: Vec<String>, mut named: Vec<String>) {
+        if self.is_lone_copy() {
+            named.retain(|node| !self.members.declared.lock().contains_key(node));
+            self.members.hearsay.lock().named.extend(named);
+        }
         let is_outdated = |layout: Arc<Layout>| layout.version < version && layout.active().count() == 1;
         if !members.is_empty() && self.view.layout().is_some_and(is_outdated) {
             let hearsay = &mut *self.members.hearsay.lock();
@@ -138,9 +189,15 @@ impl Context {
     }
 
     fn end_doubts(&self, layout: &Layout) {
-        let is_silent =
-            |node: &str| self.view.peer(node).seen().status.or(self.view.peer(node).seen().foreign).is_none();
-        self.members.doubted.lock().retain(|node| layout.is_abandoned(node) && is_silent(node));
+        self.members.doubted.lock().retain(|node| layout.is_abandoned(node) && self.has_never_answered(node));
+        let is_running = |group| self.replica(group).is_ok_and(|replica| replica.status().is_running);
+        let is_over = || match layout.active().count() {
+            1 => !self.may_have_grown(),
+            _ => (0..=layout.fleet_group()).all(|group| is_running(group) && self.view.leader(group).is_some()),
+        };
+        if self.members.is_restored.load(Relaxed) && is_over() {
+            self.members.is_restored.store(false, Relaxed);
+        }
     }
 
     /// Returns why this node must stop, as soon as it must.
@@ -212,7 +269,8 @@ impl Context {
         let mut saved = self.members.saved.lock().await;
         let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
         let (joined, sightings) = (self.joined(&layout), self.view.sightings.lock().clone());
-        let (address, is_copy) = (self.address.clone(), !self.members.doubted.lock().is_empty());
+        let is_copy = self.members.is_restored.load(Relaxed) || !self.members.doubted.lock().is_empty();
+        let address = self.address.clone();
         let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings, is_copy };
         if saved.as_ref() == Some(&owner) || layout.shuts_out(&self.address, joined) {
             return Ok(());

@@ -61,11 +61,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let context = Context::new(&config, &node, address, lock, readers);
     context.members.is_new.store(saved.is_none(), std::sync::atomic::Ordering::Relaxed);
     if let Some(saved) = saved {
-        *context.members.joined.lock() = Some(saved.joined);
-        *context.members.declared.lock() = saved.declared;
-        if saved.is_copy && saved.layout.active().count() == 1 {
-            *context.members.doubted.lock() = saved.layout.abandoned().cloned().collect();
-        }
+        context.recall(&saved);
         *context.view.sightings.lock() = saved.sightings;
         context.view.offer(&saved.layout);
     }
@@ -113,6 +109,7 @@ async fn serve(
     let searchers = readers::Readers::for_searches()?;
     let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"), searchers.handle().clone())?;
     api.export_metrics(&node.metrics);
+    context.search_bytes.get_or_init(|| api.search_bytes());
     let http = {
         let _on_their_threads = readers.enter();
         let router = context.router.lock().insert(api.router()).clone();

@@ -133,6 +133,7 @@ impl Context {
         let looking = by_shard.iter().map(|(&shard, places)| async move {
             let Ok(replica) = self.replica(shard) else { return Vec::new() };
             let is_current = timeout(SHORT_PATIENCE / 2, replica.barrier()).await.is_ok_and(|barrier| barrier.is_ok());
+            let is_current = is_current && !self.may_have_grown();
             let found = replica.glances(places.iter().map(|&place| traces[place]).collect()).await;
             found.into_iter().map(|glance| glance.filter(|glance| glance.revisions > 0 || is_current)).collect()
         });

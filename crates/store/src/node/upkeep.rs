@@ -171,8 +171,9 @@ impl Context {
                 let began = Instant::now();
                 (disk::bytes_beside_logs(&dir), began.elapsed())
             };
+            let search = self.search_bytes.get().map_or(0, |bytes| bytes.written.load(Relaxed));
             let (bytes, took) = blocking(measure).await;
-            *self.other_bytes.lock() = bytes;
+            *self.other_bytes.lock() = (bytes, search);
             sleep((took * MEASURE_REST).clamp(SHORTEST_REST, LONGEST_REST)).await;
         }
     }

@@ -129,7 +129,10 @@ impl Replica {
 
     /// A shard's base that stands for the segments that can go.
     pub(super) fn expired_base(&self) -> Base {
-        let last = self.spent().min(self.applied());
+        self.shard_base(self.spent().min(self.applied()))
+    }
+
+    pub(super) fn shard_base(&self, last: Option<LogId>) -> Base {
         let membership = last.map(|id| self.log.membership_at(id.index)).unwrap_or_default();
         Base { last, membership, state: crate::encode(&self.horizon()).into() }
     }

@@ -69,7 +69,7 @@ impl Replica {
         if self.log.unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             return Err(self.problem("is waiting for its disk"));
         }
-        self.admits_seals()?;
+        self.admits_seals(0)?;
         let verify = if is_head { Directory::verify_head } else { Directory::verify };
         verify(pack).map_err(|error| self.problem(format!("refused a pack: {error}")))
     }
@@ -78,10 +78,10 @@ impl Replica {
     ///
     /// A refusal is final, so a shard with one copy refuses only if every other node is known to lack room for a second.
     /// Its places do not show that: they also leave out a node that is silent, or is opening a log.
-    fn admits_seals(&self) -> Result<Option<Class>, Unavailable> {
+    fn admits_seals(&self, bytes: u64) -> Result<Option<Class>, Unavailable> {
         let (context, layout) = (&self.context, self.context.layout()?);
         if !self.is_sole_voter() || layout.active().nth(1).is_none() {
-            return Ok(self.admits());
+            return Ok(self.admits(bytes));
         }
         let (space, group) = (context.space(&layout), self.group as usize);
         let cannot_help = |node| !layout.places[group].contains(node) && space.lacks_room(&layout.places, node, group);
@@ -92,7 +92,7 @@ impl Replica {
     /// Commits another shard's pack, for a head to name.
     pub async fn write_body(&self, pack: Bytes) -> Result<Body, Unavailable> {
         self.accept(&pack, false)?;
-        if self.index.is_none() || self.admits_seals()? != Some(Class::Slow) {
+        if self.index.is_none() || self.admits_seals(pack.len() as u64)? != Some(Class::Slow) {
             return Err(self.problem("has no room for another shard's pack"));
         }
         let (bytes, command) = (pack.len(), self.command(&Note::Body, pack)?);
@@ -163,9 +163,19 @@ impl Replica {
 
     /// Nothing if the index fails, or the packs have to wait. Their claims keep any two from sealing the same trace.
     async fn decide(self: &Arc<Self>, packs: Vec<Vec<Entry>>) -> Vec<(Decision, Vec<Entry>)> {
-        let Ok(admits) = self.admits_seals() else { return Vec::new() };
+        let mut bytes = 0;
+        let with_room = packs.into_iter().map(|entries| {
+            let len = entries.last().map_or(0, |last| last.location.block.range().end as u64);
+            let admits = self.admits_seals(bytes + len)?;
+            bytes += if admits.is_some() { len } else { 0 };
+            Ok((entries, admits))
+        });
+        let Ok(packs) = with_room.collect::<Result<Vec<_>, Unavailable>>() else { return Vec::new() };
         let decided = self.with_index(move |index, horizon| {
-            packs.into_iter().map(|entries| Ok((decide(index, &entries, horizon, admits)?, entries))).collect()
+            packs
+                .into_iter()
+                .map(|(entries, admits)| Ok((decide(index, &entries, horizon, admits)?, entries)))
+                .collect()
         });
         decided.await.unwrap_or_default()
     }

@@ -92,13 +92,17 @@ impl Replica {
         Ok(id)
     }
 
-    /// The lowest class for which a majority of the voters have room. A silent voter counts as having room until it
-    /// loses its vote, so that a short silence delays traces and refuses none.
-    pub(super) fn admits(&self) -> Option<Class> {
+    /// The lowest class for which a majority of the voters have room for so many bytes. A silent voter counts as having
+    /// room until it loses its vote, so that a short silence delays traces and refuses none.
+    pub(super) fn admits(&self, bytes: u64) -> Option<Class> {
         let (context, membership) = (&self.context, self.log.membership_at(u64::MAX));
         let admits = |id: &u64| match membership.get_node(id) {
-            Some(_) if *id == context.id => context.disk().admits(),
-            node => context.view.peer(&node?.addr).fresh().map_or(Some(Class::Slow), |status| status.disk.admits()),
+            Some(_) if *id == context.id => context.disk().admits_packs(bytes),
+            node => context
+                .view
+                .peer(&node?.addr)
+                .fresh()
+                .map_or(Some(Class::Slow), |status| status.disk.admits_packs(bytes)),
         };
         let has_room = |voters: &BTreeSet<u64>, class| {
             2 * voters.iter().filter_map(admits).filter(|lowest| *lowest <= class).count() > voters.len()
@@ -113,7 +117,7 @@ impl Replica {
         let is_placed = |seat: &Seat| seat.rank.is_some() && seat.role == Some(Role::Voter) && is_current(&seat);
         let is_committed = *self.log.membership_at(u64::MAX).log_id() <= self.applied();
         let is_settled = is_committed && seats.values().all(is_placed);
-        Some(Lead { current: seats.values().filter(is_current).count(), admits: self.admits(), is_settled })
+        Some(Lead { current: seats.values().filter(is_current).count(), admits: self.admits(0), is_settled })
     }
 
     /// By address.

@@ -221,6 +221,7 @@ impl Replica {
 
     /// Takes the state that a base stands for.
     fn restore(&self, last: Option<LogId>, state: &[u8]) -> io::Result<()> {
+        let _applying = self.applying.lock();
         self.log.set_committed(last);
         if !state.is_empty() && self.index.is_some() {
             self.follow_horizon(postcard::from_bytes(state).map_err(io::Error::other)?);

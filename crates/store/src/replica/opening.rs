@@ -12,11 +12,12 @@ use openraft::LogIdOptionExt;
 use super::Replica;
 use crate::beat::{self, BEAT};
 use crate::disk::index::{self, Index, Progress};
-use crate::disk::log::{Holder, Limits, Log};
+use crate::disk::log::{Base, Holder, Limits, Log};
 use crate::hearing::Testimony;
 use crate::node::Context;
-use crate::protocol::Status;
+use crate::protocol::{Inner, Request, Status};
 use crate::raft::{Command, Group, LogId, node_id};
+use crate::rpc::Message;
 use crate::{blocking, disk};
 
 const SHARD_SEGMENT_BYTES: u64 = 128 << 20;
@@ -53,27 +54,57 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
         }
         context.set_writable(group, false);
         throttled!(error, group, %error, "cannot open a replica, so the other store nodes go on without this one");
-        if is_damage && began.elapsed() > GIVE_UP_AFTER && is_held_elsewhere(context, group).await {
-            let dir = context.group_dir(group);
-            if blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.is_ok() {
-                tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
-                context.metrics.repairs.inc();
-            }
+        if is_damage && began.elapsed() > GIVE_UP_AFTER && mend(context, group).await.is_some() {
+            context.metrics.repairs.inc();
         }
         beat::next(BEAT * 4).await;
     }
 }
 
-/// Whether two other replicas are current, or the only other voter has all that was committed here.
-async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
+/// Empties the folder if other replicas have all that it may have committed. Otherwise its log may be the only one with
+/// some entries, so only a damaged base is replaced.
+async fn mend(context: &Context, group: Group) -> Option<()> {
     let dir = context.group_dir(group);
-    let committed = blocking(move || Log::mark(&dir)).await.ok().flatten();
+    if is_held_elsewhere(context, group).await {
+        blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;
+        tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
+        return Some(());
+    }
+    let read = dir.clone();
+    let needed = blocking(move || Log::has_damaged_base(&read).then(|| Log::before_segments(&read))).await?.ok()?;
+    let base = match needed {
+        Some(position) => fetch_base(context, group, position).await?,
+        None => Base::default(),
+    };
+    blocking(move || Log::put_base(&dir, &base)).await.ok()?;
+    tracing::warn!(group, "a base was damaged; the replica keeps its log, and goes on with a new one");
+    Some(())
+}
+
+/// A base that reaches the position, from a replica that counts this node as a member.
+async fn fetch_base(context: &Context, group: Group, position: u64) -> Option<Base> {
+    let request = Message::new(&Request::from(Inner::Base(group, position)), []);
+    for (peer, status) in context.view.live_in_latest_generation(group) {
+        let is_fellow = status.replica(group).is_some_and(|it| it.testimony.membership.get_node(&context.id).is_some());
+        if is_fellow && let Ok(base) = peer.call_bulk(request.clone(), GIVE_UP_AFTER).await {
+            return Some(base);
+        }
+    }
+    None
+}
+
+/// Whether two other replicas are current, or the only other voter has all that may have been committed here.
+async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
+    if context.view.lead(group).is_some_and(|lead| lead.current >= 2) {
+        return true;
+    }
+    let dir = context.group_dir(group);
+    let committed = blocking(move || Log::end(&dir)).await.ok().flatten();
     let is_partner = |status: &Status| {
         let pair = BTreeSet::from([context.id, node_id(&status.address)]);
         status.replica(group).is_some_and(|replica| stands_for_pair(&replica.testimony, pair, committed))
     };
-    context.view.lead(group).is_some_and(|lead| lead.current >= 2)
-        || context.view.live().iter().any(|(_, status)| is_partner(status))
+    context.view.live().iter().any(|(_, status)| is_partner(status))
 }
 
 /// A pair commits nothing without both. But the partner has heard nobody either, so its disk may be old.
@@ -182,8 +213,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "KNOWN ISSUE: the mark lags")]
-    async fn known_issue_one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark() {
+    async fn a_partner_must_also_have_what_follows_the_mark() {
         let dir = tempfile::tempdir().unwrap();
         let limits = Limits { bytes: u64::MAX, age: Duration::MAX };
         let log = Log::open(dir.path(), limits, std::fs::File::open(dir.path()).unwrap().into()).unwrap();
@@ -191,10 +221,6 @@ mod tests {
         log.append((0..=6).map(entry).collect(), || {});
         log.set_committed(Some(log_id(1, 1, 4)));
         log.close().await;
-        // The node dies just as the last entry commits.
-        log.set_committed(log.last());
-        let mark = Log::mark(dir.path()).unwrap().index();
-        assert_eq!(mark, Some(4));
-        assert!(!stands(mark), "KNOWN ISSUE: the mark lags, so a partner that lacks the last commits passes");
+        assert!(!stands(Log::end(dir.path()).unwrap().index()));
     }
 }

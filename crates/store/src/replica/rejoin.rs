@@ -22,7 +22,7 @@ use crate::beat::BEAT;
 use crate::blocking;
 use crate::generation::Generation;
 use crate::hearing::{Finding, judge};
-use crate::protocol::{Inner, Request, Status};
+use crate::protocol::{Inner, Request};
 use crate::raft::{Command, Entry, LogId, Membership, Note, Vote, founding_entry, log_id, node_id};
 use crate::rpc::Message;
 use crate::view::Peer;
@@ -64,7 +64,24 @@ impl Replica {
         let known = known.chain(self.context.rumoured()).map(|address| (node_id(&address), address)).collect();
         // An abandon from before the group's logs went missing does not give them up.
         let counts = heard.values().any(|one| one.last.is_some()) || self.context.is_given_up(self.group);
-        judge(self.context.id, &heard, &known, &if counts { self.context.abandoned() } else { <_>::default() })
+        let abandoned = if counts { self.context.abandoned() } else { <_>::default() };
+        let finding = judge(self.context.id, &heard, &known, &abandoned);
+        match &finding {
+            Finding::Join { membership, .. } if self.raft.get().is_none() && !self.has_running_voter(membership) => {
+                let unheard = self.context.unheard_since_restore(|node| heard.contains_key(&node));
+                if unheard.is_empty() { finding } else { Finding::Waiting(unheard) }
+            }
+            _ => finding,
+        }
+    }
+
+    /// Whether another voter has joined the group already.
+    fn has_running_voter(&self, membership: &Membership) -> bool {
+        self.context.view.live().iter().any(|(_, status)| {
+            let is_voter = membership.voter_ids().any(|voter| voter == node_id(&status.address));
+            let is_other = status.address != self.context.address;
+            is_voter && is_other && status.replica(self.group).is_some_and(|it| it.is_running)
+        })
     }
 
     pub(super) async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
@@ -145,10 +162,6 @@ impl Replica {
         let (context, voted) =
             (&self.context, vote.map(|vote| Generation::of(vote.leader_id.term)).unwrap_or_default());
         let (is_sole_voter, now_s) = (membership.voter_ids().eq([context.id]), context.now_us() / 1_000_000);
-        let is_running = |(_, status): &(_, Arc<Status>)| {
-            let is_voter = membership.voter_ids().any(|voter| voter == node_id(&status.address));
-            is_voter && status.address != context.address && status.replica(self.group).is_some_and(|it| it.is_running)
-        };
         let begun = if is_sole_voter && self.is_placed_alone() {
             // It may be a copy from before the group grew, which must not outrank the grown group.
             self.joined.was_alone.store(true, Relaxed);
@@ -160,8 +173,7 @@ impl Replica {
             latest = voted;
             None
         } else {
-            let is_first =
-                membership.voter_ids().any(|id| id == context.id) && !context.view.live().iter().any(is_running);
+            let is_first = membership.voter_ids().any(|id| id == context.id) && !self.has_running_voter(&membership);
             is_first.then(|| latest.max(voted).next_start(now_s))
         };
         vote = begun.map(|generation| Vote::new(generation.first_term(), context.id)).or(vote);

@@ -6,6 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
+use backtrail_api::Unavailable;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
@@ -127,12 +128,7 @@ impl RaftStateMachine<Types> for Storage {
     /// A shard's snapshot stands for its expired entries only, so a new replica gets every other one from the log.
     async fn get_snapshot_builder(&mut self) -> NextBase {
         let replica = self.0.clone();
-        let base = if replica.index.is_some() {
-            replica.expired_base()
-        } else {
-            let (last, membership) = (replica.applied(), replica.applied_membership.lock().clone());
-            Base { last, membership, state: replica.fleet.lock().encode().into() }
-        };
+        let base = if replica.index.is_some() { replica.expired_base() } else { replica.fleet_base() };
         NextBase { replica, base }
     }
 
@@ -147,6 +143,25 @@ impl RaftStateMachine<Types> for Storage {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
         Ok(Some(self.0.log.base()).filter(|base| base.last.is_some()).map(snapshot))
+    }
+}
+
+impl Replica {
+    fn fleet_base(&self) -> Base {
+        let _applying = self.applying.lock();
+        let (last, membership) = (self.applied(), self.applied_membership.lock().clone());
+        Base { last, membership, state: self.fleet.lock().encode().into() }
+    }
+
+    /// A base for another replica, which has dropped the entries up to this position.
+    pub fn base_through(&self, position: u64) -> Result<Base, Unavailable> {
+        let own = self.log.base();
+        if own.last.index() >= Some(position) {
+            return Ok(own);
+        }
+        let last = self.log.log_id(position).filter(|_| self.applied().index() >= Some(position));
+        let last = last.ok_or_else(|| self.problem("is behind"))?;
+        Ok(if self.index.is_some() { self.shard_base(Some(last)) } else { self.fleet_base() })
     }
 }
 

@@ -56,6 +56,8 @@ pub struct View {
     layout: watch::Sender<Option<Arc<Layout>>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
+    /// The latest in which the fleet's group has been seen to have a leader.
+    led_generation: Mutex<Generation>,
     hurry: Arc<Notify>,
     judge: Mutex<Judge>,
     found_slow: Notify,
@@ -77,6 +79,7 @@ impl View {
             layout: watch::Sender::default(),
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
+            led_generation: Mutex::default(),
             hurry: Arc::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
@@ -233,9 +236,14 @@ impl View {
                 let replica = status.replica(group).filter(|replica| replica.lead.is_some())?;
                 Some((replica.testimony.vote?.leader_id, &peer.address))
             });
-            claims.max().map(|(_, address)| address.clone())
+            claims.max()
         });
         let leaders: Vec<_> = leaders.collect();
+        if let Some(Some((fleets, _))) = leaders.last() {
+            let mut led = self.led_generation.lock();
+            *led = Generation::of(fleets.term).max(*led);
+        }
+        let leaders: Vec<_> = leaders.into_iter().map(|leader| Some(leader?.1.clone())).collect();
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
     }
 
@@ -337,7 +345,10 @@ impl View {
         let layout_version = layout.as_ref().map_or(0, |layout| layout.version);
         let may_be_behind = peer.fresh().is_none_or(|status| status.layout_version < layout_version);
         let members = layout.iter().filter(|_| may_be_behind).flat_map(|layout| layout.active().cloned()).collect();
-        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version, members }, []);
+        let may_be_alone = self.own.is_none() && layout.is_none_or(|layout| layout.was_always_alone());
+        let silent = self.seeds().filter(|seed| may_be_alone && seed.address != peer.address && seed.fresh().is_none());
+        let named = silent.map(|seed| seed.address.clone()).collect();
+        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version, members, named }, []);
         let asked = Instant::now();
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {

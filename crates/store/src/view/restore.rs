@@ -5,7 +5,8 @@
 //! node that has been in the later era. That node is the *witness*.
 //!
 //! The witness may be down, so each node saves how it last saw the others, and tells its callers. Such a [`Sighting`] may
-//! be out of date. It therefore keeps a process from taking a later era's layout, and never makes one give its own up.
+//! be out of date. It therefore keeps a process from taking a later era's layout, and makes none give up a layout that
+//! it has seen at work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -55,11 +56,8 @@ impl View {
         if own.is_some_and(|own| !own.is_restarted_behind(Generation::of(layout.version))) {
             return false;
         }
-        let (seen, told) = (self.sightings.lock().clone(), live.iter().flat_map(|(_, status)| &status.sightings));
-        let is_silent =
-            |address: &str| self.peer(address).fresh().is_none() && self.peer(address).seen().foreign.is_none();
-        let is_witness = |(address, it): (&String, &Sighting)| it.is_witness_against(layout, address);
-        seen.iter().any(is_witness) || told.filter(|&one| is_witness(one)).any(|(address, _)| is_silent(address))
+        let has_seen = self.sightings.lock().iter().any(|(address, it)| it.is_witness_against(layout, address));
+        has_seen || live.iter().any(|(_, status)| self.has_silent_witness(status, layout))
     }
 
     pub(super) fn note_sighting(&self, status: &Status) {
@@ -74,7 +72,24 @@ impl View {
 
     /// A client's layout, if a restore gave it up. Unlike a store node, a client has nothing to keep, and takes another.
     pub(super) fn layout_to_replace(&self) -> Option<Arc<Layout>> {
-        self.layout().filter(|layout| self.own.is_none() && self.is_given_up(layout))
+        self.layout().filter(|layout| self.own.is_none() && (self.is_given_up(layout) || self.was_taken_rashly(layout)))
+    }
+
+    /// Whether the fleet's group has had no leader in this layout's era, and a node that it shuts out has a sighting
+    /// against it. A client that had heard that node first would not have taken the layout.
+    fn was_taken_rashly(&self, layout: &Layout) -> bool {
+        if !self.led_generation.lock().has_earlier_era_than(Generation::of(layout.version)) {
+            return false;
+        }
+        let foreign = self.peers().into_iter().filter_map(|peer| peer.seen().foreign);
+        let mut shut_out = foreign.filter(|status| status.cluster.is_some_and(|its| layout.cluster.matches(its)));
+        shut_out.any(|status| self.has_silent_witness(&status, layout))
+    }
+
+    fn has_silent_witness(&self, teller: &Status, layout: &Layout) -> bool {
+        let is_silent =
+            |address: &str| self.peer(address).fresh().is_none() && self.peer(address).seen().foreign.is_none();
+        teller.sightings.iter().any(|(address, it)| it.is_witness_against(layout, address) && is_silent(address))
     }
 
     pub(super) fn follow_restore(&self, offered: &Layout) {

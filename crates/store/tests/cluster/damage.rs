@@ -9,7 +9,7 @@ use backtrail_model::{Seal, Ticket, TraceId};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, PATIENCE, files, until};
+use crate::harness::{Cluster, PATIENCE, copy, files, until};
 use crate::writer::{Writer, spans};
 
 const FLEET: u32 = 1;
@@ -92,6 +92,28 @@ async fn a_lone_node_that_crashes_at_once_does_not_take_an_acknowledged_record_f
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
     assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+}
+
+#[tokio::test]
+async fn a_lone_node_that_has_lost_its_mark_does_not_deny_the_traces_of_damaged_records() {
+    let (mut cluster, mut writer) = six_packs(1).await;
+    let victims = [third(&mut writer.stored), writer.stored.pop_last().unwrap().0];
+    cluster.crash(0).await;
+    for victim in victims {
+        let (log, offset) = record_with(&cluster, 0, 0, &victim.0).unwrap();
+        zero(&log, offset, 512);
+    }
+    std::fs::remove_file(cluster.data(0).join("group-0/committed")).unwrap();
+    std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+    for _ in 0..2 {
+        cluster.run(0);
+        writer.store(3).await;
+        cluster.check(&[0], &writer.stored).await;
+        for victim in victims {
+            assert_eq!(cluster.try_read(0, victim).await.unwrap_err().0, 503);
+        }
+        cluster.crash(0).await;
+    }
 }
 
 #[tokio::test]
@@ -183,6 +205,48 @@ async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
     cluster.settle().await;
     cluster.crash(0).await;
     cluster.check(&[1], &writer.stored).await;
+}
+
+/// The other node's disk and this one's mark are both from before the last traces.
+#[tokio::test]
+async fn one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    let (old, mark) = (cluster.dir.path().join("old"), cluster.data(1).join("group-0/committed"));
+    for node in 0..2 {
+        cluster.stop(node).await;
+    }
+    copy(&cluster.data(0), &old);
+    let old_mark = std::fs::read(&mark).unwrap();
+    (0..2).for_each(|node| cluster.run(node));
+    writer.store(3).await;
+    cluster.crash_together(&[0, 1]).await;
+    copy(&old, &cluster.data(0));
+    std::fs::write(mark, old_mark).unwrap();
+    std::fs::write(cluster.data(1).join("group-0/base"), [0; 512]).unwrap();
+    (0..2).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.check(&[0, 1], &writer.stored).await;
+}
+
+/// No group has a leader until every voter has been heard, and the fleet's base holds the roster.
+#[tokio::test]
+async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damaged() {
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(Duration::from_secs(48))).await;
+    let mut writer = cluster.writer();
+    writer.report("kept", 1, <_>::default()).await;
+    let folder = cluster.data(0).join(format!("group-{}", crate::harness::SHARDS));
+    let is_in_base = async || {
+        let logs = cluster.logs(0, crate::harness::SHARDS);
+        logs.iter().all(|log| !std::fs::read(log).unwrap_or_default().windows(4).any(|bytes| bytes == b"kept"))
+    };
+    cluster.settle().await;
+    until("only the base has the host", is_in_base).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    std::fs::write(folder.join("base"), [0; 512]).unwrap();
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    let has_host = async || std::fs::read(folder.join("base")).is_ok_and(|it| it.windows(4).any(|it| it == b"kept"));
+    until("its base has the host again", has_host).await;
 }
 
 #[tokio::test]

@@ -170,6 +170,10 @@ impl Cluster {
         self.crash(node).await;
     }
 
+    pub fn has_ended(&self, node: usize) -> bool {
+        self.stores[node].running.as_ref().is_none_or(|running| running.task.is_finished())
+    }
+
     /// Waits for a node to end by itself, and gives its reason.
     pub async fn refusal(&mut self, node: usize) -> String {
         let running = self.stores[node].running.as_mut().unwrap();

@@ -1,10 +1,12 @@
 //! A replica never acts on a membership from the time when it was its group's only voter.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-use backtrail_model::TraceId;
+use backtrail_model::{Seal, TraceId};
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store::StoreClient;
+use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
 use crate::harness::{Cluster, copy, until};
 use crate::writer::Writer;
@@ -44,13 +46,14 @@ async fn a_copy_from_when_a_node_was_alone_does_not_found_a_second_cluster() {
 }
 
 /// A cluster that has grown from one node to three, with all nodes down and the first restored to its days alone,
-/// settings included.
-async fn restored_with_its_old_settings() -> (Cluster, Writer) {
+/// settings included. `restore` puts the old folder back.
+async fn restored_with_its_old_settings(restore: fn(&Path, &Path)) -> (Cluster, Writer) {
     let mut cluster = Cluster::start(1, |_| {}).await;
     let (mut writer, old) = (cluster.writer(), cluster.dir.path().join("old"));
     writer.store(5).await;
     cluster.stop(0).await;
-    copy(&cluster.data(0), &old);
+    std::fs::rename(cluster.data(0), &old).unwrap();
+    copy(&old, &cluster.data(0));
     let settings = cluster.stores[0].config.clone();
     (0..2).for_each(|_| _ = cluster.add());
     cluster.stores[0].config.peers = cluster.addresses();
@@ -60,18 +63,54 @@ async fn restored_with_its_old_settings() -> (Cluster, Writer) {
     for node in 0..3 {
         cluster.crash(node).await;
     }
-    copy(&old, &cluster.data(0));
+    restore(&old, &cluster.data(0));
     cluster.stores[0].config = settings;
     (cluster, writer)
 }
 
+/// Puts the very files back, as the rollback of a volume does.
+fn roll_back(from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).unwrap();
+    std::fs::rename(from, to).unwrap();
+}
+
 #[tokio::test]
 async fn a_coordinator_tells_a_copy_with_its_old_settings_that_the_cluster_has_grown() {
-    let (mut cluster, writer) = restored_with_its_old_settings().await;
+    let (mut cluster, writer) = restored_with_its_old_settings(roll_back).await;
     cluster.run(0);
     until("it serves its API", async || cluster.get(0, "/api/v1/cluster").await.0 == 200).await;
     let trace = *writer.stored.last_key_value().unwrap().0;
     assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+}
+
+#[tokio::test]
+async fn a_copy_with_its_old_settings_denies_nothing_and_waits_for_the_nodes_that_a_new_coordinator_names() {
+    let (mut cluster, writer) = restored_with_its_old_settings(copy).await;
+    let stored = writer.stored.clone();
+    drop(writer);
+    let trace = *stored.last_key_value().unwrap().0;
+    // A restart does not make it forget that it is a copy.
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.stop(0).await;
+    cluster.run(0);
+    cluster.settle().await;
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+
+    let mut writer = cluster.writer();
+    let seal = Seal { trace: TraceId(rand::random()), ..writer.seal() };
+    writer.client.send(StoreRequest::Seal(seal.into()));
+    until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+    let early = tokio::time::timeout(std::time::Duration::from_secs(2), writer.reply()).await;
+    assert!(early.is_err(), "it acknowledged a trace alone: {early:?}");
+
+    // The operator meant to go back to the copy.
+    for node in 1..3 {
+        cluster.abandon(node).await;
+    }
+    assert!(matches!(writer.reply().await, StoreReply::Seal { result: SealResult::Committed, .. }));
+    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
 }
 
 /// The tests of a copy that nobody calls rest on this.
@@ -88,7 +127,7 @@ async fn a_coordinator_that_has_stopped_calls_no_node() {
 
 /// No coordinator is left that knows of the growth, so the copy leads alone.
 async fn copy_that_has_led_again() -> (Cluster, BTreeMap<TraceId, String>) {
-    let (mut cluster, writer) = restored_with_its_old_settings().await;
+    let (mut cluster, writer) = restored_with_its_old_settings(roll_back).await;
     let stored = writer.stored.clone();
     drop(writer);
     // Each start raises its term.
@@ -116,7 +155,7 @@ async fn a_grown_cluster_gives_up_nothing_to_a_copy_of_its_former_self() {
 /// Nothing that the node has or hears shows that it ever had company.
 #[tokio::test]
 #[should_panic(expected = "KNOWN ISSUE: a restored lone node denies later traces")]
-async fn known_issue_a_copy_with_its_old_settings_that_nobody_calls_answers_as_if_it_were_still_alone() {
+async fn known_issue_a_volume_that_is_rolled_back_to_before_the_store_grew_denies_no_later_trace() {
     let (cluster, stored) = copy_that_has_led_again().await;
     let read = cluster.try_read(0, *stored.last_key_value().unwrap().0).await;
     assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a restored lone node denies later traces");
@@ -166,8 +205,7 @@ async fn regrown_after_an_abandon() -> (Cluster, Writer, std::path::PathBuf) {
 #[should_panic(expected = "KNOWN ISSUE: a rolled-back survivor runs alone")]
 async fn known_issue_a_volume_that_is_rolled_back_to_when_the_others_were_abandoned_waits_for_them() {
     let (mut cluster, writer, old) = regrown_after_an_abandon().await;
-    cluster.wipe(0);
-    std::fs::rename(old, cluster.data(0)).unwrap();
+    roll_back(&old, &cluster.data(0));
     let mut writer = writer.restarted(&cluster);
     cluster.run(0);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(60), writer.store(1)).await;

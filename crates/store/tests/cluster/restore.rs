@@ -133,6 +133,28 @@ async fn a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a history that is dated ahead wins")]
+async fn known_issue_a_missed_node_from_when_the_clocks_were_ahead_takes_nothing_from_the_restored_store() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    (0..3).for_each(|node| copy(&cluster.data(node), &backup(&cluster, node)));
+    let added = cluster.add();
+    cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(86_400));
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.crash_together(&[0, 1, 2, added]).await;
+    cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(0));
+    cluster.set_clocks(10);
+    (0..3).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.writer().store(20).await;
+    cluster.run(added);
+    until("a node exits", async || (0..4).any(|node| cluster.has_ended(node))).await;
+    assert!(!(0..3).any(|node| cluster.has_ended(node)), "KNOWN ISSUE: a history that is dated ahead wins");
+}
+
+#[tokio::test]
 async fn a_backup_from_before_the_cluster_grew_is_restored_with_the_later_nodes_empty() {
     for (before, after) in [(1, 3), (3, 5)] {
         let mut cluster = Cluster::start(before, |_| {}).await;
@@ -270,8 +292,7 @@ async fn with_only_the_missed_node() -> (Cluster, Writer, usize) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a coordinator keeps to a missed node")]
-async fn known_issue_a_coordinator_that_met_only_a_missed_node_finds_the_restored_store_with_a_node_down() {
+async fn a_coordinator_that_met_only_a_missed_node_finds_the_restored_store_with_a_node_down() {
     let (mut cluster, writer, added) = with_only_the_missed_node().await;
     let mut writer = writer.restarted(&cluster);
     until("it is called", async || cluster.get(added, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
@@ -279,11 +300,8 @@ async fn known_issue_a_coordinator_that_met_only_a_missed_node_finds_the_restore
     let sent = writer.send(1);
     until("it has a layout", async || writer.metric("pack_bytes_total") > 0).await;
     (1..3).for_each(|node| cluster.run(node));
-    for node in 1..3 {
-        until("it is ready", async || cluster.get(node, "/ready").await.0 == 200).await;
-    }
-    let stored = tokio::time::timeout(std::time::Duration::from_secs(3), writer.collect(sent)).await;
-    assert!(stored.is_ok(), "KNOWN ISSUE: a coordinator keeps to a missed node until the first node is back");
+    writer.collect(sent).await;
+    cluster.check(&[1, 2], &writer.stored).await;
 }
 
 /// Without the first node, the other two look just like abandoned nodes that have come back.
@@ -291,10 +309,6 @@ async fn known_issue_a_coordinator_that_met_only_a_missed_node_finds_the_restore
 async fn restored_nodes_that_were_once_abandoned_outlast_a_missed_node_that_they_meet_alone() {
     let (mut cluster, writer, added) = with_only_the_missed_node().await;
     (1..3).for_each(|node| cluster.run(node));
-    // A coordinator that met only the missed node would keep to it, as the test above shows.
-    for node in 1..3 {
-        until("it has started", async || cluster.get(node, "/api/v1/cluster").await.1["id"].is_string()).await;
-    }
     let stored = writer.stored.clone();
     let mut writer = writer.restarted(&cluster);
     writer.stored = stored;
@@ -352,10 +366,8 @@ async fn a_backup_during_which_a_replica_moved_is_restored_from_its_longest_log(
     until("its replica has moved", async || !holds(&cluster, away).await).await;
     cluster.settle().await;
     // The copy of a node that has no replica knows of the move.
-    let mut later = vec![away];
     for node in cluster.up() {
         if !holds(&cluster, node).await {
-            later.push(node);
             cluster.stop(node).await;
             cluster.run(node);
             cluster.settle().await;
@@ -368,13 +380,44 @@ async fn a_backup_during_which_a_replica_moved_is_restored_from_its_longest_log(
     }
     cluster.set_clocks(10);
     (0..5).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
-    // The earlier copies may have a quorum that does not wait for these two.
-    for &node in &later {
-        cluster.run(node);
-        until("it has started", async || cluster.get(node, "/api/v1/cluster").await.1["id"].is_string()).await;
-    }
-    (0..5).filter(|node| !later.contains(node)).for_each(|node| cluster.run(node));
+    (0..5).for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.check(&cluster.up(), &before).await;
     cluster.check(&[away], &writer.stored).await;
+}
+
+/// The copies of two nodes are from when the third had lost its vote, so the shard's own rule would not wait for it.
+#[tokio::test]
+async fn restored_nodes_wait_for_a_later_copy_that_starts_last() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.crash(2).await;
+    cluster.await_voters(2).await;
+    writer.store(10).await;
+    cluster.crash_together(&[0, 1]).await;
+    (0..2).for_each(|node| copy(&cluster.data(node), &backup(&cluster, node)));
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.store(10).await;
+    cluster.settle().await;
+    cluster.stop(2).await;
+    copy(&cluster.data(2), &backup(&cluster, 2));
+    cluster.crash_together(&[0, 1]).await;
+    cluster.set_clocks(10);
+    (0..3).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+
+    let stored = writer.stored.clone();
+    let mut writer = writer.restarted(&cluster);
+    let sent = writer.send(1);
+    // A restart does not make them forget that they are restored.
+    for _ in 0..2 {
+        (0..2).for_each(|node| cluster.run(node));
+        let early = tokio::time::timeout(std::time::Duration::from_secs(3), writer.reply()).await;
+        assert!(early.is_err(), "they went on without the third: {early:?}");
+        cluster.crash_together(&[0, 1]).await;
+    }
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.collect(sent).await;
+    cluster.check(&cluster.up(), &stored).await;
 }

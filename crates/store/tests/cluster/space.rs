@@ -119,3 +119,45 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     cluster.settle().await;
     cluster.check_at_once(&[added], &writer.stored).await;
 }
+
+/// The search index writes a shard's rows only when they fill a segment, long after their traces were admitted.
+#[tokio::test]
+async fn search_rows_count_as_used_before_they_are_written() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    writer.store(5000).await;
+    cluster.answer(0, "/api/v1/traces?limit=1").await;
+    let files = || crate::harness::files(&cluster.data(0)).into_iter();
+    let written = || files().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum::<u64>();
+    until("they are counted", async || cluster.metric(0, "disk_used_bytes").await > written() + 5000 * 40).await;
+}
+
+#[tokio::test]
+async fn a_pack_that_would_pass_the_capacity_is_refused() {
+    let mut cluster = Cluster::plan(1, |config| config.max_disk = Some(4 << 20));
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    for (name, result) in [("fits", SealResult::Committed), ("passes", SealResult::Refused(RefusalReason::StoreFull))] {
+        let seal = Seal { spans: spans(name, 2_200_000), ..writer.seal() };
+        assert_eq!(writer.commit(seal).await, result);
+    }
+    writer.store(3).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a small disk passes its capacity")]
+async fn known_issue_a_node_with_a_smaller_disk_than_the_others_takes_no_pack_that_passes_its_capacity() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    cluster.stores[2].config.max_disk = Some(2 << 20);
+    cluster.found(1).await;
+    store_slow_traces(&mut cluster.writer(), 1, 3 << 20).await;
+    until("it has the pack, or has lost its vote", async || {
+        let used = cluster.metric(2, "disk_used_bytes").await;
+        assert!(used <= 2 << 20, "KNOWN ISSUE: a small disk passes its capacity");
+        cluster.voters().await[0] == 2
+            && cluster.describe(2).await["admits"].is_null()
+            && cluster.metric(2, "disk_used_bytes").await <= 2 << 20
+    })
+    .await;
+}
