@@ -21,6 +21,10 @@ const METRICS_TOKEN: &str = "metrics.token";
 const KEY_FILE: &str = "cluster.key";
 /// The settings that say which node a folder is for, and that another folder must not inherit.
 const OWN_SETTINGS: [&str; 4] = ["name", "listen", "http", "advertise"];
+/// The settings that depend on a node's machine, which a node that is listed again keeps.
+const MACHINE_SETTINGS: [&str; 6] = ["data-dir", "max-disk", "threads", "memory", "warm-memory", "max-traces"];
+/// In `authority/`: the addresses that the last run named.
+const LISTED_FILE: &str = "listed.json";
 const COORDINATOR_PORT: u16 = 7420;
 const STORE_PORT: u16 = 7430;
 
@@ -104,6 +108,8 @@ struct Cluster<'a> {
     dir: &'a Path,
     /// The addresses of the store nodes and coordinators that this run names.
     listed: Vec<String>,
+    /// Those that the last run named, unless it was of a version that kept no record.
+    listed_before: Option<Vec<String>>,
     authority: Authority,
     is_authority_new: bool,
     key: String,
@@ -139,6 +145,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             } else {
                 settings.push(("stores", dialled(&args.stores)));
             }
+            if !cluster.was_listed(&place.dialled()) {
+                cluster.renew_settings(role, &name)?;
+            }
             cluster.write_node(role, &name, Some(&name), &hosts, settings)?;
         }
     }
@@ -160,6 +169,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         )?;
     }
     cluster.write_for_people()?;
+    write_json(&args.dir.join("authority").join(LISTED_FILE), &cluster.listed)?;
     println!("{}", next_steps(args));
     Ok(())
 }
@@ -191,8 +201,10 @@ impl<'a> Cluster<'a> {
             }
             Token::read(&path).map(|secret| secret.reveal().to_owned())
         };
+        let last_list = authority.join(LISTED_FILE);
         Ok(Self {
             dir,
+            listed_before: last_list.exists().then(|| read_json(&last_list)).transpose()?,
             listed: args.stores.iter().chain(&args.coordinators).map(Place::dialled).collect(),
             is_authority_new,
             authority: Authority::open_or_create(&authority)?,
@@ -266,15 +278,39 @@ impl<'a> Cluster<'a> {
                 table.insert(key.into(), value);
             }
         }
-        write_private(&path, &format!("# `backtrail {role} --help` explains every setting.\n{table}"))
+        write_settings(role, &path, &table)
     }
 
-    /// The settings for the new folder `to`: those of the role's first node that is still listed, or else of its newest.
-    /// Nobody keeps a removed node's up to date. A file that one names, such as an agent's `rules`, is copied too.
+    fn was_listed(&self, address: &String) -> bool {
+        self.listed_before.as_ref().is_none_or(|listed| listed.contains(address))
+    }
+
+    /// Gives the folder of a node that is listed again the settings of a new one, but for those of its machine. Nobody
+    /// has kept its own up to date, and an old retention could outvote the present one.
+    fn renew_settings(&self, role: Role, folder: &str) -> anyhow::Result<()> {
+        let path = self.dir.join(folder).join(format!("{role}.toml"));
+        if !path.exists() {
+            return Ok(());
+        }
+        let is_local = |key: &str| OWN_SETTINGS.iter().chain(&MACHINE_SETTINGS).any(|it| *it == key.replace('_', "-"));
+        let (old, mut table) = (read_settings(&path)?, self.inherit(role, &self.dir.join(folder))?);
+        table.retain(|key, _| !is_local(key));
+        table.extend(old.into_iter().filter(|(key, _)| is_local(key)));
+        let kept = path.with_extension("toml.old");
+        std::fs::rename(&path, &kept)?;
+        eprintln!("{folder} is listed again, and gets the other nodes' settings. Its own are in {}.", kept.display());
+        write_settings(role, &path, &table)
+    }
+
+    /// The settings for the new folder `to`: those of the role's first node that has stayed listed, or else of the last
+    /// run's newest. Nobody keeps a removed node's up to date. A file that one names, such as an agent's `rules`, is
+    /// copied too.
     fn inherit(&self, role: Role, to: &Path) -> anyhow::Result<Table> {
         let known = self.known(role)?;
-        let listed = (0..known.len()).filter(|&number| self.listed.contains(&known[number]));
-        let numbered = listed.chain((0..known.len()).rev()).map(|number| format!("{role}-{number}"));
+        let current = || (0..known.len()).filter(|&number| self.was_listed(&known[number]));
+        let listed = current().filter(|&number| self.listed.contains(&known[number]));
+        let numbers = listed.chain(current().rev()).chain((0..known.len()).rev());
+        let numbered = numbers.map(|number| format!("{role}-{number}"));
         let folders = std::iter::once(role.to_string()).chain(numbered);
         let Some(from) = folders.map(|it| self.dir.join(it)).find(|it| it.join(format!("{role}.toml")).exists()) else {
             return Ok(Table::new());
@@ -305,6 +341,10 @@ impl<'a> Cluster<'a> {
 fn read_settings(path: &Path) -> anyhow::Result<Table> {
     let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn write_settings(role: Role, path: &Path, table: &Table) -> anyhow::Result<()> {
+    write_private(path, &format!("# `backtrail {role} --help` explains every setting.\n{table}"))
 }
 
 fn next_steps(args: &Args) -> String {

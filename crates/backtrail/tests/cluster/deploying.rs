@@ -167,6 +167,26 @@ fn a_new_folder_does_not_get_the_settings_of_a_node_that_was_removed() {
 }
 
 #[test]
+fn a_node_that_is_listed_again_gets_the_present_settings_and_keeps_those_of_its_machine() {
+    let dir = tempfile::tempdir().unwrap();
+    let init =
+        |stores| output(backtrail(&["init", "--coordinators", "z", "--stores", stores, "--dir"]).arg(dir.path()));
+    let path = |number: u32| dir.path().join(format!("store-{number}/store.toml"));
+    let read = |number| std::fs::read_to_string(path(number)).unwrap();
+    init("a,b").unwrap();
+    for (number, more) in [(0, "retention = \"30s\"\nmax-disk = \"7GB\""), (1, "retention = \"30d\"")] {
+        std::fs::write(path(number), read(number) + more).unwrap();
+    }
+    init("b").unwrap();
+    init("c,a,b").unwrap();
+    for number in 0..3 {
+        assert!(read(number).contains("30d"), "store-{number} has {}", read(number));
+        assert_eq!(read(number).contains("7GB"), number == 0);
+    }
+    assert!(read(0).contains(r#"advertise = "a:7430""#) && read(0).contains("c:7430"), "{}", read(0));
+}
+
+#[test]
 fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_authority_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let init = |more: &[&str]| output(backtrail(&["init", "--coordinators", "c", "--dir"]).arg(dir.path()).args(more));
