@@ -47,5 +47,3 @@ The same holds, by up to a minute, where the entry's first record was evicted. T
 Ending the wait before the last call took it from 61 to 3 of 500 traces. Covering 2 s needs a roll call at 5.0 s, which would miss an export that is a moment late and call the trace `complete`.
 
 **A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time, and one whose trace has an open call waits up to 6 s. In the seeds that were read they were a backlog, not a loop. No fix was tried.
-
-**Slow triggers can be refused as `pin_space` on a host with a large pool.** Found by the simulator (seed 90445684), behind coordinators with far too little memory. They are counted. The cause was not found, and the seed is too slow for a test. Its requests are unusually large, so the pins may really be full.

@@ -1,5 +1,7 @@
 //! What is stored when a coordinator or a host's link is offered too much.
 
+use backtrail_model::RefusalReason;
+
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
 use crate::workload::{Hop, Workload};
@@ -54,6 +56,24 @@ fn known_issue_a_coordinator_that_is_offered_three_times_too_much_still_stores_n
     let (usual, overloaded) = (stored_per_s(340), stored_per_s(1020));
     assert!(usual >= 280, "it cannot store the usual load: {usual}");
     assert!(overloaded * 10 >= usual * 9, "KNOWN ISSUE: a long overload lowers {usual} traces/s to {overloaded}");
+}
+
+/// The `pin_space` refusals of two hosts with pools of 4 MiB, while their coordinator is paused. Each request has 45 kB of noise.
+fn refused_for_pin_space(offered_per_s: usize) -> u64 {
+    let mut scenario = Scenario { hosts: 2, pool_bytes: 4 << 20, ..storm(offered_per_s, FaultKind::PauseCoordinator) };
+    scenario.faults[0].lasts = PERIOD;
+    scenario.workload = Workload { services: 1, visits: (1, 1), spans_per_visit: (100, 100), ..scenario.workload };
+    assert_eq!(crate::run(&scenario, None, None).violations, []);
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 2 * PERIOD);
+    let ledgers = world.hosts.iter().flat_map(|host| &host.agent).flat_map(|agent| agent.status().ledger);
+    ledgers.map(|counts| counts.refused[RefusalReason::PinSpace as usize]).sum()
+}
+
+#[test]
+fn a_few_large_traces_are_refused_for_pin_space_only_once_they_fill_a_pool() {
+    assert_eq!(refused_for_pin_space(6), 0);
+    assert!(refused_for_pin_space(30) > 0);
 }
 
 /// The link has room for each trigger's offer many times over. A revision with a gap would do.

@@ -8,6 +8,20 @@ use crate::host_name;
 use crate::scenario::FaultKind;
 use crate::truth::{Trigger, Visit};
 
+impl Aftermath<'_> {
+    /// Whether the pools are tiny, or one that evicted was given more of flagged traces than its pins can carry. They can
+    /// carry over a third of it, and a span's noise does not compress.
+    fn may_run_out_of_pins(&self) -> bool {
+        let is_overfilled = |host: usize| {
+            let flagged = self.truth.traces.iter().filter(|trace| trace.flagged < NEVER);
+            let spans: usize = flagged.flat_map(|trace| trace.visits_on(host)).map(|visit| visit.spans.len()).sum();
+            !self.truth.hosts[host].evictions.is_empty()
+                && spans * self.scenario.workload.span_noise > self.scenario.pool_bytes / 3
+        };
+        self.scenario.has_small_pools() || (0..self.truth.hosts.len()).any(is_overfilled)
+    }
+}
+
 impl Oracle {
     pub(super) fn check_ledger(&mut self, end: &Aftermath<'_>) {
         for class in Class::ALL {
@@ -71,7 +85,7 @@ impl Oracle {
         let was_full = end.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::FillStore(_)));
         let is_needless = |reason: RefusalReason| match reason {
             RefusalReason::Overload => !end.scenario.overloaded,
-            RefusalReason::PinSpace => !end.scenario.has_small_pools(),
+            RefusalReason::PinSpace => !end.may_run_out_of_pins(),
             RefusalReason::StoreFull => !was_full,
             RefusalReason::TooLarge | RefusalReason::OriginLost => true,
             // `Oracle::refuse` judges each trace that is called not found or unreachable.

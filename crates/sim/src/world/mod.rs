@@ -99,7 +99,7 @@ pub(crate) struct World<'a> {
     events: u64,
     agenda: Agenda<Event>,
     applications: Applications,
-    hosts: Vec<Host>,
+    pub hosts: Vec<Host>,
     coordinators: Vec<Sealer>,
     /// By host, then coordinator.
     routes: Vec<Vec<Route>>,
