@@ -155,7 +155,6 @@ class Link {
   #warning = "";
   /** @type {Promise<void> | undefined} */
   #sending;
-  #timer;
 
   /**
    * @param {string} address
@@ -164,7 +163,7 @@ class Link {
   constructor(address, hooks) {
     this.#address = address;
     this.#hooks = hooks;
-    this.#timer = setInterval(() => this.#tick(), INTERVAL_MS).unref();
+    setInterval(() => this.#tick(), INTERVAL_MS).unref();
     try {
       this.#meetAgent(agent.askAndWait(address));
     } catch {
@@ -188,12 +187,6 @@ class Link {
   /** Without a spool, the agent learns of a loss from the visit that it leaves short or open. */
   countLoss() {
     this.#spool?.countLoss();
-  }
-
-  /** @returns {Promise<void>} */
-  stop() {
-    clearInterval(this.#timer);
-    return this.flush();
   }
 
   /** @returns {Promise<void>} */

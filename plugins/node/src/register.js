@@ -15,6 +15,7 @@ const { Processor } = require("./processor.js");
 const { Propagators } = require("./propagators.js");
 const { Streams } = require("./streams.js");
 const { SPAN_ID_MARK, TRACE_ID_MARK } = require("./trail.js");
+const { watchUndici } = require("./undici.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/sdk-trace-base").Sampler} Sampler */
@@ -157,7 +158,8 @@ function install(provider, seesCalls) {
     onStart: guarded(onStart, countLoss),
     onEnd: guarded(onEnd, countLoss),
     forceFlush: () => link.flush(),
-    shutdown: () => link.stop(),
+    // A server may go on with its requests after the SDK has been shut down, so the link stays.
+    shutdown: () => link.flush(),
   });
   patchTracers(provider);
   resource.waitForAsyncAttributes?.().catch(diag.warn);
@@ -177,6 +179,7 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
   watchReplies((...reply) => installed?.processor.reply(...reply), (call) => installed?.processor.upgrade(call), countLoss);
+  watchUndici(countLoss);
   watchGrpcHandlers({
     onStream: guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
     onLateFailure: guarded((span, code, type) => installed?.processor.failLate(span, code, type), countLoss),

@@ -18,8 +18,11 @@ async function start(t, { mounted, up = 1, counts = true } = {}) {
   t.after(agent.stop);
   agent.up[0] = up;
   process.env.BACKTRAIL_DATA_DIR = agent.dataDir;
+  // The tests make each tick themselves.
+  const timer = t.mock.method(globalThis, "setInterval", () => ({ unref() {} }));
   const link = new Link(agent.address, { source: () => SOURCE, seesCalls: () => counts, onAgent() {} });
-  await link.stop();
+  timer.mock.restore();
+  await link.flush();
   return { agent, link };
 }
 

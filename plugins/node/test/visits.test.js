@@ -626,6 +626,44 @@ test("a request that stays open tells its route once", async () => {
   assert.equal(exporter.getFinishedSpans().length, 1);
 });
 
+test("a fetch that passes on its request's headers sends one parent and one trail", async () => {
+  const own = await listen((request, response) => response.end(JSON.stringify(request.headersDistinct)));
+  const root = tracer.startSpan("GET", {}, propagation.extract(ROOT_CONTEXT, HEADERS));
+  const headers = { Traceparent: HEADERS.traceparent, tracestate: HEADERS.tracestate, accept: "traceparent" };
+  const seen = await context.with(under(root), async () => (await fetch(`http://127.0.0.1:${own.address().port}`, { headers })).json());
+  root.end();
+  own.close().closeAllConnections();
+  assert.deepEqual([seen.traceparent.length, seen.tracestate.length, seen.accept], [1, 1, ["traceparent"]]);
+  assert.ok(seen.traceparent[0] !== HEADERS.traceparent && seen.tracestate[0].includes(OWN));
+});
+
+test("a call that waits in an undici pool stays in its own request's trace", async () => {
+  const own = await listen((request, response) => response.end(request.headers.traceparent.split("-")[1]));
+  const pool = new (require("undici").Pool)(`http://127.0.0.1:${own.address().port}`, { connections: 1 });
+  const [options, roots] = [{ method: "GET", path: "/" }, [1, 2, 3].map(() => tracer.startSpan("GET", {}, ROOT_CONTEXT))];
+  const seen = await Promise.all(roots.map((root) => context.with(under(root), async () => (await pool.request(options)).body.text())));
+  roots.forEach((root) => root.end());
+  await pool.close();
+  own.close();
+  assert.deepEqual(seen, roots.map((root) => root.spanContext().traceId));
+});
+
+test("without the folder, a visit that ends after the SDK's shutdown is still sent", async (t) => {
+  const own = await startAgent({ mounted: false });
+  t.after(own.stop);
+  const program = `require("../src/register.js");
+    const sdk = new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false });
+    sdk.start();
+    const tracer = require("@opentelemetry/api").trace.getTracer("test");
+    sdk.shutdown().then(() => tracer.startSpan("drained", { kind: 1 }).end());
+    process.stdin.resume();`;
+  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces` };
+  const child = require("node:child_process").spawn(process.execPath, ["-e", program], { cwd: __dirname, env });
+  t.after(() => child.kill());
+  const [deadline, { setTimeout: sleep }] = [AbortSignal.timeout(30_000), require("node:timers/promises")];
+  while (!(await own.received()).some((span) => span.name === "drained")) await sleep(20, null, { signal: deadline });
+});
+
 test("a call through undici that is answered by an upgrade has its reply, and ends", async () => {
   const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
   const other = require("node:net").createServer((socket) => socket.once("data", () => socket.end(head))).listen(0, "127.0.0.1");

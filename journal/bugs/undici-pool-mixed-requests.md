@@ -1,0 +1,14 @@
+# A call that waited in an undici pool went into another request's trace
+
+**Found by** a tester of the clients.
+
+**How it showed.** With `new Agent({ connections: 4 })` and 20 failing requests at once, 16 traces were `complete` without their callee, and 4 held other requests' spans.
+
+**Cause.** A pool makes its request only when a connection is free, in the async context of that connection's first user. The stock instrumentation takes its parent from there.
+
+**Fix.** The plug-in notes the context when a pool is given a call, and restores it when a client takes that call.
+The note is kept by the call's handler. Its options would not do, since an application may use one object for many calls. Nor would the public `dispatch`, which wraps the handler in undici 7.
+
+**Test.** "a call that waits in an undici pool stays in its own request's trace" failed without the fix.
+
+**What is left.** The call's span still begins when it leaves the queue. A bundled undici loads no file of its own, and is not patched.
