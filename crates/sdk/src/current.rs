@@ -8,14 +8,39 @@ use std::{mem, thread};
 use pin_project_lite::pin_project;
 
 use crate::span::{Context, Span};
+use crate::{Inbound, Recorder};
+
+/// A `tracing` span that a thread has entered.
+struct Entered {
+    /// Its ID there.
+    id: u64,
+    context: Context,
+    /// Set if it has no context, since it is not recorded and neither is any ancestor.
+    late: Option<Box<Late>>,
+}
+
+/// How the work of a task joins the trace in which the task began, as a visit of its own.
+#[derive(Clone)]
+#[cfg_attr(not(feature = "tracing"), allow(dead_code))]
+pub(crate) struct Late {
+    pub recorder: Recorder,
+    pub task: &'static str,
+    pub inbound: Inbound<'static>,
+}
 
 #[derive(Default)]
 struct Current {
     span: Span,
-    /// The `tracing` spans that this thread has entered, by their IDs there.
-    entered: Vec<(u64, Context)>,
+    entered: Vec<Entered>,
     /// How many of them were entered before `span` became current.
     floor: usize,
+}
+
+impl Current {
+    #[inline]
+    fn innermost_entered(&self) -> Option<&Entered> {
+        self.entered.get(self.floor..)?.last()
+    }
 }
 
 thread_local! {
@@ -69,22 +94,22 @@ pub fn with_current<T>(edit: impl FnOnce(&mut Span) -> T) -> T {
 /// The innermost context, with its ID in `tracing` if it came from there.
 #[inline]
 pub(crate) fn with_innermost<T: Default>(work: impl FnOnce(&Context, Option<u64>) -> T) -> T {
-    let done = with(|current| match current.entered.get(current.floor..).and_then(<[_]>::last) {
-        Some((id, context)) => work(context, Some(*id)),
+    let done = with(|current| match current.innermost_entered() {
+        Some(Entered { id, context, .. }) => work(context, Some(*id)),
         None => work(&current.span, None),
     });
     done.unwrap_or_default()
 }
 
 #[cfg(feature = "tracing")]
-pub(crate) fn enter(id: u64, context: Context) {
-    with(|current| current.entered.push((id, context)));
+pub(crate) fn enter(id: u64, context: Context, late: Option<Box<Late>>) {
+    with(|current| current.entered.push(Entered { id, context, late }));
 }
 
 #[cfg(feature = "tracing")]
 pub(crate) fn exit(id: u64) {
     with(|current| {
-        let place = current.entered.iter().rposition(|(entered, _)| *entered == id);
+        let place = current.entered.iter().rposition(|entered| entered.id == id);
         place.filter(|&place| place >= current.floor).map(|place| current.entered.remove(place))
     });
 }
@@ -92,13 +117,27 @@ pub(crate) fn exit(id: u64) {
 /// The context of the current span, to take into a task or thread.
 #[inline]
 pub fn current() -> Context {
-    with_innermost(|context, _| context.clone())
+    let context = with_innermost(|context, _| context.clone());
+    if context.is_recording() { context } else { late_visit(None).context() }
 }
 
 /// Begins a child of the current span.
 #[inline]
 pub fn span(name: &str) -> Span {
+    let span = child(name);
+    if span.is_recording() { span } else { late_visit(Some(name)) }
+}
+
+#[inline]
+pub(crate) fn child(name: &str) -> Span {
     with_innermost(|parent, _| parent.span(name))
+}
+
+/// Outside a task that has a [`Late`], this records nothing. With no name it has the task's.
+#[cold]
+fn late_visit(name: Option<&str>) -> Span {
+    let late = with(|current| current.innermost_entered()?.late.as_deref().cloned()).flatten();
+    late.map(|late| late.recorder.visit(name.unwrap_or(late.task), late.inbound)).unwrap_or_default()
 }
 
 impl Span {

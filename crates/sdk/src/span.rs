@@ -167,6 +167,11 @@ impl Span {
         self.edit(|draft| draft.event(now, name, attributes.len(), |fields| fields.extend(attributes)));
     }
 
+    #[cfg(feature = "tracing")]
+    pub(crate) fn is_editable(&self) -> bool {
+        self.draft.is_some()
+    }
+
     fn now(&self) -> u64 {
         self.context.visit.as_ref().map_or(0, |visit| visit.now())
     }

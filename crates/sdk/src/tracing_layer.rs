@@ -9,6 +9,7 @@ use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::layer::{Context, Layer};
 use tracing_subscriber::registry::LookupSpan;
 
+use crate::current::Late;
 use crate::fields::Fields;
 use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, with_current};
 
@@ -84,7 +85,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
         }
         let mut span = match attributes.parent() {
             Some(parent) => edit_nearest(&registry, parent, |parent| parent.span(name)),
-            None if attributes.is_contextual() => crate::span(name),
+            None if attributes.is_contextual() => current::child(name),
             None => Span::default(),
         };
         if !span.is_recording() {
@@ -155,19 +156,27 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
             match event.parent().cloned().or(entered.map(Id::from_u64)) {
                 Some(id) => edit_nearest(&registry, &id, add),
                 // A logged error may have been handled: the response decides whether a server's own span failed.
-                None => with_current(|span| span.encoded_event(name, attributes)),
+                None => with_current(|span| match span.is_editable() {
+                    true => span.encoded_event(name, attributes),
+                    // A task that was given a context has no span of its own.
+                    false => span.span("event").encoded_event(name, attributes),
+                }),
             }
         });
     }
 
     fn on_enter(&self, id: &Id, registry: Context<'_, S>) {
         if let Some(context) = edit(&registry, id, |span| span.context()) {
-            return current::enter(id.into_u64(), context);
+            return current::enter(id.into_u64(), context, None);
         }
         // A span that is not recorded stands for its nearest ancestor that is, unless a nearer span is current already.
         let context = edit_nearest(&registry, id, |span| span.context());
-        if context.is_recording() && current::with_innermost(|current, _| current.trace_id()) != context.trace_id() {
-            current::enter(id.into_u64(), context);
+        let (is_in_visit, trace) = current::with_innermost(|current, _| (current.is_recording(), current.trace_id()));
+        if context.is_recording() && trace != context.trace_id() {
+            current::enter(id.into_u64(), context, None);
+        } else if !is_in_visit && let Some((task, inbound)) = late_work(&registry, id) {
+            let late = Late { recorder: self.recorder.clone(), task, inbound };
+            current::enter(id.into_u64(), context, Some(Box::new(late)));
         }
     }
 

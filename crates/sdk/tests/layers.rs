@@ -410,6 +410,33 @@ fn an_event_of_a_task_in_a_debug_span_directly_under_the_request_is_kept() {
     assert_eq!(events, 1);
 }
 
+#[tokio::test]
+async fn a_call_from_a_task_in_a_debug_span_directly_under_the_request_is_in_its_trace() {
+    let (mut front, mut back) = (Host::new("host-0"), Host::new("host-0"));
+    let _subscriber = subscribe(&front);
+    let behind = serve(&back, Router::new().route("/", get(async || "ok"))).await;
+    let mut visit = front.recorder.visit("request", Inbound::default());
+    let (trace, task) = (visit.trace_id(), visit.in_scope(|| debug_span!("task")));
+    drop(visit);
+    assert_eq!(task.in_scope(backtrail_sdk::current).trace_id(), trace);
+    fetch(ClientLayer::new().service("tariffs"), format!("http://{behind}/")).instrument(task).await.unwrap();
+    assert!(tree_of(&mut front, 3).await.contains("GET tariffs"));
+    assert_eq!((front.replies(), tree_of(&mut back, 1).await.as_str()), (vec![true], "GET /\n"));
+    assert!(!backtrail_sdk::current().is_recording());
+}
+
+#[tokio::test]
+async fn an_event_of_a_task_that_has_only_a_context_is_kept() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let visit = host.recorder.visit("request", Inbound::default());
+    async { error!("out of paper") }.in_span(visit.context()).await;
+    drop(visit);
+    assert_eq!(tree_of(&mut host, 1).await, "request\n  event\n");
+    let events: usize = host.spans().iter().map(|span| span.events.len()).sum();
+    assert_eq!((events, host.triggers.len()), (1, 0));
+}
+
 /// A body of so many bytes, one at a time, none of which has to wait.
 fn ready_bytes(count: usize) -> Body {
     Body::from_stream(stream::iter((0..count).map(|_| Ok::<_, std::io::Error>("x"))))
