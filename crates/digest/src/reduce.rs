@@ -47,11 +47,17 @@ impl Budget {
 // A reduction frees over a third of a full digest, so its cost is spread over that many spans.
 const _: () = {
     let Budget { width, callers, failures, covers, .. } = Budget::WIDE;
-    assert!(3 + FRAMEWORK_SPANS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3 && covers < MAX_NODES * 2 / 3);
+    assert!(
+        3 + FRAMEWORK_SPANS + GIVEN_UP_CALLS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3
+            && covers < MAX_NODES * 2 / 3
+    );
 };
 
 /// So many of the longest spans that succeeded over a failure are kept.
 const FRAMEWORK_SPANS: usize = 3;
+
+/// So many of the longest calls with no reply are kept.
+const GIVEN_UP_CALLS: usize = 3;
 
 /// A digest of no more nodes than this keeps them all, unless it is of a whole visit.
 const FEW_NODES: usize = 16;
@@ -143,6 +149,8 @@ impl Digest {
             let may_get_loser = !is_whole && node.is(role::CLIENT) && node.failure.is_none();
             (has_loser || may_get_loser).then(|| (!has_loser, !self.is_answered(node), Reverse(node.end_unix_ns())))
         });
+        // A call that was given up has not failed, and still shows what a timeout waited for.
+        choice.keep(GIVEN_UP_CALLS, |node| (!self.is_answered(node)).then_some(Reverse(node.duration_ns)));
         if self.nodes.iter().all(|node| node.failure.is_none()) {
             return Vec::new();
         }

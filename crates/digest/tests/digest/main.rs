@@ -236,6 +236,15 @@ fn a_timeout_that_cancels_a_call_names_the_service_that_was_called() {
 }
 
 #[test]
+fn a_stored_digest_keeps_the_call_that_a_timeout_gave_up() {
+    let depots = server("depots", "capacity", 6, 900).over([inner("count", 7, 899)]);
+    let given_up = client("GET depots", 5, 41).unanswered_by("depots").over([depots]);
+    let tiles = (0..12).map(|at| call(server("maps", "tile", 3 + at, 5 + 2 * at)));
+    let route = server("routing", "route", 2, 42).http_500().over(tiles).over([given_up]);
+    failed_quote([call(route).http_500()]).counted_only().blames(Basis::Missing, "depots GET depots: HTTP 500");
+}
+
+#[test]
 fn a_failure_just_after_a_hedge_is_not_put_down_to_the_replica_that_lost_it() {
     let loser = || client("call depots", 3, 40).unanswered_by("depots");
     let winner = |from_ms, to_ms| call(server("depots", "capacity", from_ms, to_ms));
