@@ -72,6 +72,7 @@ tests:
           - {labels: '{alertname="BacktrailDiskDamaged"}', value: 1}
           - {labels: '{alertname="BacktrailStoreDisagrees"}', value: 1}
           - {labels: '{alertname="BacktrailNodeDown"}', value: 1}
+          - {labels: '{alertname="BacktrailTierDown"}', value: 1}
 
   - name: pending triggers page when no coordinator is left to report anything
     interval: 1m
@@ -83,3 +84,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Triggers are pending and no trace is being stored.}
+
+  - name: a tier that is all down pages though no agent is scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="backtrail-coordinators", instance="a"}', values: 0+0x20}
+      - {series: 'up{job="backtrail-coordinators", instance="b"}', values: 1+0x5 0+0x14}
+      - {series: 'up{job="backtrail-stores", instance="c"}', values: 1+0x10 0+0x9}
+    promql_expr_test:
+      - {expr: 'count by (job) (ALERTS{alertstate="firing", severity="page"})', eval_time: 5m, exp_samples: []}
+      - expr: count by (job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{job="backtrail-coordinators"}', value: 1}
+          - {labels: '{job="backtrail-stores"}', value: 1}

@@ -24,6 +24,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Triggers are pending and no trace is being stored."}
+      - alert: BacktrailTierDown
+        expr: max by (job) (up{job=~"backtrail-(coordinators|stores)"}) == 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "No node of {{ $labels.job }} is up, so no trace is being stored."}
       - alert: BacktrailForwardingLoses
         expr: >-
           increase(backtrail_store_forward_rejected_spans_total[1h])
