@@ -101,7 +101,7 @@ pub enum Inner {
         related: Vec<TraceId>,
     },
     /// For each trace, an `Absence` by the triggers that are pending, or refused and not yet filed with its shard.
-    /// Then the `BlindSpots`.
+    /// Then the `BlindSpots`, and whether the roster has a host.
     Triggered(Vec<TraceId>),
     /// For each host, its name if the roster has it.
     HostNames(Vec<HostId>),

@@ -41,6 +41,11 @@ impl Unnamed {
 }
 
 impl Fleet {
+    /// Whether some host may hold a trigger, which it can report only through a coordinator.
+    pub fn has_hosts(&self) -> bool {
+        self.hosts.values().any(|host| !host.deregistered)
+    }
+
     /// Those that ended within the last `retention_ms`.
     pub fn blind_spots(&self, unix_ms: u64, retention_ms: u64) -> BlindSpots {
         let is_recent = |time_ms: u64| unix_ms.saturating_sub(time_ms) <= retention_ms;

@@ -35,7 +35,7 @@ impl Context {
         match self.try_to_explain(shard, traces, COORDINATOR_PATIENCE[0], SHORT_PATIENCE).await {
             Err(_) if began.elapsed() < PATIENCE => {
                 // A node that has just started hears from the coordinators within two beats.
-                while self.lacks_coordinator() && began.elapsed() < BEAT * 4 {
+                while (self.lacks_coordinator() || self.notes.coordinator_count() == 0) && began.elapsed() < BEAT * 4 {
                     tokio::time::sleep(BEAT / 8).await;
                 }
                 self.try_to_explain(shard, traces, COORDINATOR_PATIENCE[1], PATIENCE).await
@@ -58,7 +58,7 @@ impl Context {
         coordinator_patience: Duration,
         fleet_patience: Duration,
     ) -> Result<Vec<Absence>, Unavailable> {
-        let lacks_coordinator = self.lacks_coordinator();
+        let (lacks_coordinator, asks_nobody) = (self.lacks_coordinator(), self.notes.coordinator_count() == 0);
         let collected = self.notes.are_collected(traces, coordinator_patience).await;
         let pending = |collected: &Collected| match collected {
             Collected::Yes(hosts) if hosts.is_empty() => Absence::Pending,
@@ -70,8 +70,9 @@ impl Context {
             return Ok(absences);
         }
         let (fleet, request) = (self.layout()?.fleet_group(), Inner::Triggered(traces.into()).into());
-        let by_fleet = self.view.call_leader::<(Vec<Absence>, BlindSpots)>(fleet, &request, None, fleet_patience).await;
-        by_fleet.iter().for_each(|(found, _)| fill(&mut absences, found));
+        let by_fleet =
+            self.view.call_leader::<(Vec<Absence>, BlindSpots, bool)>(fleet, &request, None, fleet_patience).await;
+        by_fleet.iter().for_each(|(found, ..)| fill(&mut absences, found));
         if absences.iter().all(is_pending) {
             return Ok(absences);
         }
@@ -87,8 +88,9 @@ impl Context {
             self.ask_around(request(false), &mut absences).await;
         }
         for (absence, collected) in absences.iter_mut().zip(collected).filter(|(absence, _)| is_unexplained(absence)) {
-            let (_, blind_spots) = by_fleet.as_ref().map_err(Unavailable::clone)?;
-            if lacks_coordinator || collected == Collected::CannotKnow {
+            let (_, blind_spots, has_hosts) = by_fleet.as_ref().map_err(Unavailable::clone)?;
+            // After a restart of every node, only the roster shows that there have been coordinators.
+            if lacks_coordinator || (asks_nobody && *has_hosts) || collected == Collected::CannotKnow {
                 return Err(unavailable("a coordinator that may be collecting it does not answer"));
             }
             if self.may_have_grown() {

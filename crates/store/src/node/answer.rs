@@ -133,7 +133,8 @@ impl Context {
                 replica.barrier().await?;
                 let (unix_ms, retention) = (self.now_us() / 1000, self.poll_clocks().agreement.retention);
                 let fleet = &replica.fleet.lock().fleet;
-                plain((fleet.absences(&traces), fleet.blind_spots(unix_ms, retention.as_millis() as u64)))
+                let blind_spots = fleet.blind_spots(unix_ms, retention.as_millis() as u64);
+                plain((fleet.absences(&traces), blind_spots, fleet.has_hosts()))
             }
             Inner::HostNames(hosts) => {
                 let replica = self.fleet_replica()?;

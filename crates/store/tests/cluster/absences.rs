@@ -73,6 +73,20 @@ async fn a_coordinator_that_does_not_answer_is_not_taken_to_say_no() {
 }
 
 #[tokio::test]
+async fn a_store_that_restarts_before_its_coordinators_does_not_take_them_to_say_no() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.report("host", 1, OpenTriggers::default()).await;
+    drop(writer);
+    cluster.crash(0).await;
+    cluster.run(0);
+    cluster.settle().await;
+    assert_eq!(cluster.try_read(0, 7.into()).await.map_err(|(status, _)| status), Err(503));
+    let _writer = cluster.writer();
+    assert_eq!(cluster.read(0, 7.into(), "1").await, Err((404, "unknown".into())));
+}
+
+#[tokio::test]
 async fn a_manual_trigger_stays_pending_while_the_fleets_leader_is_silent() {
     let cluster = Cluster::start(3, |_| {}).await;
     let traces: Vec<TraceId> = (1..=4 * u128::from(SHARDS)).map(TraceId::from).collect();
