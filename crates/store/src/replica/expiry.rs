@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
@@ -154,9 +155,22 @@ impl Replica {
     }
 
     /// The last entry of the segments that can go: a shard's expired ones, or the fleet's closed ones.
+    ///
+    /// Only the saved index remembers an expired trace once its segment has gone.
     pub(super) fn spent(&self) -> Option<LogId> {
-        let deletable = || self.expiring.deletable(Instant::now(), self.context.poll_clocks().agreement.retention);
-        self.log.last_closed(if self.index.is_some() { deletable().min(self.released()) } else { u64::MAX })
+        if self.index.is_none() {
+            return self.log.last_closed(u64::MAX);
+        }
+        self.log.last_closed(self.last_deletable().min(self.saved_next.load(Relaxed).checked_sub(1)?))
+    }
+
+    /// Whether a shard's segment could go, if the index were saved.
+    pub(super) fn is_held_by_index(&self) -> bool {
+        self.index.is_some() && self.log.last_closed(self.last_deletable()).next_index() > self.saved_next.load(Relaxed)
+    }
+
+    fn last_deletable(&self) -> u64 {
+        self.expiring.deletable(Instant::now(), self.context.poll_clocks().agreement.retention).min(self.released())
     }
 
     /// Keeps a shard's expiry moving, for as long as the replica runs.

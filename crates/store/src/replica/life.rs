@@ -253,7 +253,8 @@ impl Replica {
             let unsaved = self.index.as_ref().map_or(0, Index::unsaved_keys);
             let is_much = unsaved > SAVE_KEYS || self.unsaved_bytes.load(Relaxed) > SAVE_LOG_BYTES;
             let may_save = failed.is_none_or(|failed| failed.elapsed() > SAVE_PAUSE);
-            let is_due = may_save && (is_much || (unsaved > 0 && saved.elapsed() > SAVE_TIME));
+            let is_due =
+                may_save && (is_much || self.is_held_by_index() || (unsaved > 0 && saved.elapsed() > SAVE_TIME));
             if !is_due && !self.log.has_purged_segments() {
                 continue;
             }
@@ -284,9 +285,10 @@ impl Replica {
         let progress = Progress { next: last.next_index(), forwarded, horizon: self.horizon(), last, lost, skipped_to };
         drop(applying);
         // An entry is applied once a quorum has it, which may be before this disk does.
-        if self.log.durable_next() < progress.next {
-            futures::executor::block_on(self.log.flush())?;
-        }
-        index.save(saving, progress)
+        let is_durable = self.log.durable_next() >= progress.next;
+        let flushed = if is_durable { Ok(()) } else { futures::executor::block_on(self.log.flush()) };
+        let saved = flushed.and_then(|()| index.save(saving, progress));
+        self.saved_next.store(if saved.is_ok() { progress.next } else { u64::MAX }, Relaxed);
+        saved
     }
 }

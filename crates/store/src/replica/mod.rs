@@ -59,6 +59,9 @@ pub struct Replica {
     expiring: expiry::Expiring,
     /// The bytes of pack heads applied since the index was last saved, which a restart would read again.
     unsaved_bytes: AtomicU64,
+    /// The saved index has the entries before this position. After a failed save it is the greatest number, since a
+    /// full disk has to delete first.
+    saved_next: AtomicU64,
     /// The position of the newest pack that was lost before it was indexed, or zero.
     lost: AtomicU64,
     /// The index may lack the expired traces up to this position, unless it is zero.

@@ -138,6 +138,7 @@ impl Replica {
             unforwarded: <_>::default(),
             expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
+            saved_next: progress.next.into(),
             lost: progress.lost.into(),
             skipped_to: skipped_to.max(progress.skipped_to).into(),
             applying: <_>::default(),

@@ -7,7 +7,7 @@ use backtrail_wire::store::{SealResult, StoreRequest};
 use serde_json::{Value, json};
 
 use crate::harness::{CANNOT_KNOW, Cluster, SHARDS, until};
-use crate::writer::host_sync;
+use crate::writer::{Writer, host_sync};
 
 pub fn overloaded(trace: TraceId) -> RefusedTriggers {
     RefusedTriggers { trace, class: Class::Slow, reason: RefusalReason::Overload, count: 1 }
@@ -265,10 +265,9 @@ async fn a_busy_node_without_a_quorum_still_serves_the_traces_that_it_has() {
     assert_eq!(cluster.try_read(0, trace).await, Ok(vec![name]));
 }
 
-/// A snapshot says how far a shard has expired, but not which traces that was.
-#[tokio::test]
-async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
-    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(1)));
+/// One shard whose only trace has expired, and is in no log any more.
+async fn with_a_deleted_trace(nodes: usize) -> (Cluster, Writer, TraceId) {
+    let mut cluster = Cluster::plan(nodes, |config| config.retention = Some(Duration::from_secs(1)));
     cluster.found(1).await;
     let mut writer = cluster.writer();
     let trace = writer.store_unrivalled().await;
@@ -276,7 +275,22 @@ async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
         std::fs::read(log).is_ok_and(|bytes| bytes.windows(16).any(|window| window == trace.0))
     };
     until("it has expired", async || cluster.read(0, trace, "1").await == state("expired")).await;
-    until("it is deleted", async || !(0..3).any(|node| cluster.logs(node, 0).iter().any(has_trace))).await;
+    until("it is deleted", async || !(0..nodes).any(|node| cluster.logs(node, 0).iter().any(has_trace))).await;
+    (cluster, writer, trace)
+}
+
+#[tokio::test]
+async fn an_expired_trace_reads_expired_after_a_crash() {
+    let (mut cluster, _writer, trace) = with_a_deleted_trace(1).await;
+    cluster.crash(0).await;
+    cluster.run(0);
+    assert_eq!(cluster.read(0, trace, "1").await, state("expired"));
+}
+
+/// A snapshot says how far a shard has expired, but not which traces that was.
+#[tokio::test]
+async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
+    let (mut cluster, _writer, trace) = with_a_deleted_trace(3).await;
     for node in 0..3 {
         cluster.crash(node).await;
         cluster.wipe(node);
