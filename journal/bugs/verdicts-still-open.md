@@ -26,8 +26,10 @@ waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap'
 **A seal can wait for silent hosts for too long.** Found by the simulator. In the seeds that were read, a moment's change of weights moved the trace to another coordinator, which waited out the stall afresh. Sparing it that wait would list hosts for a short stall.
 Dead hosts also lower a coordinator's weight, which multiplies its patience. That patience is left out of the last roll call's wait, so the seal is still in time.
 A review tried removing it all, which cured the waits but took the seeds with an untrue `unreachable` from 9 to 36.
+Keeping it only while some host answers slowly was tried too. That cured the test, and failed two others that give the coordinator the very same inputs: a low weight, prompt hosts, and one that sends nothing, whose answer is only queued.
+In 3,000 `--slow` seeds, with two small fixes beside it, the waits went from 3 to 2 and the untrue `unreachable` from 5 to 8. So this wait and the untrue `unreachable` above are two sides of one choice.
 
-**A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. A read names the hosts.
+**A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. Revision 1 never changes, so a plain read of a real one would also be empty for good. A read names the hosts.
 
 **Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. Two bare links to one message pass for links to two.
 A bare link holds only the trace and the span, which the span's messages share, so a second delivery and a second message leave the same records. Doubting every such count would leave no such batch `complete`.

@@ -17,6 +17,8 @@ const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
+/// A dead coordinator's heir takes over at least the seals that are younger than this.
+const INHERITED_FOR_MS: u64 = 240_000;
 
 /// An answer that never waits for an allowance, or for room on the link.
 #[derive(Debug)]
@@ -274,7 +276,17 @@ impl Agent {
             link.silent_ms = Some(now.ms);
             link.out.push(ToCoordinator::Ping);
         }
+        self.offer_old_running_visits();
         self.pins.touch_all();
+    }
+
+    /// Only a coordinator that knows of a running visit can say so when this pool is lost. The one that knew may have gone,
+    /// and its heir reads only the last minutes' seals.
+    fn offer_old_running_visits(&mut self) {
+        for pin in self.pins.all.values_mut().filter(|pin| !pin.unstored && !pin.ending && pin.held.is_none()) {
+            let is_old = pin.began_at_ms.is_some_and(|at_ms| at_ms + INHERITED_FOR_MS < self.now.ms);
+            pin.unstored = is_old && self.visits.is_running(pin.trace);
+        }
     }
 
     /// A connection has ended, or an attempt at one has failed.
@@ -288,6 +300,7 @@ impl Agent {
                 pin.late_loss.forget_offer(link);
             }
             self.reports.link_lost(link);
+            self.offer_old_running_visits();
         }
         if up || !self.links[link].has_ended {
             self.pins.touch_all();

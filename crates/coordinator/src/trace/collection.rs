@@ -242,6 +242,9 @@ impl Collection {
         // new link, and after the last call its answer to that says whether it has more.
         if holds_records && !stream.is_subscribed(host) && !(is_closing && stream.generation != 0) {
             stream.lead.claim(host.info.epoch.tag());
+            if is_closing {
+                stream.make_due();
+            }
         }
         // An ask that is still on its way will do. Another would keep a slow host owing for ever.
         stream.is_offering |= !(stream.is_subscribed(host) && stream.asks_open() > 0);
@@ -420,6 +423,7 @@ impl Collection {
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         piece.evicted |= crumbs.is_err();
         stream.count_piece(&piece, epoch_tag);
+        stream.began_by = piece.began_at_ms.map(|at_ms| host.clock.latest(at_ms, *now)).or(stream.began_by);
         let written_by = piece.newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
         stream.newest_at = stream.newest_at.max((piece.record_bytes > 0).then_some(written_by));
         let is_stored = stream.is_stored;

@@ -133,6 +133,9 @@ impl Collection {
             return Next::Wait(self.pin_in_time(shared).min(until));
         }
         self.check_stored_evictions();
+        if self.search_until == LONG_AGO && self.is_flagged_after_watch(common) {
+            (self.is_recheck, self.search_until) = (true, now);
+        }
         self.weigh();
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {
             return self.seal(None, shared);
@@ -215,6 +218,12 @@ impl Collection {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
         self.seal(Some((verdict, tally)), shared)
+    }
+
+    /// Whether a new trigger has come when hosts may have stopped reporting the stored trace's late work.
+    fn is_flagged_after_watch(&self, Common { fleet, now, .. }: &Common) -> bool {
+        let age = self.base.as_ref().filter(|_| self.triggers.has_unstored()).map_or(0, |base| now - base.as_of);
+        age > HORIZON || (age > DELIVERY && fleet.iter().any(|(_, host)| host.horizon.is_some_and(|it| age > it)))
     }
 
     /// A first revision has a deadline, and so has late work that has arrived. The latter gives way while this coordinator

@@ -24,7 +24,7 @@ use foldhash::{HashMap, HashSet};
 use super::Common;
 use super::collection::Collection;
 use crate::fleet::Host;
-use crate::time::{LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
+use crate::time::{HORIZON, LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 
@@ -165,6 +165,10 @@ impl<'a> Reasons<'a> {
                 let earlier = Crumb::new(crumb.host, Epoch::default());
                 let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
                 match explain(crumb) {
+                    found if found.gap.reason == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
+                        let detail = "fired a trigger, and has lost older records that may have been of this trace";
+                        doubt(Some(crumb.host), Doubt::Evicted, detail, LONG_AGO)
+                    }
                     found if found.gap.reason != GapReason::Running => found,
                     _ if self.owed().named.contains(&earlier) => explain(earlier),
                     found => found,
@@ -238,6 +242,19 @@ impl<'a> Reasons<'a> {
                 late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) })
             }
         }
+    }
+
+    /// Whether only the host's trigger says that anything is missing, and it has lost nothing in the request's time. An
+    /// application may fire for another host's request.
+    fn may_be_bystander(&self, id: HostId) -> bool {
+        let is_unrelated = |open: &Obligation| match open {
+            Obligation::Named(crumb) => crumb.host == id,
+            Obligation::Receiver { .. } | Obligation::UnknownCaller(_) | Obligation::Entry => false,
+            other => other.named_host().is_none(),
+        };
+        self.verdict.open.iter().all(is_unrelated)
+            && self.collection.triggers.notes.iter().any(|note| HostId::of(&note.host) == id)
+            && self.loss(id, self.since(), None, "").is_none()
     }
 
     fn answer(&self, host: HostId) -> Option<&Answer> {
@@ -321,6 +338,10 @@ impl<'a> Reasons<'a> {
             Some(Doubt::Crashed) => {
                 Some(finding(Some(id), GapReason::Crashed, "lost its pool during this request", LONG_AGO))
             }
+            // It was out of the roster at the roll call, and has come back since.
+            Some(Doubt::Unreachable) => {
+                Some(finding(Some(id), GapReason::Unreachable, "did not answer in time", LONG_AGO))
+            }
             Some(_) => Some(finding(Some(id), GapReason::Evicted, Text::const_new(detail), LONG_AGO)),
             None => None,
         }
@@ -356,6 +377,10 @@ impl<'a> Reasons<'a> {
                 Finding { expiry: NEVER, running: Some(visit.id), ..found }
             }
             (Some(found), _) => found,
+            (None, None) if self.may_have_ended_in_lost_pool(id) => {
+                let detail = "lost its pool during the visit, and no end has come since";
+                Finding { running: Some(visit.id), ..finding(Some(id), GapReason::Crashed, detail, NEVER) }
+            }
             (None, None) => Finding {
                 running: Some(visit.id),
                 ..finding(Some(id), GapReason::Running, "the visit had not ended", NEVER)
@@ -377,6 +402,16 @@ impl<'a> Reasons<'a> {
                 finding(Some(id), GapReason::Running, "had yet to send some of the visit's records", NEVER)
             }
         }
+    }
+
+    /// An older copy of a pool has visits open whose ends were in the lost part. Its agent waits a horizon for those.
+    fn may_have_ended_in_lost_pool(&self, id: HostId) -> bool {
+        let Common { fleet, now, .. } = self.common;
+        let lost_at = self.answer(id).and_then(|answer| answer.pool_lost_at);
+        fleet.find(id).zip(lost_at).is_some_and(|(index, lost_at)| {
+            let began_by = self.collection.walk.get(index).and_then(|stream| stream.began_by);
+            began_by.is_some_and(|at| at < lost_at) && now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
+        })
     }
 
     /// A pool that has given up its pin and is losing records is not about to send the rest.

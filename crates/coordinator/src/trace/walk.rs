@@ -29,6 +29,8 @@ pub(crate) struct Stream {
     pub received: u64,
     pub allowed: u64,
     pub taken: u64,
+    /// No earlier than the host's oldest record of the trace was written, once a piece on this link has said.
+    pub began_by: Option<Time>,
     /// No earlier than the newest record that the host has sent was written.
     pub newest_at: Option<Time>,
     /// What the seal waits for after the last call.
@@ -69,6 +71,7 @@ impl Stream {
             received: 0,
             allowed: 0,
             taken: 0,
+            began_by: None,
             newest_at: None,
             due: Due::Nothing,
             is_wanted: false,

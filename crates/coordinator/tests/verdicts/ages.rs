@@ -357,3 +357,12 @@ fn a_message_whose_sender_is_here_is_as_old_as_its_request() {
     rig.consume(1, entry, false);
     assert_eq!(rig.collect(0, 7100), ["2 spans"]);
 }
+
+#[test]
+fn a_bystander_is_not_said_to_have_served_a_request_for_a_loss_from_before_it() {
+    let mut rig = Rig::new(4);
+    rig.hosts[2].forgot_ms = Some(rig.now_ms);
+    rig.run(120_000);
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(2, 7100), ["2 spans, host-2 unverified"]);
+}

@@ -143,3 +143,18 @@ fn a_host_that_is_back_just_too_late_to_send_its_finished_visit_is_unreachable_a
     assert!(verdicts[0].contains("host-2 unreachable") && !verdicts[0].contains("running"), "{verdicts:?}");
     assert_eq!(verdicts.last().unwrap(), "2 spans");
 }
+
+#[test]
+fn an_offer_just_before_the_seal_does_not_make_its_host_running() {
+    for offered_at_ms in (5820..6700).step_by(20) {
+        let mut rig = Rig::new(4);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Queue);
+        rig.end(&[entry], 0);
+        (rig.hosts[2].delay_ms, rig.hosts[3].delay_ms) = (100, 400);
+        rig.collect(0, offered_at_ms);
+        rig.fire(2, Class::Manual);
+        rig.run(2000);
+        assert_eq!(rig.verdicts()[0], "1 spans, ? unanswered", "at {offered_at_ms} ms");
+    }
+}

@@ -130,6 +130,6 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     rig.run(120_000);
     rig.pair(Via::Direct);
     let verdicts = rig.collect(2, 7100);
-    assert!(verdicts != ["2 spans, host-2 evicted"], "KNOWN ISSUE: a bystander is taken to have served the request");
+    assert!(verdicts != ["2 spans, host-2 unverified"], "KNOWN ISSUE: a bystander is in doubt");
     assert_eq!(verdicts, ["2 spans"]);
 }

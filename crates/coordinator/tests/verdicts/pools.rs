@@ -150,3 +150,26 @@ fn a_pool_whose_clock_has_lost_time_may_be_a_restored_snapshot_and_vouches_for_n
         assert!(rig.revisions.last().unwrap().1.gaps.iter().all(|gap| !gap.awaits_host()));
     }
 }
+
+#[test]
+fn a_visit_that_is_open_in_an_older_copy_of_its_pool_does_not_stay_running() {
+    for (is_in_copy, verdict) in [(true, "host-1 crashed"), (false, "host-1 running")] {
+        let mut rig = Rig::new(2);
+        let entry = rig.begin(0, 0, "");
+        let trail = rig.send_call(entry, 1, Via::Dialled);
+        rig.end(&[entry], 0);
+        if is_in_copy {
+            rig.begin(1, entry, &trail);
+        }
+        rig.run(3000);
+        rig.hosts[1].pool_born_ms = rig.now_ms;
+        rig.describe(1, |info| info.epoch.0 += 1);
+        rig.run(3000);
+        if !is_in_copy {
+            rig.begin(1, entry, &trail);
+        }
+        assert!(rig.collect(0, 57_000)[0].contains("host-1 running"));
+        // Its agent offers the trace when it gives up on the end.
+        assert!(rig.revise(1, 7100).contains(verdict), "{:?}", rig.verdicts());
+    }
+}

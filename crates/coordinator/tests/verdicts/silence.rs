@@ -192,3 +192,25 @@ fn a_dialled_host_that_had_left_is_no_longer_unreachable_once_it_is_back() {
         assert_eq!(rig.verdicts().pop().unwrap(), "1 spans, host-1 unanswered");
     }
 }
+
+#[test]
+fn a_host_that_returns_from_a_long_silence_during_a_roll_call_is_not_called_evicted() {
+    for back_after_ms in [100, 900, 5900, 6300] {
+        let mut rig = Rig::new(4);
+        rig.kill(1);
+        rig.list_as_departed(1, true);
+        rig.roster.iter_mut().for_each(|entry| entry.may_be_serving = entry.departed);
+        rig.run(500);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Dialled);
+        rig.end(&[entry], 0);
+        rig.hosts[2].delay_ms = 800;
+        rig.collect(0, back_after_ms);
+        rig.start(1);
+        rig.list_as_departed(1, false);
+        rig.roster.iter_mut().for_each(|entry| entry.may_be_serving = false);
+        rig.run(30_000);
+        assert!(rig.verdicts().iter().all(|it| !it.contains("evicted")), "{back_after_ms}: {:?}", rig.verdicts());
+        assert_eq!(rig.verdicts().pop().unwrap(), "1 spans, host-1 unanswered");
+    }
+}

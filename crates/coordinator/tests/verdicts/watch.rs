@@ -449,3 +449,27 @@ fn a_trace_that_had_no_roll_call_is_put_to_such_a_host_though_it_missed_the_roun
     rig.run(6000);
     assert_eq!(rig.hosts[1].rolls_heard, 1);
 }
+
+#[test]
+fn a_trigger_after_the_watch_has_the_trace_searched_for_again() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 80_000);
+    rig.visit(2, entry, &trail);
+    // The origin has had a revision lately, so it says that its piece is stored.
+    rig.hosts[0].believes_stored = true;
+    rig.evict(0);
+    assert_eq!(rig.collect(0, 7100).pop().unwrap(), "3 spans");
+}
+
+#[test]
+fn a_new_coordinator_that_is_offered_a_hung_visit_notices_its_hosts_reboot() {
+    let mut rig = Rig::new(4);
+    rig.begin(1, 0, "");
+    rig.collect(1, 600_000);
+    rig.replace_coordinator();
+    assert_eq!(rig.revise(1, 10_000), "1 spans, host-1 running");
+    rig.lose_pool(1);
+    rig.run(5000);
+    assert!(rig.verdicts()[1].contains("host-1 crashed"));
+}

@@ -251,3 +251,27 @@ fn late_work_that_was_put_off_and_then_stored_is_not_lost_by_its_eviction() {
     rig.wait(4_000);
     assert!(rig.offers().iter().all(|(_, offer)| offer.reason != OfferReason::LateAndLost));
 }
+
+#[test]
+fn a_visit_that_has_long_been_running_is_offered_again_when_a_coordinator_goes() {
+    for (running_ms, offers) in [(60_000, 0), (420_000, 1)] {
+        let mut rig = Rig::new(1 << 20);
+        rig.record(&[begin(1, 1, 0)]);
+        rig.store(1, Class::Error, None);
+        rig.wait(running_ms);
+        rig.offers();
+        rig.agent.link_down(rig.now, owners(1)[0]);
+        rig.wait(100);
+        let late = rig.offers();
+        assert_eq!(late.len(), offers);
+        for (link, offer) in late {
+            assert_eq!(offer.reason, OfferReason::Late);
+            let before = rig.agent.sent_bytes();
+            rig.pull(link, 1);
+            let taken = rig.agent.sent_bytes() - before;
+            rig.release(link, 1, Outcome::Stored { class: Class::Error, by: None, taken });
+        }
+        rig.wait(60_000);
+        assert_eq!(rig.offers(), []);
+    }
+}

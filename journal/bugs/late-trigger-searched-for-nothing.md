@@ -1,0 +1,11 @@
+# A trigger for a stored trace, after its watch, collected nothing
+
+**Found by** a tester of histories, with no fault. An application fired for one trace at 0, 40 and 81 s. A message was delivered again at 80 s, and that visit was never stored.
+
+**Cause.** The revision at 40 s renewed the origin's memory that its piece is stored, but not the fleet's watch. At 81 s the origin had nothing new, so the trigger got a revision with no roll call.
+
+**Fix.** A new trigger that comes when any host's watch may have ended has the search extended to the present.
+
+**Test.** `a_trigger_after_the_watch_has_the_trace_searched_for_again`.
+
+**Cost.** One roll call for each such revision.
