@@ -15,6 +15,7 @@ from typing import Any
 from opentelemetry.trace import Span
 
 from . import clients
+from .guard import suppress
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, Processor
 
@@ -37,15 +38,14 @@ def install(processor: Processor) -> None:
 
 def _is_on_disk(source: Any) -> bool:
     """Anything else that has `read`, such as an object store's answer, is sent in parts, and may break off."""
-    try:
+    with suppress(Exception):
         return stat.S_ISREG(os.fstat(source.fileno()).st_mode)
-    except Exception:
-        return False
+    return False
 
 
 def _promised(method: object, status: object, headers: Iterable[Any]) -> int:
     """The bytes that the application owes by its response's `Content-Length`."""
-    with contextlib.suppress(Exception):
+    with suppress(Exception):
         values = {name.lower(): value for name, value in headers}
         length = int(values.get("content-length", 0))
         has_body = length and method != "HEAD" and not str(status).startswith(_BODILESS_STATUSES)

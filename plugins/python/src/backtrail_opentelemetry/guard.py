@@ -1,9 +1,11 @@
-"""Keeps the plug-in's errors out of the application."""
+"""Keeps the plug-in's errors out of the application, and lets the application's own through."""
 
+import contextlib
 import functools
 import logging
+import traceback
 from collections.abc import Callable
-from typing import Concatenate, ParamSpec, Protocol, TypeVar
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar
 
 _log = logging.getLogger("backtrail")
 
@@ -17,6 +19,28 @@ _Arguments = ParamSpec("_Arguments")
 _Result = TypeVar("_Result")
 
 
+def is_from_signal(error: BaseException) -> bool:
+    """Whether a signal handler raised it. That is how a time limit stops whatever code is running, a hook included.
+
+    A handler is known by its argument: the frame that it interrupted, which is the one before it in the traceback.
+    """
+    interrupted = None
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        if interrupted is not None:
+            for value in list(frame.f_locals.values()):
+                if any(each is interrupted for each in (value if type(value) is tuple else (value,))):
+                    return True
+        interrupted = frame
+    return False
+
+
+class suppress(contextlib.suppress):
+    """As its base, except for what a signal handler raises."""
+
+    def __exit__(self, kind: Any, error: BaseException | None, trace: Any) -> bool:
+        return error is not None and not is_from_signal(error) and super().__exit__(kind, error, trace)
+
+
 def guarded(
     hook: Callable[Concatenate[_Self, _Arguments], _Result],
 ) -> Callable[Concatenate[_Self, _Arguments], _Result | None]:
@@ -28,7 +52,10 @@ def guarded(
         nonlocal has_logged
         try:
             return hook(self, *args, **kwargs)
-        except Exception:
+        except Exception as error:
+            if is_from_signal(error):
+                # The visit is left short or open, which is a gap in its own trace alone.
+                raise
             self.count_loss()
             if not has_logged:
                 has_logged = True
@@ -36,3 +63,31 @@ def guarded(
             return None
 
     return run
+
+
+class _InTransit(BaseException):
+    """Carries an exception past an `except Exception`."""
+
+
+def pass_signals(dispatcher: object, processor: object, name: str) -> None:
+    """The SDK's `dispatcher` swallows what a span processor raises. This takes a signal handler's exception past it."""
+    hook, dispatch = getattr(processor, name), getattr(dispatcher, name)
+
+    def carrying(*args: Any, **kwargs: Any) -> None:
+        try:
+            hook(*args, **kwargs)
+        except Exception as error:
+            if is_from_signal(error):
+                raise _InTransit(error) from None
+            raise
+
+    def delivering(*args: Any, **kwargs: Any) -> None:
+        try:
+            dispatch(*args, **kwargs)
+            return
+        except _InTransit as carrier:
+            error = carrier.args[0]
+        raise error
+
+    setattr(dispatcher, name, delivering)
+    setattr(processor, name, carrying)

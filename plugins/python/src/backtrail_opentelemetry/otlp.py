@@ -12,6 +12,8 @@ from opentelemetry.sdk.trace import Event, ReadableSpan
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import Link, SpanContext, SpanKind, StatusCode
 
+from .guard import is_from_signal
+
 ATTRIBUTE = "backtrail.visit"
 
 _KNOWS_IF_REMOTE = 0x100
@@ -131,7 +133,9 @@ def _each(write: Callable[[_Item], str], items: Iterable[_Item]) -> tuple[str, i
     for item in items:
         try:
             texts.append(write(item))
-        except Exception:
+        except Exception as error:
+            if is_from_signal(error):
+                raise
             dropped += 1
     return ",".join(texts), dropped
 

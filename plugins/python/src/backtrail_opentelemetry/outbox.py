@@ -12,6 +12,7 @@ from typing import Any
 
 from . import otlp
 from .descriptor import Descriptor
+from .guard import suppress
 from .spool import FAILURES_BYTES
 
 _MAX_UNSENT_BYTES = 16 << 20
@@ -133,7 +134,7 @@ def _post_at_once(agent: tuple[int, Any], lines: list[_Line]) -> Descriptor | No
     """Returns the connection, if the kernel has taken the whole request."""
     body = _body(lines)
     request = _POST % (len(body), body)
-    with contextlib.suppress(OSError), socket.socket(agent[0]) as stream:
+    with suppress(OSError), socket.socket(agent[0]) as stream:
         stream.setblocking(False)
         stream.connect_ex(agent[1])
         if stream.send(request, socket.MSG_NOSIGNAL) == len(request):
@@ -150,7 +151,7 @@ def _body(lines: list[_Line]) -> bytes:
 
 def _was_taken(connection: Descriptor, wait_ms: int) -> bool:
     """Reads the answer's status, and closes the connection."""
-    with contextlib.closing(connection), contextlib.suppress(OSError):
+    with contextlib.closing(connection), suppress(OSError):
         waiting = select.poll()
         waiting.register(connection.number, select.POLLIN)
         if waiting.poll(wait_ms) and connection.is_ours():

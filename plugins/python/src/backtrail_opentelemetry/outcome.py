@@ -1,7 +1,6 @@
 """How a request or a call ended, where its span's status does not say."""
 
 import asyncio
-import contextlib
 import errno
 import socket
 import sys
@@ -10,6 +9,7 @@ from opentelemetry.sdk.trace import ReadableSpan
 from opentelemetry.trace import StatusCode
 
 from . import otlp
+from .guard import suppress
 
 HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
 #: The attribute of a gRPC abort's exception that names the code which its handler chose, where the span lacks that.
@@ -48,7 +48,7 @@ def ending_error(older: BaseException | None) -> BaseException | None:
     _, error, traceback = sys.exc_info()
     if error is None or error is older:
         return None
-    with contextlib.suppress(RuntimeError):
+    with suppress(RuntimeError):
         task = asyncio.current_task()
         frame = getattr(task and task.get_coro(), "cr_frame", None)
         while frame and (frame := frame.f_back):

@@ -12,7 +12,7 @@ from opentelemetry.trace import SpanKind, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import link, otlp, servers, tasks, trail
+from . import guard, link, otlp, servers, tasks, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -124,6 +124,8 @@ def install(provider: TracerProvider) -> Processor:
     address = link.agent_address()
     source, streams = otlp.source(provider.resource, None), Streams(provider.get_tracer("backtrail"))
     processor = Processor(address, source, streams, lambda: _skip_copies(provider, address))
+    for hook in ("on_start", "_on_ending", "on_end"):
+        guard.pass_signals(provider._active_span_processor, processor, hook)
     provider.add_span_processor(processor)
     os.register_at_fork(after_in_child=processor.after_fork)
     _record_all(provider)

@@ -1,7 +1,6 @@
 """The span processor, which sorts spans into visits and records them."""
 
 import asyncio
-import contextlib
 import logging
 import os
 import re
@@ -21,7 +20,7 @@ from opentelemetry.trace import Span as AnySpan
 from opentelemetry.trace import SpanContext, SpanKind, get_current_span
 
 from . import clients, otlp, outcome, trail
-from .guard import guarded
+from .guard import guarded, suppress
 from .link import Link
 from .streams import Streams
 from .visit import Begin, Process, Visit
@@ -119,7 +118,7 @@ class Processor(SpanProcessor):
 
     def count_loss(self) -> None:
         """Without a spool, the agent learns of a loss from the visit that it leaves short or open."""
-        with contextlib.suppress(Exception):
+        with suppress(Exception):
             if spool := self.process().link.spool:
                 spool.count_loss()
 

@@ -14,6 +14,7 @@ import threading
 from pathlib import Path
 
 from .descriptor import Descriptor
+from .guard import suppress
 
 _MAGIC = b"BTSPOOL1"
 _DROPPED_AT = 8
@@ -86,7 +87,7 @@ class _File:
 
     def reopen(self, path: Path) -> bool:
         """Takes a new descriptor, if the file is still at `path`."""
-        with contextlib.suppress(OSError):
+        with suppress(OSError):
             descriptor = Descriptor(os.open(path, os.O_RDWR | os.O_NOFOLLOW))
             if descriptor.file == self.descriptor.file:
                 os.lseek(descriptor.number, self._end, os.SEEK_SET)
@@ -119,7 +120,7 @@ class _File:
 
     def _add_source(self, source: str) -> int | None:
         line = f"{source}\n".encode()
-        with contextlib.suppress(OSError):
+        with suppress(OSError):
             if self._sources_end + len(line) < _LINES_AT and os.pwrite(self._fd, line, self._sources_end) == len(line):
                 self._sources_end += len(line)
                 return self.sources.setdefault(source, len(self.sources))
@@ -129,7 +130,7 @@ class _File:
         self._dropped_lines = (self._dropped_lines + 1) % 2**32
         self._dropped_failures = (self._dropped_failures + is_failure) % 2**32
         # The page has been written before, so this works on a full file system too.
-        with contextlib.suppress(OSError):
+        with suppress(OSError):
             os.pwrite(self._fd, (self._dropped_failures << 32 | self._dropped_lines).to_bytes(8, "little"), _DROPPED_AT)
 
     def _unread(self) -> int:
@@ -188,7 +189,7 @@ class Spool:
             self._held_file().append(source, span, is_failure)
 
     def count_loss(self) -> None:
-        with self._lock, contextlib.suppress(OSError):
+        with self._lock, suppress(OSError):
             self._held_file().count_drop()
 
     def maintain(self) -> None:
@@ -245,14 +246,14 @@ def _make_room(folder: Path) -> bool:
     """Removes the spools that were written longest ago, beyond the folder's bound. Returns whether there were any."""
     spools = []
     for path in folder.glob("*.spool"):
-        with contextlib.suppress(OSError):
+        with suppress(OSError):
             found = path.lstat()
             spools.append((found.st_mtime, found.st_blocks * 512, path))
     total, has_removed = 0, False
     for _, size, path in sorted(spools, reverse=True):
         total += size
         if total > _MAX_FOLDER_BYTES:
-            with contextlib.suppress(OSError):
+            with suppress(OSError):
                 path.unlink()
                 has_removed = True
                 path.with_suffix(".sock").unlink()
