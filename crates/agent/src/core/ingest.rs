@@ -130,7 +130,7 @@ impl Agent {
         let (now_ms, longest) = (self.now.ms, self.pool.log.longest_record());
         let (mut run, mut malformed, mut flagged) = (Run::default(), false, Vec::new());
         let (mut left_out, mut buffer, mut receipts) = (LeftOut::default(), Vec::new(), Vec::new());
-        let mut decoded = Vec::new();
+        let (mut decoded, mut last_visit) = (Vec::new(), None);
         self.templates.set_time(now_ms);
         self.warm_watches(bytes);
         let mut rest = bytes;
@@ -151,6 +151,11 @@ impl Agent {
                 }
                 (Body::Span(_) | Body::Templated { .. }, Some(source)) => 'span: {
                     self.sources.mark_used(source, now_ms);
+                    if let Some(process) = process
+                        && last_visit.replace((header.trace, header.visit)) != Some((header.trace, header.visit))
+                    {
+                        self.visits.note_span(&header, process, now_ms);
+                    }
                     let span = match body {
                         Body::Templated { template: number, values } => {
                             template = templates.adopt(&mut self.templates, number, values);

@@ -26,6 +26,7 @@ pub mod templates;
 #[cfg(test)]
 mod tests;
 mod triggers;
+mod unbegun;
 mod visits;
 mod watch;
 

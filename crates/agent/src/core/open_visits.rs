@@ -8,7 +8,7 @@ use backtrail_model::{Cause, Class, Text, TraceId};
 
 use super::Agent;
 use super::templates::{FeedTemplates, span_of};
-use super::visits::{State, Visit};
+use super::visits::{OVERTAKEN_MS, State, Visit};
 use crate::pool::log::LONGEST_OPEN_MS;
 
 const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
@@ -26,8 +26,8 @@ const SPAN_EXTENTS: usize = 64;
 /// What the pool shows of an open visit.
 #[derive(Debug, Default)]
 struct Survey {
-    /// From its Begin, if that is still here.
     service: Text,
+    /// From its Begin, if that is still here.
     operation: Text,
     /// The operation as it may leave the host.
     shown_operation: Text,
@@ -47,6 +47,7 @@ impl Agent {
 
     /// Ends the visits that a dead process left open.
     pub(super) fn close_visits(&mut self, process: u64) {
+        self.adopt_unbegun(|visit| visit.process == Some(process));
         let tracked = self.visits.of_process(process);
         let mut open = self.untracked_of(process);
         open.extend(self.survey(&tracked));
@@ -75,6 +76,23 @@ impl Agent {
                 let mut end = Vec::new();
                 Record { header, body: Body::End { records: 0 } }.append_to(&mut end);
                 self.take_records(Some(process), &[], &mut FeedTemplates::default(), &end);
+            }
+        }
+    }
+
+    /// Of the chosen visits that only a span has told of, tracks those whose Begin and End the pool has never had.
+    fn adopt_unbegun(&mut self, is_chosen: impl Fn(&Visit) -> bool) {
+        let (key, pool) = (self.settings.key, &self.pool);
+        let chosen = self.visits.unbegun.waiting.extract_if(|_, visit| is_chosen(visit));
+        let mut chosen = Vec::from_iter(chosen.map(|((trace, _), visit)| (trace, visit)));
+        chosen.retain(|&(trace, _)| !pool.evicted.contains(&pool.memory, key.hash(trace)));
+        chosen.sort_unstable_by_key(|&(trace, visit)| (trace, visit.id));
+        let lost_ms = self.totals.loss_ms.unwrap_or(0).max(self.pool.created_ms);
+        for (trace, visit, survey) in self.survey(&chosen) {
+            if survey.age_ms.is_none() && !survey.has_end {
+                // Its End may have been lost since the span, or just before it.
+                let doubted_ms = (visit.since_ms < lost_ms + OVERTAKEN_MS).then_some(self.now.ms);
+                self.visits.adopt(trace, Visit { doubted_ms, ..visit });
             }
         }
     }
@@ -129,6 +147,7 @@ impl Agent {
     /// Fires for requests that are still open at half the horizon, and gives up visits whose other half is lost.
     pub(super) fn sweep_visits(&mut self) {
         let (now_ms, horizon_ms, half_ms) = (self.now.ms, self.settings.horizon_ms, self.real_horizon_ms() / 2);
+        self.adopt_unbegun(|visit| visit.since_ms + OVERTAKEN_MS <= now_ms);
         let (mut due, mut ended, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
         let (key, pins, mut long) = (self.settings.key, &self.pins, Vec::new());
         self.visits.retain(|trace, visit| {
@@ -216,7 +235,7 @@ impl Agent {
         let mut extents: Vec<u64> = pool.log.extents(self.settings.key.hash(trace)).collect();
         extents.reverse();
         let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
-        let mut spans_left = 0_usize;
+        let mut spans_left = 1 + SPAN_EXTENTS;
         extents.retain(|&extent| {
             spans_left = if pool.log.is_structural(extent) { 1 + SPAN_EXTENTS } else { spans_left.saturating_sub(1) };
             spans_left > 0
@@ -225,15 +244,18 @@ impl Agent {
             let came_ms = pool.log.extent_ms(extent);
             for (record, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
                 let Some(survey) = surveys.get_mut(&record.header.visit) else { continue };
+                let held = self.sources.named(record.header.source, came_ms).filter(|_| record.body.has_source());
+                if let Some(held) =
+                    held.filter(|_| survey.service.is_empty() || matches!(record.body, Body::Begin { .. }))
+                {
+                    survey.service = held.source.service.chars().take(128).collect();
+                }
                 match record.body {
                     Body::Begin { operation, .. } => {
                         survey.age_ms = survey.age_ms.or(Some(now.age_of(&record, now.ms)));
-                        if let Some(held) = self.sources.named(record.header.source, came_ms) {
-                            survey.service = held.source.service.chars().take(128).collect();
-                            if !survey.is_renamed {
-                                survey.operation = cut(operation);
-                                survey.shown_operation = cut(&self.judge.bare_name(operation, self.judge.redactor()));
-                            }
+                        if held.is_some() && !survey.is_renamed {
+                            survey.operation = cut(operation);
+                            survey.shown_operation = cut(&self.judge.bare_name(operation, self.judge.redactor()));
                         }
                     }
                     Body::End { .. } => survey.has_end = true,

@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
-use backtrail_model::record::{Header, flag};
+use backtrail_model::record::{Header, LOOSE_VISIT, flag};
 use backtrail_model::work::step;
 use backtrail_model::{ClusterKey, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::long_visits::LongVisits;
+use super::unbegun::Unbegun;
 use super::{Map, new_map};
 use crate::pool::log::LONGEST_OPEN_MS;
 
 /// A Begin is read at most this long after an End that another thread wrote.
-const OVERTAKEN_MS: u64 = 1_000;
+pub const OVERTAKEN_MS: u64 = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
@@ -118,6 +119,7 @@ pub struct Visits {
     /// When an End last found no room. Its Begin may be still to come.
     end_dropped_ms: Option<u64>,
     pub long: LongVisits,
+    pub unbegun: Unbegun,
 }
 
 impl Visits {
@@ -131,20 +133,40 @@ impl Visits {
             unexamined_ms: None,
             end_dropped_ms: None,
             long: LongVisits::new(key),
+            unbegun: Unbegun::new(key),
         }
     }
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
+        self.unbegun.remove(header);
         let doubted_ms = self.end_dropped_ms.filter(|dropped_ms| now_ms < dropped_ms + OVERTAKEN_MS).and(Some(now_ms));
         // It may have ended already, so nothing fires for it.
         let flags = if doubted_ms.is_some() { 0 } else { header.flags };
         self.pair(header.trace, Visit { doubted_ms, flags, ..Visit::running(header, process, now_ms) });
     }
 
+    /// A span shows that its visit is open, if the Begin is lost.
+    #[inline]
+    pub fn note_span(&mut self, header: &Header, process: u64, now_ms: u64) {
+        let is_known = || self.by_trace.get(&header.trace).is_some_and(|visits| visits.get(header.visit).is_some());
+        if header.flags & flag::AUTOMATIC != 0 && header.visit != LOOSE_VISIT && self.len < self.limit && !is_known() {
+            self.unbegun.note_span(header, process, now_ms);
+        }
+    }
+
+    /// Takes in a running visit that has no Begin, from which a restart could find it.
+    pub fn adopt(&mut self, trace: TraceId, visit: Visit) {
+        if self.len < self.limit {
+            self.pair(trace, visit);
+            self.long.keep(trace, visit);
+        }
+    }
+
     /// Returns whether the visit had been given up.
     pub fn end(&mut self, header: &Header, now_ms: u64) -> bool {
         let visit = Visit { flags: 0, state: State::Ended, ..Visit::running(header, None, now_ms) };
         self.long.remove((header.trace, header.visit));
+        self.unbegun.note_end(header);
         self.pair(header.trace, visit) == Some(State::GivenUp)
     }
 

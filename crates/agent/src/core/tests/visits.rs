@@ -409,6 +409,50 @@ fn a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_d
     }
 }
 
+fn automatic_span(trace: u64) -> Vec<u8> {
+    record(trace, 1, flag::AUTOMATIC, Body::Span(b""))
+}
+
+/// The trace and the rule of each trigger that the process's death fires.
+fn fired_by_death(rig: &mut Rig) -> Vec<(TraceId, Text)> {
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    let fired = rig.offers().into_iter().filter_map(|(_, offer)| match offer.reason {
+        OfferReason::Fired { cause, .. } if cause.service == "rates" => Some((offer.trace, cause.rule)),
+        _ => panic!("{offer:?}"),
+    });
+    fired.collect()
+}
+
+#[test]
+fn a_death_fires_for_a_visit_that_has_recorded_since_its_begin_was_lost() {
+    for (wait_ms, restarts) in [(0, false), (5_000, true), (3 * HORIZON_MS, false)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.wait(2_000);
+        rig.record(&[automatic_span(1), automatic_span(2), span(3, 0, 10)]);
+        // These have their records out of order.
+        rig.record(&[begin(4, 1, flag::AUTOMATIC), end(4, 1), automatic_span(4)]);
+        rig.record(&[automatic_span(5), end(5, 1), begin(5, 1, flag::AUTOMATIC)]);
+        rig.wait(wait_ms);
+        rig.record(&[end(2, 1)]);
+        if restarts {
+            rig = rig.restart();
+            rig.record(&[automatic_span(4)]);
+        }
+        assert_eq!(fired_by_death(&mut rig), [(id(1), "crash".into())], "{wait_ms}");
+    }
+}
+
+#[test]
+fn a_visit_with_no_begin_is_no_crash_if_its_end_may_have_been_lost_too() {
+    for (wait_ms, dropped_records) in [(0, 0), (2_000, 1)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.wait(wait_ms);
+        rig.ingest(Batch { records: &automatic_span(1), dropped_records, ..Batch::new(PROCESS) });
+        rig.wait(5_000);
+        assert_eq!(fired_by_death(&mut rig), [(id(1), "outcome_lost".into())]);
+    }
+}
+
 /// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart.
 fn crashes_of_evicted_visits(count: u64) -> u64 {
     let mut rig = Rig::new(8 * MIN_POOL_BYTES);
