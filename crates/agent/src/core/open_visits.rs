@@ -7,8 +7,11 @@ use backtrail_model::work::step;
 use backtrail_model::{Cause, Class, Text, TraceId};
 
 use super::Agent;
+use super::saved::Totals;
+use super::sources::Sources;
 use super::templates::{FeedTemplates, span_of};
 use super::visits::{OVERTAKEN_MS, State, Visit};
+use super::watch::Ending;
 use crate::pool::log::LONGEST_OPEN_MS;
 
 const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
@@ -37,6 +40,15 @@ struct Survey {
     has_end: bool,
     /// A visit that has begun its response, like an event stream, is open on purpose.
     is_responding: bool,
+}
+
+/// The visit of a Begin that is read from the pool.
+fn begun_by(header: &Header, came_ms: u64, sources: &Sources, totals: &Totals) -> Visit {
+    let process = sources.named(header.source, came_ms).and_then(|held| held.process);
+    let doubted_ms = totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
+    let mut visit = Visit { doubted_ms, ..Visit::running(header, process, came_ms) };
+    visit.mark_rewound(totals.rewound_ms);
+    visit
 }
 
 impl Agent {
@@ -93,8 +105,40 @@ impl Agent {
                 // Its End may have been lost since the span, or just before it.
                 let doubted_ms = (visit.since_ms < lost_ms + OVERTAKEN_MS).then_some(self.now.ms);
                 self.visits.adopt(trace, Visit { doubted_ms, ..visit });
+                // Its pin has ended for want of a running visit.
+                if !self.is_pinned(trace) && self.ending(key.hash(trace)).is_some_and(Ending::is_stored) {
+                    self.put_off(trace, None);
+                }
             }
         }
+    }
+
+    /// Tracks the open visits of a pinned trace that found the table full, so that the pin stays for their ends.
+    pub(super) fn adopt_untracked(&mut self, trace: TraceId, hash: u64) {
+        let Some(pin) = self.pins.get(hash).filter(|pin| pin.trace == trace) else { return };
+        let (pool, mut begun, mut ended) = (&mut self.pool, Vec::new(), BTreeSet::new());
+        for extent in pin.parts.iter().filter_map(|part| part.extent) {
+            if !pool.log.is_structural(extent) {
+                continue;
+            }
+            let came_ms = pool.log.extent_ms(extent);
+            for (Record { header, body }, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
+                match body {
+                    Body::Begin { .. } => begun.push(begun_by(&header, came_ms, &self.sources, &self.totals)),
+                    Body::End { .. } => drop(ended.insert(header.visit)),
+                    _ => {}
+                }
+            }
+        }
+        for visit in begun.into_iter().filter(|visit| !ended.contains(&visit.id)) {
+            // The trace is flagged, so no hang needs to fire. Nor does a death, if the End may have been evicted.
+            let visit = match pin.may_lack_ends {
+                true => Visit { flags: 0, doubted_ms: Some(self.now.ms), ..visit },
+                false => Visit { flags: visit.flags & !flag::ENTRY, ..visit },
+            };
+            self.visits.adopt(trace, visit);
+        }
+        self.changes.any |= !self.visits.long.unsaved.is_empty();
     }
 
     /// Finds in the pool the open visits of a process that began while the table was full.
@@ -126,10 +170,7 @@ impl Agent {
         let (pool, mut open) = (&mut self.pool, BTreeMap::new());
         pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| match body {
             Body::Begin { .. } => {
-                let process = self.sources.named(header.source, came_ms).and_then(|held| held.process);
-                let doubted_ms = self.totals.loss_ms.filter(|&loss_ms| loss_ms >= came_ms);
-                let mut visit = Visit { doubted_ms, ..Visit::running(&header, process, came_ms) };
-                visit.mark_rewound(self.totals.rewound_ms);
+                let visit = begun_by(&header, came_ms, &self.sources, &self.totals);
                 if is_chosen(&visit) && !self.visits.is_armed(header.trace, header.visit) {
                     open.insert((header.trace, header.visit), visit);
                 }

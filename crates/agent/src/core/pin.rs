@@ -173,6 +173,8 @@ pub struct Pin {
     pub quiet_ms: u64,
     /// A coordinator has stored or refused it. Until then nobody may know of a running visit, so its offer does not wait.
     pub has_outcome: bool,
+    /// Its trace may be stored. The watch that says the same ends after a horizon, and a running visit can outlast that.
+    pub may_have_revision: bool,
     /// No `Late` offer is made before this time.
     pub hold_ms: u64,
     /// How many late offers in a row were answered `Unflagged`.
@@ -225,6 +227,7 @@ impl Pin {
             bookmark: None,
             quiet_ms: now_ms,
             has_outcome: false,
+            may_have_revision: false,
             hold_ms: 0,
             denials: 0,
             ending: false,

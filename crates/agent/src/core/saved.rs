@@ -264,7 +264,7 @@ impl Agent {
         for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);
             (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
-            pin.may_lack_ends = may_lack_ends;
+            (pin.may_lack_ends, pin.may_have_revision) = (may_lack_ends, self.visits.is_running(trace));
             bookmark.into_iter().for_each(|bookmark| pin.open_at(bookmark, &mut self.pool));
             let is_late_work = pin.pending.is_empty() && pin.asked.is_none();
             pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });

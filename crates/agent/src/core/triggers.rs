@@ -99,7 +99,10 @@ impl Agent {
                 self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace, rank: pin.rank });
             }
             self.links.detach(&mut pin);
-            if pin.unstored && pin.held.is_none() && (self.ending(hash).is_some() || self.was_called(hash)) {
+            let is_watched = self.ending(hash).is_some() || self.was_called(hash);
+            // A revision that calls a visit running is owed its end, however long after the watch that comes.
+            let may_be_stored = !pin.ending && (pin.may_have_revision || self.ending(hash).is_some());
+            if pin.unstored && pin.held.is_none() && is_watched || may_be_stored && self.visits.is_running(pin.trace) {
                 self.put_off_pin(hash, &pin);
             }
             self.doubt_ending(hash);
@@ -117,6 +120,9 @@ impl Agent {
 
     pub(super) fn release(&mut self, link: usize, trace: TraceId, ticket: Option<Ticket>, outcome: Outcome) {
         let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
+        if self.visits.untracked > 0 {
+            self.adopt_untracked(trace, hash);
+        }
         // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection. An
         // ask does too: a coordinator that has vanished since may have sealed the trace. A collection that has taken
         // nothing was refused before its turn, so the roll was called by another, perhaps before a restart.
@@ -125,6 +131,7 @@ impl Agent {
         let may_be_stored = matches!(outcome, Outcome::Refused { .. })
             && match self.ending(hash) {
                 Some(ending) => ending != Ending::Closed,
+                None if self.pins.get(hash).is_some_and(|pin| pin.may_have_revision) => true,
                 None if self.was_called_by_another(hash, link) => true,
                 None if self.was_called(hash) => ticket.is_none() || self.pins.get(hash).is_some_and(has_taken_nothing),
                 None => ticket.is_none() && self.pins.get(hash).is_some_and(|pin| pin.asked.is_some()),
@@ -152,6 +159,7 @@ impl Agent {
                     pin.note_stored(ended.place_after(taken), self.visits.is_running(trace), &mut self.pool);
                 }
                 (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
+                pin.may_have_revision = true;
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
                 self.links.set_offered(pin, None, now_ms);

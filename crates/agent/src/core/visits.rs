@@ -148,18 +148,27 @@ impl Visits {
     /// A span shows that its visit is open, if the Begin is lost.
     #[inline]
     pub fn note_span(&mut self, header: &Header, process: u64, now_ms: u64) {
-        let is_known = || self.by_trace.get(&header.trace).is_some_and(|visits| visits.get(header.visit).is_some());
-        if header.flags & flag::AUTOMATIC != 0 && header.visit != LOOSE_VISIT && self.len < self.limit && !is_known() {
+        let may_fire = header.flags & flag::AUTOMATIC != 0 && header.visit != LOOSE_VISIT;
+        if may_fire && self.len < self.limit && !self.has(header.trace, header.visit) {
             self.unbegun.note_span(header, process, now_ms);
         }
     }
 
-    /// Takes in a running visit that has no Begin, from which a restart could find it.
+    /// Takes in a running visit that the table lacks. Such visits may take as much room again as the others.
     pub fn adopt(&mut self, trace: TraceId, visit: Visit) {
-        if self.len < self.limit {
-            self.pair(trace, visit);
-            self.long.keep(trace, visit);
+        if self.len < 2 * self.limit && !self.has(trace, visit.id) {
+            self.by_trace.entry(trace).or_default().insert(visit);
+            self.len += 1;
+            // A restart may find no Begin for it, or no room.
+            if visit.process.is_some() {
+                self.long.keep(trace, visit);
+            }
         }
+    }
+
+    #[inline]
+    fn has(&self, trace: TraceId, id: u64) -> bool {
+        self.by_trace.get(&trace).is_some_and(|visits| visits.get(id).is_some())
     }
 
     /// Returns whether the visit had been given up.

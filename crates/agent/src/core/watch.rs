@@ -193,7 +193,7 @@ impl Agent {
         let class = match self.ending(hash) {
             Some(Ending::Closed) => return false,
             Some(Ending::Stored(class)) => class,
-            None if !self.was_called(hash) => return false,
+            None if !self.was_called(hash) && !self.pins.put_off.contains_key(&hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
         // Late work never takes the place of a flagged trace that has no revision yet.
@@ -239,6 +239,7 @@ impl Agent {
             pin.unstored_at_ms = earliest(put_off.unstored_at_ms, pin.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
             pin.unstored |= pin.evicted;
+            pin.may_have_revision |= self.visits.is_running(trace);
             self.pins.raise(hash, Rank::Slow);
         }
     }

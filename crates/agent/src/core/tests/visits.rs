@@ -416,8 +416,8 @@ fn automatic_span(trace: u64) -> Vec<u8> {
 /// The trace and the rule of each trigger that the process's death fires.
 fn fired_by_death(rig: &mut Rig) -> Vec<(TraceId, Text)> {
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    let fired = rig.offers().into_iter().filter_map(|(_, offer)| match offer.reason {
-        OfferReason::Fired { cause, .. } if cause.service == "rates" => Some((offer.trace, cause.rule)),
+    let fired = rig.offers().into_iter().map(|(_, offer)| match offer.reason {
+        OfferReason::Fired { cause, .. } if cause.service == "rates" => (offer.trace, cause.rule),
         _ => panic!("{offer:?}"),
     });
     fired.collect()
@@ -451,6 +451,15 @@ fn a_visit_with_no_begin_is_no_crash_if_its_end_may_have_been_lost_too() {
         rig.wait(5_000);
         assert_eq!(fired_by_death(&mut rig), [(id(1), "outcome_lost".into())]);
     }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a new pool")]
+fn known_issue_a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost() {
+    let mut lost = Rig::new(MIN_POOL_BYTES);
+    lost.record(&[begin(1, 1, flag::AUTOMATIC)]);
+    let mut rig = Rig::open(Memory::anonymous(2 * MIN_POOL_BYTES).unwrap(), lost.now);
+    assert_eq!(fired_by_death(&mut rig).len(), 1, "KNOWN ISSUE: a new pool does not learn of quiet visits");
 }
 
 /// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart.

@@ -275,3 +275,66 @@ fn a_visit_that_has_long_been_running_is_offered_again_when_a_coordinator_goes()
         assert_eq!(rig.offers(), []);
     }
 }
+
+/// The running job of trace 1 was stored this long ago.
+fn with_quiet_job(quiet_ms: u64) -> Rig {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[begin(1, 1, 0)]);
+    rig.fire(1, Class::Slow);
+    rig.ask(0, 1, Class::Slow);
+    release_as_stored(&mut rig, u64::MAX);
+    rig.offers();
+    rig.wait(quiet_ms);
+    rig
+}
+
+/// The job stays quiet until every watch has ended, and then ends.
+fn is_quiet_jobs_end_offered(mut rig: Rig) -> bool {
+    for _ in 0..3 {
+        rig.wait(HORIZON_MS);
+        if rig.offers().iter().any(|(_, offer)| offer.trace == id(1)) {
+            rig.store(1, Class::Slow, None);
+        }
+    }
+    rig.record(&[end(1, 1)]);
+    rig.wait(2_100);
+    rig.offers().iter().any(|(_, offer)| offer.trace == id(1))
+}
+
+#[test]
+fn a_quiet_job_whose_pin_was_given_up_still_has_its_end_offered() {
+    for quiet_ms in [0, 2 * HORIZON_MS] {
+        let mut rig = with_quiet_job(quiet_ms);
+        (100..300).for_each(|trace| rig.fire(trace, Class::Error));
+        assert!(!rig.is_pinned(1));
+        (100..300).for_each(|trace| rig.answer_offer(0, trace, Outcome::Closed));
+        assert!(is_quiet_jobs_end_offered(rig), "{quiet_ms}");
+    }
+}
+
+#[test]
+fn a_quiet_job_that_found_the_table_of_visits_full_still_has_its_end_offered() {
+    let mut rig = Rig::new(8 * MIN_POOL_BYTES);
+    rig.record(&Vec::from_iter((100..1_124).chain([1, 2]).map(|trace| begin(trace, 1, 0))));
+    rig.record(&[end(2, 1)]);
+    for trace in [1, 2] {
+        rig.fire(trace, Class::Slow);
+        rig.store(trace, Class::Slow, None);
+    }
+    assert!(!rig.is_pinned(2));
+    assert!(is_quiet_jobs_end_offered(rig));
+}
+
+#[test]
+fn a_quiet_job_whose_trace_has_a_later_trigger_refused_still_has_its_end_offered() {
+    for restarts in [false, true] {
+        let mut rig = with_quiet_job(2 * HORIZON_MS);
+        rig.fire(1, Class::Slow);
+        if restarts {
+            rig = rig.restart();
+        }
+        rig.offers();
+        rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+        assert!(is_quiet_jobs_end_offered(rig), "{restarts}");
+    }
+}
