@@ -76,7 +76,10 @@ impl Context {
     pub fn rumoured(&self) -> Vec<String> {
         let (hearsay, version) = (self.members.hearsay.lock(), self.view.layout().map_or(0, |layout| layout.version));
         let members = hearsay.members.iter().filter(|_| hearsay.version > version);
-        let named = hearsay.named.iter().filter(|node| self.is_lone_copy() && self.has_never_answered(node));
+        // A node that it has polled is awaited for a minute, so it polls none while its settings may lead to another.
+        let has_no_peers = || self.view.seeds().all(|seed| seed.advertised() == self.address);
+        let is_awaited = |node: &&String| self.is_lone_copy() && has_no_peers() && self.has_never_answered(node);
+        let named = hearsay.named.iter().filter(is_awaited);
         let others = members.chain(named).filter(|node| **node != self.address && !hearsay.dismissed.contains(*node));
         others.cloned().collect()
     }
