@@ -55,6 +55,9 @@ Test: `a_hidden_value_does_not_leave_however_often_it_is_escaped`, of whose 18 s
 That is done once, when it fires, since a stored note is matched by its cause. It costs a hash of the resource for each request, and the reading of a trace that may then be refused; neither was timed.
 Tests: `a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_message`, `a_redacted_value_of_another_span_does_not_leave_in_a_trigger`.
 
+**Values that are cut short,** as by pydantic or Node's `inspect`, are now found in their own span, where the text shows the cut or keeps 64 bytes. Any common start of 8 bytes was ruled out, since a hidden statement would
+hide the name `SELECT orders`, and a hidden path every other. A trace's other values are kept as hashes, which cannot show a part. Test: `a_hidden_value_that_is_cut_short_does_not_leave_in_its_own_span`.
+
 **Still open.** A duration leaves for every request, so to hide its children's values the agent would decode every span of every request: `known_issue_a_redacted_value_of_another_span_does_not_leave_with_a_duration`.
 
 **Still open, with no fix.** An agent cannot hide a value that it has not seen, and a value must not go to another host to be looked for. Holding a running trace back until its last span would lose hangs.

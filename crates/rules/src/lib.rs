@@ -6,6 +6,7 @@
 mod attribute;
 mod bucket;
 mod callee;
+mod cuts;
 mod escapes;
 mod failure;
 mod file;

@@ -1,7 +1,9 @@
 //! The other spellings in which a name or a message may repeat a value: in another case, or with escapes.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
+use crate::cuts;
 use crate::escapes::{self, Decoded};
 use crate::names::is_boundary;
 use crate::redact::SHORTEST_REPEATED;
@@ -16,6 +18,8 @@ pub struct Reading {
     pub plain: Vec<u8>,
     /// Where each byte was in the text.
     places: Vec<Range<usize>>,
+    /// In `plain`.
+    ellipses: OnceCell<Vec<Range<usize>>>,
 }
 
 impl Reading {
@@ -23,7 +27,7 @@ impl Reading {
         let kept = bytes.into_iter().zip(places).filter(|(byte, _)| *byte != b'\\');
         let plain = |byte: u8| if byte == b'+' { b' ' } else { byte.to_ascii_lowercase() };
         let (plain, places) = kept.map(|(byte, place)| (plain(byte), place)).unzip();
-        Self { plain, places }
+        Self { plain, places, ellipses: OnceCell::new() }
     }
 
     /// Where a part of `plain`, which is not empty, lies in the text.
@@ -71,7 +75,8 @@ impl<'a> Spelt<'a> {
         self.readings.iter().map(|reading| reading.plain.len()).sum::<usize>().max(self.text.len())
     }
 
-    /// The places that have the value as it is, and then those that have it in any spelling. Each says whether it is whole words.
+    /// The places that have the value as it is, and then those that have it in any spelling or cut short. Each says
+    /// whether it is whole words.
     pub fn repeats_of(&self, value: &[u8]) -> Vec<(Range<usize>, bool)> {
         if self.is_too_deep {
             return vec![(0..self.text.len(), true)];
@@ -86,6 +91,9 @@ impl<'a> Spelt<'a> {
                     let is_words = reading.is_boundary(self.text, start) && reading.is_boundary(self.text, end);
                     (reading.place_of(start..end), is_words)
                 }));
+                let ellipses = reading.ellipses.get_or_init(|| cuts::ellipses(&reading.plain));
+                let parts = cuts::parts_of(&value, &reading.plain, ellipses);
+                found.extend(parts.into_iter().map(|part| (reading.place_of(part), true)));
             }
         }
         found

@@ -328,6 +328,31 @@ fn a_hidden_value_does_not_leave_however_often_it_is_escaped() {
     assert!(leaks.is_empty(), "{leaks:?}");
 }
 
+#[test]
+fn a_hidden_value_that_is_cut_short_does_not_leave_in_its_own_span() {
+    let long = format!("lovelace {}", "and so on ".repeat(30));
+    let leaves = |value: &str, text: &str| {
+        let user = pair(&[9], "user.name", &wrap(&[1], value.as_bytes()));
+        let (span, mut out) = (failed_span(&[wrap(&[5], text.as_bytes()), user].concat(), text.as_bytes()), Vec::new());
+        backtrail_rules::Redactor::from(vec!["user.name".into()])
+            .records(&record(1, 1, 0, Body::Span(&span)), &mut out);
+        String::from_utf8_lossy(&out).to_lowercase().contains("lovel")
+    };
+    let cases = [
+        ("ada@lovelace.example", "bad input 'ada@lovela...' at 1"),
+        ("ada@lovelace.example", "bad input 'ADA%40lovela'... 10 more characters"),
+        ("ada@lovelace.example", "bad input ada@lovela… at 1"),
+        ("ada@lovelace.example", "bad input ada@lovela"),
+        ("countess ada lovelace", "input_value='cou...a lovelace', input_type=str"),
+        (&long, &format!("bad input '{}' at 1", &long[..200])),
+        (&format!("ada {long}"), &format!("bad input ...{long} at 1")),
+    ];
+    let leaks = Vec::from_iter(cases.iter().filter(|(value, text)| leaves(value, text)));
+    assert!(leaks.is_empty(), "{leaks:?}");
+    assert!(leaves("SELECT lovelace.id FROM lovelace", "SELECT lovelace"));
+    assert!(leaves("/lovelace/users/ada", "no /lovelace/orders, trying again..."));
+}
+
 /// Whether the marker leaves from a failed request that repeats it in its name and its status message, in a trace whose
 /// first record is `before`. The request is judged by the agent, or by the Rust SDK.
 fn leaves_from_a_request(source: Source, before: &[u8], flags: u8) -> [bool; 2] {
