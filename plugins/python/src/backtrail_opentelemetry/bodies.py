@@ -7,23 +7,31 @@ import os
 import re
 import stat
 import sys
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Generator, Iterable, Iterator, Mapping, Sized
 from contextvars import ContextVar
 from types import ModuleType
 from typing import Any
 
+from opentelemetry import context as contexts
+from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span
 
-from . import clients
+from . import clients, outcome
 from .guard import suppress
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, Processor
+from .steps import Steps
 
 _BODILESS_STATUSES = ("1", "204", "304")
 # With such a header, a proxy sends the file.
 _LEFT_TO_PROXY = re.compile(r"x-[\w-]*(send-?file|accel-redirect|litespeed-location|reproxy)")
+_END: Any = object()
 
 _Wsgi = Callable[..., Iterable[bytes]]
+
+
+class ResponseError(Exception):
+    """Never raised. It gives the failure its label."""
 
 
 def install(processor: Processor) -> None:
@@ -31,6 +39,8 @@ def install(processor: Processor) -> None:
     on_import(f"{STOCK}.asgi", watcher.patch_asgi)
     on_import(f"{STOCK}.flask", watcher.patch_flask)
     on_import(f"{STOCK}.django.middleware.otel_middleware", watcher.patch_django)
+    on_import("django.core.handlers.wsgi", watcher.patch_django_wsgi)
+    on_import("django.core.handlers.asgi", watcher.patch_django_asgi)
     on_import("aiohttp.web_response", watcher.patch_aiohttp)
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
     on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
@@ -65,11 +75,36 @@ def _size(chunk: object) -> int:
     return len(chunk) if isinstance(chunk, bytes) else sys.maxsize
 
 
+def _shortfall(sent: int, promised: int) -> EOFError | None:
+    return EOFError("the body is shorter than its Content-Length") if sent < promised else None
+
+
+def _is_made(body: object) -> bool:
+    """Flask hides even a list in an iterator, which knows the response or the inner iterator that it must close."""
+    if type(body).__name__ != "ClosingIterator":
+        return isinstance(body, list | tuple)
+    owners = (getattr(close, "__self__", None) for close in getattr(body, "_callbacks", ()))
+    return any(_is_made(getattr(owner, "response", owner)) for owner in owners)
+
+
+class _Reply:
+    #: An ASGI response has begun, and lacks its last message.
+    is_unfinished = False
+
+
 class _Body:
     """A WSGI server closes a body even if it has read none of it."""
 
-    def __init__(self, chunks: Iterator[bytes], close: Callable[[], object]) -> None:
-        self._chunks, self.close = chunks, close
+    def __init__(self, chunks: Generator[bytes, None, None], close: Callable[[], object], steps: Steps) -> None:
+        self._chunks, self._close, self._steps = chunks, close, steps
+
+    def close(self) -> None:
+        try:
+            with self._steps.step():
+                self._close()
+        finally:
+            if not getattr(self._chunks, "gi_running", False):
+                self._chunks.close()
 
     def __iter__(self) -> Iterator[bytes]:
         return self
@@ -83,38 +118,65 @@ class _Watcher:
         self._processor = processor
 
     @contextlib.contextmanager
-    def _failing(self, span: Span) -> Iterator[None]:
+    def _sending(self, span: Span, is_streamed: bool, promised: Callable[[], int]) -> Iterator[Callable[[Any], None]]:
+        """Gives a function that counts a chunk. A streamed body keeps its request in flight."""
+        visit = self._processor.begin_body(span) if is_streamed else None
+        failure: BaseException | None = None
+        sent, last = 0, b""
+
+        def count(chunk: Any) -> None:
+            nonlocal sent, last
+            sent, last = sent + _size(chunk), chunk
+
         try:
-            yield
+            yield count
+            failure = _shortfall(sent, promised())
         except (GeneratorExit, asyncio.CancelledError):
-            # The client has left.
+            # The client has left, or the server has refused the last chunk.
+            if not isinstance(last, bytes | bytearray | memoryview):
+                failure = TypeError("a part of the body is no bytes")
             raise
         except BaseException as error:
-            self._processor.fail_late(span, error)
+            failure = error
             raise
+        finally:
+            if visit:
+                self._processor.end_body(span, visit, failure)
+            elif failure is not None:
+                self._processor.fail(span, failure)
+            # The exception refers to this frame.
+            failure = None
 
-    def _watch(self, chunks: Iterable[bytes], span: Span, promised: Callable[[], int]) -> Iterator[bytes]:
-        sent = 0
-        with self._failing(span):
-            # Not `yield from`, which would close the body a second time.
-            for chunk in chunks:
-                sent += _size(chunk)
+    def _watch(
+        self, chunks: Iterable[bytes], span: Span, promised: Callable[[], int], steps: Steps
+    ) -> Generator[bytes, None, None]:
+        with self._sending(span, not _is_made(chunks), promised) as count:
+            with steps.step():
+                rest = iter(chunks)
+            while True:
+                with steps.step():
+                    chunk = next(rest, _END)
+                if chunk is _END:
+                    return
+                count(chunk)
                 yield chunk
-        self._check_length(span, sent, promised())
-
-    def _check_length(self, span: Span, sent: int, promised: int) -> None:
-        if sent < promised:
-            self._processor.fail(span, EOFError("the body is shorter than its Content-Length"))
 
     async def _watch_async(self, chunks: AsyncIterable[bytes], span: Span, promised: int) -> AsyncIterator[bytes]:
-        sent = 0
-        with self._failing(span):
-            async for chunk in chunks:
-                sent += _size(chunk)
+        steps, rest = Steps(span), aiter(chunks)
+        with self._sending(span, True, lambda: promised) as count:
+            while True:
+                with steps.step():
+                    chunk = await anext(rest, _END)
+                if chunk is _END:
+                    return
+                count(chunk)
                 yield chunk
-        self._check_length(span, sent, promised)
 
-    def _count_asgi(self, method: object, send: Any, spans: list[Span]) -> Any:
+    def _check_length(self, span: Span, sent: int, promised: int) -> None:
+        if error := _shortfall(sent, promised):
+            self._processor.fail(span, error)
+
+    def _count_asgi(self, method: object, send: Any, spans: list[Span], reply: _Reply) -> Any:
         """Not every server refuses a short body. A middleware may end one early because its client has left."""
         sent = promised = 0
 
@@ -131,7 +193,11 @@ class _Watcher:
                 sent += _size(message.get("body", b""))
                 if spans and not (message.get("more_body") or clients.has_left()):
                     self._check_length(spans[0], sent, promised)
-            return await send(message)
+            # If `send` raises, the client may have left.
+            reply.is_unfinished = False
+            result = await send(message)
+            reply.is_unfinished = kind == "http.response.start" or bool(message.get("more_body"))
+            return result
 
         return counting_send
 
@@ -142,9 +208,19 @@ class _Watcher:
         def start(status: str, response_headers: Any, *args: Any, **kwargs: Any) -> Any:
             nonlocal promised
             promised = _promised(method, status, response_headers if isinstance(response_headers, list) else ())
+            span = environ.get(span_key)
+            # Falcon encodes a response after its instrumentation has taken the status.
+            is_error = str(status).startswith("5")
+            if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not outcome.has_failed(span):
+                self._processor.fail(span, ResponseError(f"answered {str(status)[:3]}"))
             return start_response(status, response_headers, *args, **kwargs)
 
-        body = app(environ, start)
+        try:
+            body = app(environ, start)
+        except Exception as error:
+            if (span := environ.get(span_key)) is not None:
+                self._processor.fail(span, error)
+            raise
         span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
         is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
         is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
@@ -152,7 +228,8 @@ class _Watcher:
             self._check_length(span, sum(map(_size, body)), promised)
         if span is None or is_file or isinstance(body, Sized):
             return body
-        return _Body(self._watch(body, span, lambda: promised), getattr(body, "close", lambda: None))
+        steps = Steps(span)
+        return _Body(self._watch(body, span, lambda: promised, steps), getattr(body, "close", lambda: None), steps)
 
     def patch_asgi(self, asgi: ModuleType) -> None:
         """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
@@ -167,14 +244,18 @@ class _Watcher:
         async def call(middleware: object, scope: Mapping[str, Any], receive: object, send: object) -> Any:
             own: list[Span] = []
             spans.set(own)
+            reply = _Reply()
             if scope.get("type") == "http":
-                send = self._count_asgi(scope.get("method"), send, own)
+                send = self._count_asgi(scope.get("method"), send, own, reply)
             try:
-                return await stock_call(middleware, scope, clients.watch_asgi(receive), send)
+                result = await stock_call(middleware, scope, clients.watch_asgi(receive), send)
             except Exception as error:
                 for span in own:
                     self._processor.fail_late(span, error)
                 raise
+            if own and reply.is_unfinished and not clients.has_left():
+                self._processor.fail_late(own[0], EOFError("the application returned before the end of its body"))
+            return result
 
         kind.__call__, kind._get_otel_send = call, wrap
 
@@ -210,12 +291,22 @@ class _Watcher:
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY
+        activation_key, token_key = flask._ENVIRON_ACTIVATION_KEY, flask._ENVIRON_TOKEN
 
         def wrap(*args: Any, **kwargs: Any) -> _Wsgi:
             stock_app: _Wsgi = stock_wrap(*args, **kwargs)
 
             def app(environ: dict[str, Any], start_response: object) -> Any:
-                return self._watch_wsgi(stock_app, environ, start_response, span_key)
+                try:
+                    return self._watch_wsgi(stock_app, environ, start_response, span_key)
+                except Exception:
+                    # A teardown function that raises keeps the instrumentation's own from ending the span.
+                    span = environ.get(span_key)
+                    if span and span.is_recording() and (activation := environ.pop(activation_key, None)):
+                        activation.__exit__(None, None, None)
+                        if token := environ.pop(token_key, None):
+                            contexts.detach(token)
+                    raise
 
             return app
 
@@ -230,6 +321,44 @@ class _Watcher:
             return self._watch_wsgi(functools.partial(stock_call, app), environ, start_response, span_key)
 
         kind.__call__ = call
+
+    @contextlib.contextmanager
+    def _serving(self, earlier: Span | None) -> Iterator[None]:
+        """For code outside Django's middleware, where a server may refuse a header. `earlier` is another request."""
+        try:
+            yield
+        except Exception as error:
+            # An ASGI server raises an `OSError` if the client has left.
+            if (span := LAST_REQUEST.get()) and span is not earlier and not isinstance(error, OSError):
+                self._processor.fail(span, error)
+            raise
+
+    def patch_django_wsgi(self, module: ModuleType) -> None:
+        stock_call = module.WSGIHandler.__call__
+
+        @functools.wraps(stock_call)
+        def call(*args: Any, **kwargs: Any) -> Any:
+            with self._serving(LAST_REQUEST.get()):
+                return stock_call(*args, **kwargs)
+
+        module.WSGIHandler.__call__ = call
+
+    def patch_django_asgi(self, module: ModuleType) -> None:
+        kind = module.ASGIHandler
+        stock_handle, stock_send = kind.handle, kind.send_response
+        earlier = ContextVar[Span | None]("backtrail-earlier-request")
+
+        @functools.wraps(stock_handle)
+        async def handle(handler: object, scope: object, receive: object, send: object) -> Any:
+            earlier.set(LAST_REQUEST.get())
+            return await stock_handle(handler, scope, clients.watch_asgi(receive), send)
+
+        @functools.wraps(stock_send)
+        async def send_response(*args: Any, **kwargs: Any) -> Any:
+            with self._serving(earlier.get(None)):
+                return await stock_send(*args, **kwargs)
+
+        kind.handle, kind.send_response = handle, send_response
 
     def patch_django(self, module: ModuleType) -> None:
         kind = module._DjangoMiddleware
@@ -248,7 +377,10 @@ class _Watcher:
                 if getattr(response, "is_async", False):
                     response.streaming_content = self._watch_async(chunks, span, promised)
                 else:
-                    response.streaming_content = self._watch(chunks, span, lambda: promised)
+                    # Closing the body is a step too, in which its own spans may end.
+                    steps, closers = Steps(span), getattr(response, "_resource_closers", [])
+                    closers[:] = [steps.step()(close) for close in closers]
+                    response.streaming_content = self._watch(chunks, span, lambda: promised, steps)
             return stock_process(middleware, request, response)
 
         kind.process_response = process_response

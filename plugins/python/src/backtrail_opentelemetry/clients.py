@@ -27,6 +27,12 @@ def has_left() -> bool:
     return client is not None and client.has_left
 
 
+def is_waiting() -> bool:
+    """Likewise false if that is not known."""
+    client = _CURRENT.get()
+    return client is not None and not client.has_left
+
+
 def watch_asgi(receive: Any) -> Any:
     """Call it in the request's task, and give the application the `receive` that it returns."""
     _CURRENT.set(client := Client())

@@ -57,6 +57,15 @@ def ending_error(older: BaseException | None) -> BaseException | None:
     return error
 
 
+def is_abandoned(span: ReadableSpan) -> bool:
+    """For a request that ends in `CancelledError`. gRPC cancels a handler's own task when its client gives up."""
+    if has_grpc_code_ok(span):
+        with suppress(RuntimeError):
+            # Before Python 3.11, that cannot be told from awaiting some other task that was cancelled.
+            return bool(getattr(asyncio.current_task(), "cancelling", lambda: True)())
+    return False
+
+
 def interruption(span: ReadableSpan, error: BaseException | None) -> BaseException | None:
     """The error that is ending a request's span, where the stock instrumentation sets no status for it."""
     attributes = otlp.attributes_of(span)
@@ -70,7 +79,7 @@ def interruption(span: ReadableSpan, error: BaseException | None) -> BaseExcepti
     if (chosen := getattr(error, ABORT_CODE, None)) is not None:
         return error if chosen in _GRPC_SERVER_FAULTS else None
     # A failed call of the handler's own raises a subclass of `RpcError`.
-    has_client_left = type(error).__name__ == "RpcError" or isinstance(error, asyncio.CancelledError)
+    has_client_left = type(error).__name__ == "RpcError"
     return error if code in _GRPC_OK and not has_client_left else None
 
 
@@ -84,9 +93,15 @@ def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
     if not attributes.keys().isdisjoint(HTTP_STATUS_KEYS):
         return True
     if span.status.status_code is StatusCode.ERROR:
-        return _failed_to_connect(error)
+        return _failed_to_connect(error) if error is not None else _was_refused(span)
     # An SQL commenter makes a query a call.
     return not attributes.keys().isdisjoint(_DATABASE_KEYS)
+
+
+def _was_refused(span: ReadableSpan) -> bool:
+    """Tornado's instrumentation ends a span in a callback, where only an event tells of the exception."""
+    kinds = [(event.attributes or {}).get("exception.type") for event in span.events]
+    return kinds == ["ConnectionRefusedError"]
 
 
 def _failed_to_connect(error: BaseException | None) -> bool:

@@ -5,14 +5,14 @@ from collections.abc import Callable
 from typing import Any
 
 from opentelemetry.context import Context, set_value
-from opentelemetry.propagators.textmap import Setter, default_setter
+from opentelemetry.propagators.textmap import Getter, Setter, default_getter, default_setter
 from opentelemetry.sdk.trace import ReadableSpan, SpanProcessor, TracerProvider, sampling
 from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
-from opentelemetry.trace import SpanKind, get_current_span
+from opentelemetry.trace import SpanContext, SpanKind, TraceState, get_current_span
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import guard, link, otlp, servers, tasks, trail
+from . import guard, link, otlp, pools, servers, tasks, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -93,6 +93,19 @@ class _WithoutTracestate(Setter[Any]):
             self._setter.set(carrier, key, value)
 
 
+def _drop_forwarded(headers: dict[Any, Any]) -> None:
+    """urllib3 would send a forwarded `Traceparent` beside `traceparent`, and the callee would then accept neither."""
+    for name in list(headers):
+        if isinstance(name, str) and not name.islower() and name.lower() in ("traceparent", "tracestate"):
+            del headers[name]
+
+
+def _trail_alone(headers: list[str] | None) -> TraceState:
+    """The SDK drops a whole `tracestate` for one member that it does not accept, such as `1x=y`."""
+    members = (member.strip() for header in headers or () for member in str(header).split(","))
+    return TraceState.from_header([member for member in members if member.startswith(f"{trail.TRACESTATE_KEY}=")])
+
+
 def _patch_w3c_propagator(processor: Processor) -> None:
     """Patches the class, because applications also use instances of their own."""
     stock_inject, stock_extract = TraceContextTextMapPropagator.inject, TraceContextTextMapPropagator.extract
@@ -107,12 +120,21 @@ def _patch_w3c_propagator(processor: Processor) -> None:
         if tracestate is None:
             stock_inject(self, carrier, context, setter)
         else:
+            if setter is default_setter and type(carrier) is dict:
+                _drop_forwarded(carrier)
             stock_inject(self, carrier, context, _WithoutTracestate(setter))
             setter.set(carrier, "tracestate", tracestate)
 
-    def extract(self: TraceContextTextMapPropagator, *args: Any, **kwargs: Any) -> Context:
-        context = stock_extract(self, *args, **kwargs)
+    def extract(
+        self: TraceContextTextMapPropagator,
+        carrier: Any,
+        context: Context | None = None,
+        getter: Getter[Any] = default_getter,
+    ) -> Context:
+        context = stock_extract(self, carrier, context, getter)
         parent = get_current_span(context).get_span_context()
+        if parent.is_remote and not parent.trace_state and (state := _trail_alone(getter.get(carrier, "tracestate"))):
+            parent = SpanContext(parent.trace_id, parent.span_id, True, parent.trace_flags, state)
         return set_value(W3C_PARENT, parent, context) if parent.trace_state else context
 
     TraceContextTextMapPropagator.inject = inject  # type: ignore[method-assign]
@@ -133,6 +155,7 @@ def install(provider: TracerProvider) -> Processor:
     _mark_trace_ids(provider)
     _patch_w3c_propagator(processor)
     servers.install(processor)
+    pools.install()
     tasks.install(processor, provider.get_tracer("backtrail"))
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, [os.environ.get(CAPTURE_SETTING), *CAPTURED_HEADERS]))

@@ -68,6 +68,8 @@ class Place:
     call: tuple[int, str] | None = None
     #: What ended a request whose span has no status.
     interruption: BaseException | None = None
+    #: The agent has been told of a failure that the span does not show.
+    has_failed: bool = False
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         """A span context that is pickled or copied deeply has no place."""
@@ -175,7 +177,11 @@ class Processor(SpanProcessor):
             if place.role == "entry":
                 attributes[otlp.ATTRIBUTE] = _LOOSE_ENTRY
             return
-        if is_request and isinstance(error, asyncio.CancelledError) and clients.has_left():
+        if (
+            is_request
+            and isinstance(error, asyncio.CancelledError)
+            and (clients.has_left() or outcome.is_abandoned(span))
+        ):
             error = None
             if place.role == "entry" and not (self.streams.status_of(span) or outcome.has_failed(span)):
                 place.role = "cancelled"
@@ -191,6 +197,7 @@ class Processor(SpanProcessor):
     def on_end(self, span: ReadableSpan) -> None:
         if span.context and (place := place_of(span.context)) and place.visit:
             error, place.interruption = place.interruption, None
+            place.has_failed = error is not None and span.status.is_unset
             self._record(place.visit, place.role, span, span.context, error if span.status.is_unset else None)
 
     @guarded
@@ -205,19 +212,43 @@ class Processor(SpanProcessor):
     def fail_late(self, request: AnySpan, error: BaseException) -> None:
         """Fails a request whose span has ended, by one more span of the same name. No exporter gets that span."""
         place = place_of(request.get_span_context())
-        if not (isinstance(request, Span) and place and place.visit) or outcome.has_failed(request):
+        if not (isinstance(request, Span) and place and place.visit) or place.has_failed or outcome.has_failed(request):
             return
+        place.has_failed = True
         start_ns = request.end_time or request.start_time
-        self._add_child(request, place.role, request.name, (start_ns, time.time_ns()), {}, error)
+        if visit := self._enter(place.visit, request, start_ns):
+            self._record_child(visit, request, place.role, request.name, (start_ns, time.time_ns()), {}, error)
+
+    @guarded
+    def begin_body(self, request: AnySpan) -> Visit | None:
+        """Keeps a request whose span has ended in flight until `end_body`. Its later work joins the same visit."""
+        place = place_of(request.get_span_context())
+        if not (isinstance(request, Span) and place and place.visit) or request.is_recording():
+            return None
+        if visit := self._enter(place.visit, request, time.time_ns()):
+            place.visit = visit
+        return visit
+
+    @guarded
+    def end_body(self, request: AnySpan, visit: Visit, error: BaseException | None) -> None:
+        """Gives the whole request's time and outcome, by one more span of the same name. No exporter gets that span."""
+        place = place_of(request.get_span_context())
+        if isinstance(request, Span) and place and visit.process is self.process():
+            role = "span" if place.has_failed or outcome.has_failed(request) else place.role
+            place.has_failed |= error is not None
+            self._record_child(visit, request, role, request.name, (request.start_time, time.time_ns()), {}, error)
 
     @guarded
     def _rename(self, request: Span, name: str) -> None:
         """Tells the agent the name of a request that is still open, by one more span."""
         times = request.start_time, request.start_time
-        self._add_child(request, "span", name, times, {"backtrail.names_request": True}, None)
+        place = place_of(request.get_span_context())
+        if place and place.visit and (visit := self._enter(place.visit, request, request.start_time)):
+            self._record_child(visit, request, "span", name, times, {"backtrail.names_request": True}, None)
 
-    def _add_child(
+    def _record_child(
         self,
+        visit: Visit,
         request: Span,
         role: str,
         name: str,
@@ -225,24 +256,23 @@ class Processor(SpanProcessor):
         marks: dict[str, bool],
         error: BaseException | None,
     ) -> None:
-        parent = request.get_span_context()
-        place, pairs = place_of(parent), otlp.attributes_of(request).copy().items()
-        if place and place.visit and (visit := self._enter(place.visit, request, times_ns[0])):
-            own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
-            # Redaction finds a value in a name by the span's own attributes.
-            left_out = (otlp.ATTRIBUTE, *outcome.STATUS_KEYS)
-            attributes = {key: value for key, value in pairs if key not in left_out}
-            span = ReadableSpan(
-                name,
-                own,
-                parent,
-                request.resource,
-                BoundedAttributes(attributes=attributes | marks),
-                start_time=times_ns[0],
-                end_time=times_ns[1],
-                instrumentation_scope=request.instrumentation_scope,
-            )
-            self._record(visit, role, span, own, error)
+        """Leaves `visit`, which must have been entered."""
+        parent, pairs = request.get_span_context(), otlp.attributes_of(request).copy().items()
+        own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
+        # Redaction finds a value in a name by the span's own attributes.
+        left_out = (otlp.ATTRIBUTE, *outcome.STATUS_KEYS)
+        attributes = {key: value for key, value in pairs if key not in left_out}
+        span = ReadableSpan(
+            name,
+            own,
+            parent,
+            request.resource,
+            BoundedAttributes(attributes=attributes | marks),
+            start_time=times_ns[0],
+            end_time=times_ns[1],
+            instrumentation_scope=request.instrumentation_scope,
+        )
+        self._record(visit, role, span, own, error)
 
     @guarded
     def _record_unended(self) -> None:

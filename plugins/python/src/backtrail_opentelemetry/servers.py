@@ -78,7 +78,8 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
         except BaseException as error:
             span, activation, token = (request.META.pop(key, None) for key in keys)
             place = place_of(span.get_span_context()) if span else None
-            if place and place.visit and place.role == "entry" and isinstance(error, asyncio.CancelledError):
+            has_left = isinstance(error, asyncio.CancelledError) and not clients.is_waiting()
+            if place and place.visit and place.role == "entry" and has_left:
                 place.role = "cancelled"
             if activation:
                 activation.__exit__(type(error), error, error.__traceback__)

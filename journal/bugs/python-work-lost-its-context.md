@@ -1,0 +1,15 @@
+# Python work left its request's trace
+
+**Found by** a tester of the clients.
+
+**How it showed.** Traces were `complete` without a callee that was called from `gevent.spawn`, from a `ThreadPool`, or by urllib3 with forwarded headers. A `ProcessPoolExecutor` put a request's spans in an earlier one's trace.
+
+**Cause.** No stock instrumentation passes the context to those. A forked worker keeps the one in which it was forked. urllib3 sent both `Traceparent` and `traceparent`, and the callee accepted neither.
+
+**Fix.** `pools.py` passes OpenTelemetry's context, and no other variable. A worker process gets the submitting span's IDs. `inject` takes other spellings of its headers out of a dictionary.
+
+**Tests.** `test_a_pools_work_is_in_the_trace_of_the_request_that_gave_it`, `test_a_greenlet_gets_its_requests_span_and_none_of_the_applications_variables`, `test_a_call_carries_no_second_traceparent`.
+
+**Cost.** Work in a process that its request did not fork has no trail. In the tester's script that trace had all its spans and was `partial`. Counting each submission as a call would instead leave a gap for every job that makes no span.
+
+**Still open.** An application's own queue passes no context, and nothing shows whose work a thread is doing: `test_known_issue_work_that_a_queue_hands_to_an_older_thread_is_in_its_requests_trace`.

@@ -1,0 +1,77 @@
+"""Work that a request hands to a greenlet or to a pool, where no stock instrumentation passes its context on."""
+
+import contextvars
+import functools
+from collections.abc import Callable
+from types import ModuleType
+from typing import Any
+
+from opentelemetry import context as contexts
+from opentelemetry.context import Context
+from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags, get_current_span, set_span_in_context
+
+from .patches import on_import
+
+_Work = Callable[..., Any]
+_POOL_METHODS = ("apply_async", "_map_async", "imap", "imap_unordered")
+
+
+def install() -> None:
+    on_import("gevent", lambda gevent: gevent.Greenlet.add_spawn_callback(_inherit))
+    on_import("multiprocessing.pool", _patch_pools)
+    on_import("concurrent.futures.process", lambda module: _patch(module.ProcessPoolExecutor, "submit", _for_process))
+
+
+def _inherit(greenlet: Any) -> None:
+    """A greenlet starts with no context variables. It gets OpenTelemetry's, and none of the application's."""
+    if greenlet.gr_context is None and get_current_span().get_span_context().is_valid:
+        variables = contextvars.Context()
+        variables.run(contexts.attach, contexts.get_current())
+        greenlet.gr_context = variables
+
+
+def _patch_pools(module: ModuleType) -> None:
+    for name in _POOL_METHODS:
+        # The subclass goes first, while it still inherits the stock method.
+        _patch(module.ThreadPool, name, _for_thread)
+        _patch(module.Pool, name, _for_process)
+
+
+def _patch(kind: type, name: str, bind: Callable[[_Work], _Work]) -> None:
+    stock = getattr(kind, name)
+
+    @functools.wraps(stock)
+    def submit(pool: object, /, *args: Any, **kwargs: Any) -> Any:
+        if args and callable(args[0]):
+            args = (bind(args[0]), *args[1:])
+        elif not args and callable(kwargs.get("func")):
+            kwargs["func"] = bind(kwargs["func"])
+        return stock(pool, *args, **kwargs)
+
+    setattr(kind, name, submit)
+
+
+def _for_thread(work: _Work) -> _Work:
+    return functools.partial(_run_in, contexts.get_current(), work)
+
+
+def _for_process(work: _Work) -> _Work:
+    own = get_current_span().get_span_context()
+    return functools.partial(_run_under, (own.trace_id, own.span_id, int(own.trace_flags)), work)
+
+
+def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
+    token = contexts.attach(context)
+    try:
+        return work(*args, **kwargs)
+    finally:
+        contexts.detach(token)
+
+
+def _run_under(ids: tuple[int, int, int], work: _Work, /, *args: Any, **kwargs: Any) -> Any:
+    """A worker keeps the context of the request in which it was forked, which is right for that request alone."""
+    trace_id, span_id, flags = ids
+    if get_current_span().get_span_context().trace_id == trace_id:
+        return work(*args, **kwargs)
+    parent = NonRecordingSpan(SpanContext(trace_id, span_id, is_remote=True, trace_flags=TraceFlags(flags)))
+    return _run_in(set_span_in_context(parent, Context()), work, *args, **kwargs)

@@ -1,0 +1,80 @@
+"""A request's context on its way to a greenlet, a pool or another service."""
+
+import contextvars
+import multiprocessing.pool
+import queue
+import threading
+from concurrent.futures import ProcessPoolExecutor
+
+import gevent
+import pytest
+from conftest import INBOUND, KnownIssue, outlines
+from opentelemetry import propagate
+from opentelemetry.trace import SpanKind, StatusCode, get_current_span
+
+
+def current_trace(*_):
+    return get_current_span().get_span_context().trace_id
+
+
+@pytest.mark.parametrize(
+    ("make", "run"),
+    [
+        (multiprocessing.pool.ThreadPool, lambda pool: pool.map(current_trace, [1])[0]),
+        (multiprocessing.pool.ThreadPool, lambda pool: pool.apply_async(func=current_trace).get()),
+        (multiprocessing.pool.Pool, lambda pool: next(pool.imap(current_trace, [1]))),
+        (multiprocessing.pool.Pool, lambda pool: pool.starmap(current_trace, [(1, 2)])[0]),
+        (ProcessPoolExecutor, lambda pool: pool.submit(current_trace).result()),
+    ],
+)
+def test_a_pools_work_is_in_the_trace_of_the_request_that_gave_it(sdk, make, run):
+    with make(1) as pool:
+        for _ in range(2):
+            with sdk.tracer.start_as_current_span("request"):
+                assert run(pool) == current_trace()
+        assert run(pool) == 0
+
+
+def test_a_pool_passes_on_arguments_and_exceptions():
+    with ProcessPoolExecutor(1) as pool:
+        assert pool.submit(dict, func=len, work=1).result() == {"func": len, "work": 1}
+        assert isinstance(pool.submit(int, "x").exception(), ValueError)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="nothing ties such work to its request")
+def test_known_issue_work_that_a_queue_hands_to_an_older_thread_is_in_its_requests_trace(sdk):
+    jobs, results = queue.Queue(), queue.Queue()
+    threading.Thread(target=lambda: results.put(jobs.get()())).start()
+    with sdk.tracer.start_as_current_span("request"):
+        jobs.put(current_trace)
+        if results.get() != current_trace():
+            raise KnownIssue
+
+
+def test_a_greenlet_gets_its_requests_span_and_none_of_the_applications_variables(sdk):
+    own = contextvars.ContextVar("own", default=None)
+    own.set("the request's")
+    with sdk.tracer.start_as_current_span("request") as span:
+        assert gevent.spawn(lambda: (get_current_span(), own.get())).get() == (span, None)
+
+
+def test_a_call_carries_no_second_traceparent(sdk):
+    headers = {"Accept": "*/*"} | {name.title(): value for name, value in INBOUND.items()}
+    with sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT):
+        propagate.inject(headers)
+    assert list(headers) == ["Accept", "traceparent", "tracestate"]
+
+
+def test_a_trail_is_read_beside_a_member_that_the_sdk_refuses(sdk):
+    headers = INBOUND | {"tracestate": f"a@b@c=1, {INBOUND['tracestate']}"}
+    sdk.tracer.start_span("GET", propagate.extract(headers), SpanKind.SERVER).end()
+    assert outlines(sdk) == [["note", "begin inner"], ["top", "end 1"]]
+
+
+@pytest.mark.parametrize(("error", "replies"), [(ConnectionRefusedError(), ["reply indirect"]), (TimeoutError(), [])])
+def test_a_refused_call_whose_span_ends_in_a_callback_has_a_reply(sdk, error, replies):
+    with sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT) as span:
+        propagate.inject({})
+        span.record_exception(error)
+        span.set_status(StatusCode.ERROR)
+    assert outlines(sdk)[-1][1:-1] == replies
