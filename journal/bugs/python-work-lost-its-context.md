@@ -10,6 +10,9 @@
 
 **Tests.** `test_a_pools_work_is_in_the_trace_of_the_request_that_gave_it`, `test_a_greenlet_gets_its_requests_span_and_none_of_the_applications_variables`, `test_a_call_carries_no_second_traceparent`.
 
-**Cost.** Work in a process that its request did not fork has no trail. In the tester's script that trace had all its spans and was `partial`. Counting each submission as a call would instead leave a gap for every job that makes no span.
+**Wrong guess.** That the span's IDs were enough for a worker process. Its work was then an entry with no trail, and the trace had needless gaps. It gets the visit too, as a forked child does:
+`test_work_in_an_older_process_is_a_visit_under_its_requests`.
+
+**Cost.** Each job for a process carries its visit's beginning, with the resource. A worker must be able to import the plug-in.
 
 **Still open.** An application's own queue passes no context, and nothing shows whose work a thread is doing: `test_known_issue_work_that_a_queue_hands_to_an_older_thread_is_in_its_requests_trace`.

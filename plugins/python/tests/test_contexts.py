@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import gevent
 import pytest
-from conftest import INBOUND, KnownIssue, outlines
+from conftest import INBOUND, KnownIssue, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.trace import SpanKind, StatusCode, get_current_span
 
@@ -33,6 +33,19 @@ def test_a_pools_work_is_in_the_trace_of_the_request_that_gave_it(sdk, make, run
             with sdk.tracer.start_as_current_span("request"):
                 assert run(pool) == current_trace()
         assert run(pool) == 0
+
+
+def call():
+    propagate.inject({})
+
+
+def test_work_in_an_older_process_is_a_visit_under_its_requests(sdk):
+    with ProcessPoolExecutor(1) as pool:
+        pool.submit(call).result()
+        with sdk.tracer.start_as_current_span("request"):
+            pool.submit(call).result()
+    begins = {words[5]: words for words in map(str.split, stamps(sdk)) if words[4] == "begin"}
+    assert begins["inner"][7] == begins["entry"][1]
 
 
 def test_a_pool_passes_on_arguments_and_exceptions():

@@ -11,6 +11,8 @@ from opentelemetry.context import Context
 from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags, get_current_span, set_span_in_context
 
 from .patches import on_import
+from .processor import Place, place_of, set_place
+from .visit import Begin, Visit
 
 _Work = Callable[..., Any]
 _POOL_METHODS = ("apply_async", "_map_async", "imap", "imap_unordered")
@@ -57,7 +59,9 @@ def _for_thread(work: _Work) -> _Work:
 
 def _for_process(work: _Work) -> _Work:
     own = get_current_span().get_span_context()
-    return functools.partial(_run_under, (own.trace_id, own.span_id, int(own.trace_flags)), work)
+    place = place_of(own)
+    visit = (place.visit.id, place.visit.begin) if place and place.visit else None
+    return functools.partial(_run_under, (own.trace_id, own.span_id, int(own.trace_flags)), visit, work)
 
 
 def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
@@ -68,10 +72,14 @@ def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
         contexts.detach(token)
 
 
-def _run_under(ids: tuple[int, int, int], work: _Work, /, *args: Any, **kwargs: Any) -> Any:
+def _run_under(
+    ids: tuple[int, int, int], visit: tuple[int, Begin] | None, work: _Work, /, *args: Any, **kwargs: Any
+) -> Any:
     """A worker keeps the context of the request in which it was forked, which is right for that request alone."""
     trace_id, span_id, flags = ids
     if get_current_span().get_span_context().trace_id == trace_id:
         return work(*args, **kwargs)
-    parent = NonRecordingSpan(SpanContext(trace_id, span_id, is_remote=True, trace_flags=TraceFlags(flags)))
-    return _run_in(set_span_in_context(parent, Context()), work, *args, **kwargs)
+    parent = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
+    if visit:
+        set_place(parent, Place(Visit.elsewhere(*visit), "span", None, None))
+    return _run_in(set_span_in_context(NonRecordingSpan(parent), Context()), work, *args, **kwargs)

@@ -81,6 +81,10 @@ def place_of(context: SpanContext | None) -> Place | None:
     return getattr(context, _PLACE, None)
 
 
+def set_place(context: SpanContext, place: Place) -> None:
+    vars(context)[_PLACE] = place
+
+
 class Processor(SpanProcessor):
     def __init__(self, address: str, source: str, streams: Streams, on_agent: Callable[[], None]) -> None:
         def is_counting() -> bool:
@@ -150,7 +154,7 @@ class Processor(SpanProcessor):
             role = "entry" if consumes else "span" if visit is above.visit else "top"
             if visit and parent and not consumes:
                 visit.process.unended.add(span, parent.span_id, (visit, role))
-        vars(own)[_PLACE] = Place(visit, role, request, sys.exc_info()[1])
+        set_place(own, Place(visit, role, request, sys.exc_info()[1]))
 
     @guarded
     def _on_ending(self, span: Span) -> None:

@@ -3,7 +3,7 @@
 import itertools
 import os
 import time
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from . import otlp, trail
 from .link import Link
@@ -61,6 +61,13 @@ class Visit:
         role, operation = "entry" if begin.entry else "inner", str(begin.operation)[:255].replace("\n", " ")
         self._pending = f"begin {role} {start} {begin.parent_id:x} {begin.down.text} {operation}\n"
         self._note()
+
+    @classmethod
+    def elsewhere(cls, visit_id: int, begin: Begin) -> "Visit":
+        """Stands for another process's visit. It cannot be entered, so work under it is a visit of its own."""
+        visit = cls.__new__(cls)
+        visit.id, visit.begin, visit.process, visit.served = visit_id, begin, cast(Process, None), []
+        return visit
 
     def enter(self) -> bool:
         """Keeps the visit open until a matching `call` or `end_span`, unless it has ended."""
