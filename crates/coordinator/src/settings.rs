@@ -18,8 +18,8 @@ pub struct Settings {
     pub memory: u64,
     /// Traces being collected or waiting their turn; about 3 kB each, apart from their spans.
     pub max_traces: usize,
-    /// How long to wait for a missing parent, or for the callee of a reply with no trail, in case a stock SDK that
-    /// has never exported holds its span.
+    /// How long each trace waits, in case a stock SDK that has never exported holds a span of it. Less than the default is
+    /// the operator's word that every stock SDK exports sooner, and zero that there is none.
     pub export_delay: Duration,
     pub routes: Vec<Route>,
     /// Seals a trace whose recorded calls all got direct replies without a roll call. That saves 5 bytes to every host for

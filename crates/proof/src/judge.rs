@@ -49,11 +49,6 @@ pub struct Verdict {
     pub search: Option<Search>,
     /// The losses that can explain what a named host lacks. The search may reach further back.
     pub since: Option<Since>,
-    /// The highest layer of a call that got a reply with no trail, and whose replier is not here. That may be an outside API, or
-    /// a stock SDK that its host will not know of until its first export.
-    pub plain_reply_layer: Option<u32>,
-    /// The host and layer of each visit whose missing parent has no mark, and so may likewise be from such an SDK.
-    pub called_by_strangers: Vec<(HostId, u32)>,
 }
 
 impl Case<'_> {
@@ -174,16 +169,7 @@ impl Case<'_> {
         open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
         open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
         open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        let is_plain = |edge: &Edge<'_>| edge.call.reply.is_some_and(|reply| !reply.has_trail);
-        let lacks_replier = |edge: &&Edge<'_>| is_plain(edge) && (!edge.is_matched || edge.has_trailed_receiver);
-        let plain_reply_layer = shape.edges.iter().filter(lacks_replier).map(|edge| edge.call.layer).max();
-        Verdict {
-            open,
-            search: Some(search),
-            since: Some(since),
-            plain_reply_layer,
-            called_by_strangers: shape.called_by_strangers(),
-        }
+        Verdict { open, search: Some(search), since: Some(since) }
     }
 
     fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>, new_hosts: &[HostId]) -> Search {

@@ -27,7 +27,7 @@ pub enum Obligation {
     Evicted(HostId),
     /// Show that this host's stock SDK sent all its spans. No witness can.
     Counts(HostId),
-    /// Wait until a stock SDK that took or made a call, and that its host does not know of, would have exported.
+    /// Wait until a stock SDK that its host does not know of would have exported.
     FirstExport,
     /// Ask every host for more, now that the latest fact is known.
     RollCall,

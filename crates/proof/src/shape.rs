@@ -20,8 +20,6 @@ pub(crate) struct Edge<'a> {
     pub sent: &'a Sent,
     /// Some visit or span came from this call.
     pub is_matched: bool,
-    /// One of those had a trail. It would have put one in its reply, so a reply with none is another's.
-    pub has_trailed_receiver: bool,
     /// The host that replied has no visit from this call.
     pub missing_replier: Option<Crumb>,
     /// It is not matched, but the receiver that another call of its span was given may be its own.
@@ -57,18 +55,8 @@ impl<'a> Shape<'a> {
             let missing_replier = call.reply.and_then(|reply| reply.replier);
             let sent = call.sent.as_ref()?;
             let id = CallId { span: sent.span, number: call.number };
-            let (is_matched, has_trailed_receiver, is_ambiguous, is_guessed, is_closed) = Default::default();
-            Some(Edge {
-                id,
-                call,
-                sent,
-                is_matched,
-                has_trailed_receiver,
-                is_ambiguous,
-                is_guessed,
-                missing_replier,
-                is_closed,
-            })
+            let (is_matched, is_ambiguous, is_guessed, is_closed) = Default::default();
+            Some(Edge { id, call, sent, is_matched, is_ambiguous, is_guessed, missing_replier, is_closed })
         };
         let mut edges: SmallVec<_> = facts.calls.iter().inspect(step).filter_map(edge).collect();
         edges.sort_unstable_by_key(Edge::id);
@@ -102,24 +90,6 @@ impl<'a> Shape<'a> {
     /// Whether a message has come from a sender that is not here. It may have waited in its queue for any time.
     pub(crate) fn lacks_a_sender(&self) -> bool {
         self.consumed_parents().any(|parent| self.outside_parents.binary_search(&parent).is_ok())
-    }
-
-    /// The host and layer of each visit whose parent is missing, and may be a stock SDK's span.
-    pub(crate) fn called_by_strangers(&self) -> Vec<(HostId, u32)> {
-        if self.outside_parents.is_empty() && self.missing_hops.is_empty() {
-            return Vec::new();
-        }
-        let missing: HashSet<u64> = self.outside_parents.iter().chain(&self.missing_hops).copied().collect();
-        let is_stranger = |span| !is_marked(span) && missing.contains(&span);
-        // A stock SDK passes a trail on unchanged, so it is never the span that a trail names.
-        let has_stranger = |Begin { parent_span, call, is_receipt, .. }| {
-            !is_receipt && is_stranger(parent_span) && call.is_none_or(|call| call.span != parent_span)
-        };
-        self.visits
-            .iter()
-            .filter(|visit| visit.begin.is_some_and(has_stranger))
-            .map(|visit| (visit.id.host, visit.layer))
-            .collect()
     }
 
     /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.
@@ -204,7 +174,7 @@ impl<'a> Shape<'a> {
             let is_replier = edge.missing_replier.is_some_and(|replier| replier.host == visit.host);
             let is_direct = edge.call.reply.is_some_and(|reply| reply.is_direct);
             edge.is_closed = !edge.is_matched && is_adjacent && is_replier && is_direct && !edge.sent.is_message;
-            (edge.is_matched, edge.has_trailed_receiver) = (true, true);
+            edge.is_matched = true;
             edge.missing_replier.take_if(|_| is_replier);
             self.missing_hops.extend((!is_adjacent).then_some(begin.parent_span));
         }

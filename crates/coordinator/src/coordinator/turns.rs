@@ -60,7 +60,7 @@ impl Coordinator {
                     Effect::Watch(trace) => rounds.watch(trace, settings.cluster_key.fingerprint(trace), *now),
                     Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
                     Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
-                    Effect::AwaitExport(trace) => self.absences.await_export(trace, *now),
+                    Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
                     Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
                     Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
                     Effect::Refusal(refusal) => self.report.add_refusal(refusal),

@@ -50,9 +50,9 @@ pub(crate) struct Absences {
     /// With the time from which each may be made, in order.
     timed: VecDeque<(Time, TraceId, Revisit)>,
     len: usize,
-    /// The traces that were sealed before a first export was due, and when, in order. Their gap is true, so they come
-    /// last and are not counted in `len`.
-    unwaited: VecDeque<(Time, TraceId)>,
+    /// The traces that were sealed before a first export was due, by when they are to be judged again. Their gap is true, so
+    /// they come last and are not counted in `len`.
+    unwaited: BTreeSet<(Time, TraceId)>,
     /// By host and epoch tag, the latest traces that were sealed with a visit running in that pool.
     running: BTreeMap<(HostId, u32), VecDeque<TraceId>>,
 }
@@ -91,14 +91,14 @@ impl Absences {
         self.due.extend(traces);
     }
 
-    pub(crate) fn await_export(&mut self, trace: TraceId, now: Time) {
-        self.unwaited.push_back((now, trace));
+    pub(crate) fn await_export(&mut self, trace: TraceId, until: Time) {
+        self.unwaited.insert((until, trace));
     }
 
     /// Takes up to `most` traces whose first export is now past due.
     pub(crate) fn take_exported(&mut self, now: Time, most: usize) -> impl Iterator<Item = TraceId> {
-        while self.unwaited.pop_front_if(|(at, _)| now - *at > EXPORTS_AWAITED_FOR).is_some() {}
-        let due = std::iter::from_fn(move || self.unwaited.pop_front_if(|(at, _)| now - *at >= DEADLINE));
+        self.unwaited = self.unwaited.split_off(&(now + DEADLINE - EXPORTS_AWAITED_FOR, TraceId::default()));
+        let due = self.unwaited.extract_if(..(now, TraceId::default()), |_| true);
         due.take(most).map(|(_, trace)| trace)
     }
 
@@ -117,8 +117,7 @@ impl Absences {
                 false => unwaited.remove(trace),
             };
         }
-        self.unwaited.extend(unwaited.into_iter().map(|(trace, as_of)| (as_of, trace)));
-        self.unwaited.make_contiguous().sort();
+        self.unwaited.extend(unwaited.into_iter().map(|(trace, as_of)| (as_of + DEADLINE, trace)));
         self.len += traces.len();
         self.due.extend(traces);
     }

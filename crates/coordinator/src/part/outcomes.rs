@@ -112,8 +112,8 @@ impl Turn<'_> {
         collection.sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
         collection.sealed.absent.drain(..).for_each(|hosts| self.shared.defer(Effect::Absent(hosts, trace)));
         collection.sealed.running.drain(..).for_each(|pool| self.shared.defer(Effect::Running(pool, trace)));
-        if collection.sealed.awaits_export {
-            self.shared.defer(Effect::AwaitExport(trace));
+        if let Some(until) = collection.sealed.awaits_export_until {
+            self.shared.defer(Effect::AwaitExport(trace, until));
         }
         if collection.is_over_limit && collection.base.is_some() {
             return self.finish(ticket, |_, _| Outcome::Closed);

@@ -50,8 +50,9 @@ pub struct Config {
     /// Traces to collect or keep waiting at once, at about 3 kB each. Past this they are refused, slow ones first.
     #[arg(long, env = "BACKTRAIL_MAX_TRACES", default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(1..=4_000_000))]
     pub max_traces: u32,
-    /// How long to wait for a missing parent, or for the callee of a reply with no trail, in case a stock
-    /// OpenTelemetry SDK that has never exported holds its span.
+    /// How long each trace waits, in case a stock OpenTelemetry SDK that has never exported holds a span of it. A shorter
+    /// time declares that every such SDK exports sooner, and 0s that you run none. If that is wrong, a partial trace
+    /// can look complete.
     #[arg(long, env = "BACKTRAIL_EXPORT_DELAY", default_value = "6s", value_parser = parse::duration)]
     pub export_delay: Duration,
     /// Declares that a service with a stock SDK is reached only by calls that name it or dial ADDRESS, so that traces

@@ -8,6 +8,7 @@ use backtrail_wire::facts;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{AwaitedHosts, StoreRequest};
 
+use super::exports::BeforeExport;
 use super::grants::FIRST_ALLOWANCE;
 use super::pace::Pace;
 use super::seal::Sealed;
@@ -68,8 +69,9 @@ pub(crate) struct Collection {
     pub(super) has_uncounted_spans: bool,
     /// No earlier than the newest record was written, and its host.
     pub(super) last_records: Option<(Time, HostIndex)>,
-    /// Likewise for the newest reply with no trail.
-    pub(super) plain_reply_at: Option<Time>,
+    /// From when a first export is waited for: the newest record that no stock SDK exported. An export has had its own delay,
+    /// and leaves the trace `unverified` in any case.
+    pub(super) ended_by: Option<Time>,
     pub(super) digest: Merger,
     pub spool: Spool,
     /// Its rank when it first gave the store a chunk or a seal.
@@ -91,8 +93,9 @@ pub(crate) struct Collection {
     pub next_revisit: Option<Revisit>,
     /// The search must be extended past this time, even if no record is that new.
     pub(super) search_until: Time,
-    /// There was no room to wait for a new stock SDK, so the trace takes a gap instead.
+    /// There was no room or no time to wait for a new stock SDK, so the trace takes a gap instead.
     pub(super) skips_export_wait: bool,
+    pub(super) before_export: Option<BeforeExport>,
     /// The hosts that have evicted work which no revision has.
     pub(super) lost_late_work: Vec<HostIndex>,
     pub is_over_limit: bool,
@@ -145,7 +148,7 @@ impl Collection {
             changed_at: place.since,
             has_uncounted_spans: false,
             last_records: None,
-            plain_reply_at: None,
+            ended_by: None,
             digest: Merger::default(),
             spool: Spool::default(),
             written_as: None,
@@ -159,6 +162,7 @@ impl Collection {
             next_revisit: None,
             search_until: LONG_AGO,
             skips_export_wait: false,
+            before_export: None,
             lost_late_work: Vec::new(),
             is_over_limit: false,
             has_lost_pin: false,
@@ -425,11 +429,10 @@ impl Collection {
         stream.count_piece(&piece, epoch_tag);
         stream.began_by = piece.began_at_ms.map(|at_ms| host.clock.latest(at_ms, *now)).or(stream.began_by);
         let written_by = piece.newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
-        stream.newest_at = stream.newest_at.max((piece.record_bytes > 0).then_some(written_by));
-        let is_stored = stream.is_stored;
-        if self.facts.calls[first_call..].iter().any(|call| call.reply.is_some_and(|reply| !reply.has_trail)) {
-            self.plain_reply_at = self.plain_reply_at.max(Some(written_by));
+        if piece.record_bytes > 0 {
+            self.ended_by = self.ended_by.max(Some(if piece.longest_loose_ms > 0 { LONG_AGO } else { written_by }));
         }
+        let is_stored = stream.is_stored;
         self.asks_open = self.asks_open + stream.asks_open() - before;
         self.is_known_stored |= piece.is_stored;
         if let Some(began_at_ms) = piece.began_at_ms {

@@ -20,7 +20,7 @@ use super::skeleton::Base;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::admission::RENEW_HOLDS_EVERY;
-use crate::fleet::{Entrant, Host, Round, Rounds};
+use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
     DEADLINE, DELIVERY, HORIZON, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL, Time, WALK_LIMIT,
@@ -151,7 +151,7 @@ impl Collection {
             return self.collect(shared);
         }
         if self.changed_at < exported_at && exported_at <= now {
-            self.search_until = exported_at;
+            self.end_export_wait(exported_at, common);
             return self.collect(shared);
         }
         // Whoever triggers a stored trace by hand wants it looked for again.
@@ -216,6 +216,9 @@ impl Collection {
         // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
         if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(|tally| self.stall_ends(tally, common)) {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
+        }
+        if tally.is_some_and(|tally| self.give_up_export_wait(tally, common)) {
+            return self.collect(shared);
         }
         self.seal(Some((verdict, tally)), shared)
     }
@@ -360,12 +363,11 @@ impl Collection {
         };
         let mut tally = settled(self.round).or(settled(self.round_before)).and_then(|round| round.tally.as_deref());
         // The last roll call has no time to wait out a stall. The one before serves, if nothing has been recorded since.
-        let has_just_stalled =
-            |id, asked_at| common.fleet.get(id).is_some_and(|host| host.has_just_stalled(asked_at, common.now));
         if let Some((last, before)) = tally.zip(settled(self.round_before).and_then(|round| round.tally.as_deref()))
             && (self.closing.is_some() && self.base.is_none() && before.asked_at() >= self.changed_at)
-            && last.awaited().any(|id| !before.awaits(id))
-            && last.awaited().all(|id| before.awaits(id) || has_just_stalled(id, last.asked_at()))
+            && is_held_up_only_by(last, before, &common.fleet, |host| {
+                host.has_just_stalled(last.asked_at(), common.now)
+            })
         {
             tally = Some(before);
         }
@@ -534,6 +536,17 @@ fn round_answered_by(round: &Round, deadline: Time, common: &Common) -> Time {
     // Before then most of the fleet may be awaited.
     let late = round.tally.iter().filter(|_| common.now >= usual).flat_map(|tally| tally.awaited());
     late.filter_map(|id| common.fleet.get(id)).map(|host| host.link_changed_at() + SILENCE / 2).fold(usual, Time::max)
+}
+
+/// Whether the last roll call lacks answers that the one before has, and only from such hosts.
+pub(super) fn is_held_up_only_by(
+    last: &RollCall,
+    before: &RollCall,
+    fleet: &Fleet,
+    is_such: impl Fn(&Host) -> bool,
+) -> bool {
+    last.awaited().any(|id| !before.awaits(id))
+        && last.awaited().all(|id| before.awaits(id) || fleet.get(id).is_some_and(&is_such))
 }
 
 /// A visit that has not ended: the entry, if that is one.

@@ -1,54 +1,94 @@
 //! The wait for a stock SDK that has never exported, which its host therefore knows nothing of.
 //!
-//! Such an SDK may have sent a reply with no trail, or have made a missing parent span that has no mark. Only a roll call
-//! after its first export can rule it out. A seal that cannot wait for that says so, and a later revision settles it.
+//! Any visit may have called such an SDK and left no sign of it: a proxy may mirror or retry a call, and a topic may have a
+//! second consumer. Only a roll call after its first export can rule it out, so every trace waits for that. A seal that
+//! cannot wait says so, and a later revision settles it. See journal/bugs/new-stock-sdk-that-nothing-points-to.md.
 
-use backtrail_model::{Gap, GapReason};
-use backtrail_proof::{FRESH, Obligation, Verdict};
+use backtrail_model::GapReason;
+use backtrail_proof::{Obligation, RollCall, Verdict};
 
 use super::collection::Collection;
+use super::decide::is_held_up_only_by;
 use super::{Common, Shared};
+use crate::fleet::Host;
 use crate::ids::PARTS;
-use crate::time::{LONG_AGO, Time, millis};
+use crate::time::{DEADLINE, LONG_AGO, Time, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
 /// Traces wait only while less than one in this many parts of the memory, and of the room for traces, is in use.
 const WAITING_SHARE: usize = 4;
 
-/// One sixth of the export delay is slack: the default allows 6 s for SDKs that hold a span for 5.
-fn least_delay(common: &Common) -> Time {
-    common.settings.export_delay.as_micros() as Time * 5 / 6
+/// When a new stock SDK has exported its spans of a request.
+#[derive(Clone, Copy)]
+struct FirstExport {
+    /// No earlier roll call rules the SDK out.
+    due_at: Time,
+    /// A seal that has the time waits until then.
+    overdue_at: Time,
+}
+
+/// The trace as it was when its wait ended.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BeforeExport {
+    /// A roll call that covered all of it but a first export.
+    round: Option<u64>,
+    weight: u64,
+    changed_at: Time,
 }
 
 impl Collection {
-    /// By when such an SDK had ended a span of the request, unless a stored revision has ruled one out.
-    fn stock_span_ended_by(&self, verdict: &Verdict, common: &Common) -> Option<Time> {
-        let gaps = self.stored_gaps();
-        let was_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        let is_unsettled = was_partial || gaps.iter().any(Gap::awaits_export);
+    /// `None` where a stored revision has ruled such an SDK out, or the operator has.
+    ///
+    /// The default delay of 6 s is for SDKs that hold a span for 5. An export is due 5 s after the request's last record, and
+    /// 5.4 s after the trigger: a span on a host that nothing points to can outlast every record.
+    fn first_export(&self, verdict: &Verdict, common: &Common) -> Option<FirstExport> {
+        let delay = common.settings.export_delay.as_micros() as Time;
+        verdict.search.as_ref().filter(|_| delay > 0)?;
+        let is_unsettled =
+            self.stored_gaps().iter().any(|gap| gap.reason != GapReason::Unverified || gap.awaits_export());
         let stored_at = self.base.as_ref().filter(|_| is_unsettled).map(|base| base.changed_at);
-        let replied_at = verdict.plain_reply_layer.and_then(|layer| match layer {
-            FRESH => self.plain_reply_at.max(stored_at),
-            _ => stored_at,
-        });
-        // A caller's span ends just after the visit that it called.
-        let returned_at = |&(id, layer)| {
-            let stream = common.fleet.find(id).and_then(|index| self.walk.get(index));
-            let may_be_new = was_partial || layer == FRESH;
-            stream.filter(|_| may_be_new).and_then(|stream| stream.newest_at).max(stored_at)
-        };
-        let ended_by = verdict.called_by_strangers.iter().map(returned_at).fold(replied_at, Option::max);
-        ended_by.filter(|_| !common.settings.export_delay.is_zero())
+        let has_news = self.base.as_ref().is_none_or(|base| self.weight > base.weight);
+        let newest_at = self.ended_by.filter(|_| has_news);
+        let ended_by = newest_at.max(stored_at)?;
+        let fired_at = if self.base.is_none() { self.fired_at } else { LONG_AGO };
+        Some(FirstExport {
+            due_at: (ended_by + delay * 5 / 6).max(fired_at + delay * 9 / 10),
+            overdue_at: ended_by.max(fired_at) + delay,
+        })
     }
 
     /// Until when the seal waits before the roll call that is to rule such an SDK out.
     pub(super) fn export_wait_ends(&self, verdict: &Verdict, last_call: Time, common: &Common) -> Time {
-        let Some(ended_by) = self.stock_span_ended_by(verdict, common).filter(|_| !self.skips_export_wait) else {
-            return LONG_AGO;
-        };
-        let latest = (ended_by + least_delay(common)).clamp(last_call - MARGIN, last_call);
-        (ended_by + common.settings.export_delay.as_micros() as Time).min(latest)
+        let export = self.first_export(verdict, common).filter(|_| !self.skips_export_wait);
+        export.map_or(LONG_AGO, |export| export.overdue_at.min(export.due_at.clamp(last_call - MARGIN, last_call)))
+    }
+
+    /// The wait has ended, so only a roll call from then on counts.
+    pub(super) fn end_export_wait(&mut self, ended_at: Time, common: &Common) {
+        let is_covering = self.last_round(common).is_some_and(|it| it.is_settled && it.asked_at >= self.changed_at);
+        let (round, changed_at) = (self.round.filter(|_| is_covering), self.facts_changed_at());
+        self.before_export = Some(BeforeExport { round, weight: self.weight, changed_at });
+        self.search_until = ended_at;
+    }
+
+    fn unchanged_since_wait(&self) -> Option<BeforeExport> {
+        self.before_export.filter(|before| before.weight == self.weight && self.changed_at == self.search_until)
+    }
+
+    /// The deadline leaves the roll call after the wait too little time to outlast a stall. If only hosts that may be
+    /// stalled owe it their answers, the trace goes back to the roll call before the wait. Its gap then says that the seal
+    /// could not wait, and blames none of them. Returns whether it went back.
+    pub(super) fn give_up_export_wait(&mut self, last: &RollCall, common: &Common) -> bool {
+        let Some(before) = self.unchanged_since_wait() else { return false };
+        let tally = before.round.and_then(|number| common.rounds.get(number)?.tally.as_deref());
+        let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now);
+        if !tally.is_some_and(|tally| is_held_up_only_by(last, tally, &common.fleet, may_be_stalled)) {
+            return false;
+        }
+        (self.round, self.round_before, self.before_export) = (before.round, None, None);
+        (self.changed_at, self.search_until, self.skips_export_wait) = (before.changed_at, before.changed_at, true);
+        true
     }
 
     /// Traces that only wait must leave room for new ones: in their hosts' pins, and in this coordinator's memory and table.
@@ -59,9 +99,20 @@ impl Collection {
             && !self.walk.iter().any(|stream| shared.fleet[stream.host].is_short_of_pins)
     }
 
+    /// When the facts last changed. The end of the wait is no such change, or the next revision would wait from there again.
+    pub(super) fn facts_changed_at(&self) -> Time {
+        self.unchanged_since_wait().map_or(self.changed_at, |before| before.changed_at)
+    }
+
+    /// When a trace that is sealed with the gap is to be judged again. One that lacked room or met a stall leaves time for that to pass.
+    pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Time {
+        let overdue_at = self.facts_changed_at() + settings.export_delay.as_micros() as Time;
+        if self.skips_export_wait { now + DEADLINE } else { overdue_at.clamp(*now, now + DEADLINE) }
+    }
+
     /// What the trace owes if its search ended too soon for that.
     pub(super) fn first_export_owed(&self, verdict: &Verdict, common: &Common) -> Option<Obligation> {
-        let exported_by = self.stock_span_ended_by(verdict, common)? + least_delay(common);
-        (verdict.search.as_ref()?.until < exported_by).then_some(Obligation::FirstExport)
+        let due_at = self.first_export(verdict, common)?.due_at;
+        (verdict.search.as_ref()?.until < due_at).then_some(Obligation::FirstExport)
     }
 }

@@ -28,7 +28,8 @@ pub(crate) struct Sealed {
     pub at: Time,
     pub is_complete: bool,
     pub is_partial: bool,
-    pub awaits_export: bool,
+    /// It has the gap for a first export, and is to be judged again then.
+    pub awaits_export_until: Option<Time>,
     /// The trace is worth judging again when all the hosts of one of these lists are back.
     pub absent: Vec<Box<[HostId]>>,
     /// And when one of these pools, which have a visit that is still running, is lost.
@@ -153,7 +154,8 @@ impl Collection {
             self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
         }
         self.sealed.running = running_pools(&findings, common);
-        self.sealed.awaits_export = is_judged && gaps.iter().any(Gap::awaits_export);
+        let awaits_export = is_judged && gaps.iter().any(Gap::awaits_export);
+        self.sealed.awaits_export_until = awaits_export.then(|| self.export_revisit_at(common));
         let is_watched = if verdict.search.is_some() { self.is_round_watched } else { !self.is_only_judged_again() };
         match same {
             Some(base) if self.triggers.class <= base.class && !self.triggers.has_unstored() => return Next::Unchanged,
@@ -258,7 +260,7 @@ impl Collection {
             as_of,
             as_of_unix_us,
             born_at: self.born_at,
-            changed_at: self.changed_at,
+            changed_at: self.facts_changed_at(),
             leads: self.open_leads(&verdict.open),
             search: verdict.search,
             digest,

@@ -31,8 +31,8 @@ pub(crate) enum Effect {
     Absent(Box<[HostId]>, TraceId),
     /// The trace was sealed with a visit that was running in this pool, and is to be judged again if that is lost.
     Running(Crumb, TraceId),
-    /// The trace was sealed before a first export was due, and is to be judged again after that.
-    AwaitExport(TraceId),
+    /// The trace was sealed before a first export was due, and is to be judged again at this time.
+    AwaitExport(TraceId, Time),
     /// The trace could not be judged again now.
     Revisit(TraceId, Revisit),
     /// A reader's question whether the trace is pending, which hosts that have yet to dial may still make true.

@@ -31,8 +31,6 @@ pub(crate) struct Stream {
     pub taken: u64,
     /// No earlier than the host's oldest record of the trace was written, once a piece on this link has said.
     pub began_by: Option<Time>,
-    /// No earlier than the newest record that the host has sent was written.
-    pub newest_at: Option<Time>,
     /// What the seal waits for after the last call.
     due: Due,
     /// It is to be asked. A host whose piece is stored is left alone until something calls for it.
@@ -72,7 +70,6 @@ impl Stream {
             allowed: 0,
             taken: 0,
             began_by: None,
-            newest_at: None,
             due: Due::Nothing,
             is_wanted: false,
             is_offering: false,
@@ -123,11 +120,11 @@ impl Stream {
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
     pub(crate) fn count_ask(&mut self, host: &Host, rank: Rank, allowance: u64) {
         if self.generation != host.generation {
-            let Self { lead, newest_at, due, is_wanted, is_stored, has_evicted, .. } = *self;
+            let Self { lead, due, is_wanted, is_stored, has_evicted, .. } = *self;
             let due = if due == Due::Nothing { due } else { Due::Unmeasured };
             let generation = host.generation;
             let new = Self::new(self.host, host.id);
-            *self = Self { lead, generation, newest_at, due, is_wanted, is_stored, has_evicted, ..new };
+            *self = Self { lead, generation, due, is_wanted, is_stored, has_evicted, ..new };
         }
         (self.asks, self.is_offering) = (self.asks + 1, false);
         self.allowed = self.allowed.max(allowance);

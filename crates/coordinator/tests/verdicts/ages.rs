@@ -17,7 +17,7 @@ fn after_a_loss(export_delay_ms: u32) -> Rig {
 #[test]
 fn a_parent_from_outside_may_be_a_horizon_old() {
     for (wait_ms, verdict) in [(0, "1 spans, host-2 unverified"), (58_000, "1 spans")] {
-        let mut rig = after_a_loss(0).with_no_export_delay();
+        let mut rig = after_a_loss(0);
         rig.run(wait_ms);
         rig.visit(0, 70, "");
         assert_eq!(rig.collect(0, 200), [verdict]);
@@ -37,7 +37,7 @@ fn a_forgotten_parent_of_any_age_is_missed_if_its_id_or_its_trail_shows_that_it_
     for (parent, trail, verdict) in
         [(mark_span_id(7), "", missed), (70, "100000000000000460.", missed), (70, "", "1 spans")]
     {
-        let mut rig = Rig::new(4).with_no_export_delay();
+        let mut rig = Rig::new(4);
         rig.hosts[2].forgot_ms = Some(rig.now_ms);
         rig.run(100_000);
         rig.visit(0, parent, trail);
@@ -56,7 +56,7 @@ fn one_gap_stands_for_the_old_losses_of_a_large_fleet() {
 
 #[test]
 fn a_caller_is_not_disowned_by_a_host_that_has_evicted_the_trace_since_it_was_stored() {
-    let mut rig = Rig::new(4).with_no_export_delay();
+    let mut rig = Rig::new(4);
     rig.visit(1, 70, "");
     assert_eq!(rig.collect(1, 200), ["1 spans"]);
     let caller = rig.begin(1, 70, "");
@@ -241,7 +241,7 @@ fn an_entry_that_a_later_revision_finds_dates_the_request_however_little_older_i
 fn an_old_caller_behind_a_hop_that_replaces_the_parent_is_missed_if_the_request_began_inside() {
     let losses: [fn(&mut Rig); 2] = [|rig| rig.lose_pool(0), |rig| rig.hosts[0].forgot_ms = Some(rig.now_ms)];
     for lose in losses {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         rig.trace = mark_trace_id(rig.trace);
         lose(&mut rig);
         rig.run(65_000);
@@ -304,7 +304,7 @@ fn a_bystanders_error_trigger_is_no_gap_unless_it_has_lost_records_since_the_req
 
 #[test]
 fn a_visit_whose_beginning_went_with_an_old_pool_is_not_called_evicted() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let visit = rig.begin(1, 70, "");
     rig.lose_pool(1);
     rig.run(10_000);

@@ -61,7 +61,7 @@ fn a_lost_pools_claim_does_not_make_its_host_seem_to_be_sending() {
 
 #[test]
 fn a_receiver_without_a_trail_that_two_calls_may_share_is_no_proof_that_one_went_unanswered() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Outside);
     rig.send_call(entry, 2, Via::Queue);

@@ -12,7 +12,7 @@ fn causes(rig: &Rig) -> Vec<Option<Doubt>> {
 
 #[test]
 fn a_call_that_leaves_the_fleet_is_no_gap_and_no_wait_beyond_the_export_delay() {
-    for (mut rig, wait_ms) in [(Rig::new(4).with_no_export_delay(), 100), (Rig::new(4), 5500)] {
+    for (mut rig, wait_ms) in [(Rig::new(4), 100), (Rig::on_defaults(4), 5500)] {
         let entry = rig.begin(0, 0, "");
         rig.send_call(entry, 1, Via::Outside);
         rig.end(&[entry], 0);
@@ -121,7 +121,7 @@ fn a_host_that_leaves_once_its_part_has_come_is_only_in_doubt() {
 
 #[test]
 fn a_dialled_stock_host_is_not_said_to_have_crashed_for_a_reboot_before_the_request() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     rig.run(10_000);
     rig.hosts[1].info.export_delay_ms = 6000;
     rig.lose_pool(1);

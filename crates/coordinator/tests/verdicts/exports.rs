@@ -1,8 +1,7 @@
-//! A stock SDK is unknown to its host until its first export, so a trace that it may have had a part in waits for that.
+//! A stock SDK is unknown to its host until its first export, so every trace waits for that.
 
 use std::time::Duration;
 
-use backtrail_coordinator::Settings;
 use backtrail_model::Class;
 
 use crate::rig::{Rig, Via};
@@ -10,15 +9,19 @@ use crate::rig::{Rig, Via};
 /// An unmarked span that no host has.
 const OUTSIDE: u64 = 70;
 
+fn export_first(rig: &mut Rig, host: usize, parent: u64) {
+    rig.describe(host, |info| info.uncounted = true);
+    rig.loose_span(host, parent, 10);
+}
+
 #[test]
 fn a_request_with_an_outside_parent_waits_for_the_first_export_of_a_new_stock_sdk() {
     for (has_sdk, verdict) in [(true, "2 spans, host-1 unverified"), (false, "1 spans")] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         rig.visit(0, OUTSIDE, "");
         rig.collect(0, 5200);
         if has_sdk {
-            rig.describe(1, |info| info.uncounted = true);
-            rig.loose_span(1, 0, 10);
+            export_first(&mut rig, 1, 0);
         }
         rig.run(1800);
         assert_eq!(rig.verdicts(), [verdict]);
@@ -28,7 +31,7 @@ fn a_request_with_an_outside_parent_waits_for_the_first_export_of_a_new_stock_sd
 #[test]
 fn a_request_that_ends_too_late_for_the_wait_is_unverified_until_it_has_passed() {
     for parent in [0, OUTSIDE] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         let entry = rig.begin(0, parent, "");
         rig.collect(0, 3000);
         if parent == 0 {
@@ -43,20 +46,76 @@ fn a_request_that_ends_too_late_for_the_wait_is_unverified_until_it_has_passed()
 }
 
 #[test]
-fn a_database_call_from_before_the_trigger_costs_no_doubt_though_the_request_runs_on() {
-    let mut rig = Rig::new(4);
+fn a_new_stock_sdk_that_is_a_second_receiver_is_waited_for() {
+    for (via, exports_ms) in [Via::Queue, Via::Proxy, Via::Direct].into_iter().zip([2400, 5000, 5300]) {
+        let mut rig = Rig::on_defaults(4);
+        let (entry, _) = rig.pair(via);
+        rig.collect(0, exports_ms);
+        export_first(&mut rig, 2, entry);
+        rig.run(60_000);
+        assert_eq!(rig.verdicts(), ["3 spans, host-2 unverified"]);
+    }
+}
+
+#[test]
+fn a_trigger_that_comes_late_still_gives_a_first_export_its_time() {
+    let mut rig = Rig::on_defaults(4);
+    let (entry, _) = rig.pair(Via::Proxy);
+    rig.run(6100);
+    rig.collect(0, 5300);
+    export_first(&mut rig, 2, entry);
+    rig.run(1700);
+    assert_eq!(rig.verdicts(), ["3 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_request_that_runs_on_for_three_seconds_is_complete_within_ten() {
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
-    rig.send_call(entry, 1, Via::Outside);
     rig.collect(0, 3000);
     rig.end(&[entry], 0);
-    rig.run(4000);
-    assert_eq!(rig.verdicts(), ["1 spans"]);
+    rig.run(4900);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
+    rig.run(1500);
+    assert_eq!(rig.verdicts()[1..], ["1 spans"]);
+}
+
+#[test]
+fn a_stall_at_the_end_of_the_wait_blames_no_host() {
+    for (stalled, stalls_at_ms) in (0..3).flat_map(|host| (4000..6000).step_by(100).map(move |ms| (host, ms))) {
+        let mut rig = Rig::on_defaults(8);
+        rig.pair(Via::Proxy);
+        rig.collect(0, stalls_at_ms);
+        rig.hosts[stalled].stalled_until_ms = rig.now_ms + 1900;
+        rig.run(7010 - stalls_at_ms);
+        let (first, case) = (rig.verdicts(), format!("host {stalled} at {stalls_at_ms} ms"));
+        let may_outlast_deadline = (5100..=5400).contains(&stalls_at_ms);
+        assert!(
+            first == ["2 spans"] || may_outlast_deadline && first == ["2 spans, ? unverified"],
+            "{case}: {first:?}"
+        );
+        rig.run(8000);
+        assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "{case}");
+    }
+}
+
+#[test]
+fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
+    let mut rig = Rig::on_defaults(8);
+    let (entry, _) = rig.pair(Via::Proxy);
+    rig.collect(0, 5300);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
+    rig.run(2000);
+    export_first(&mut rig, 2, entry);
+    rig.run(15_000);
+    assert!(rig.verdicts()[0].ends_with("unverified"));
+    assert_eq!(rig.verdicts().pop().unwrap(), "3 spans, host-2 unverified");
 }
 
 #[test]
 fn a_revision_that_follows_a_partial_one_still_waits_for_a_first_export() {
     for parent in [0, OUTSIDE] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         let entry = rig.begin(0, parent, "");
         rig.collect(0, 5500);
         if parent == 0 {
@@ -71,22 +130,24 @@ fn a_revision_that_follows_a_partial_one_still_waits_for_a_first_export() {
 }
 
 #[test]
-fn late_work_does_not_wait_for_a_first_export_again() {
-    let mut rig = Rig::new(4);
+fn late_work_waits_for_a_first_export_too() {
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, OUTSIDE, "");
     rig.send_call(entry, 1, Via::Outside);
     let trail = rig.send_call(entry, 2, Via::Queue);
     rig.end(&[entry], 0);
     rig.visit(2, entry, &trail);
     assert_eq!(rig.collect(0, 6000), ["2 spans"]);
-    rig.visit(3, entry, &trail);
-    assert_eq!(rig.revise(3, 200), "3 spans");
+    let late = rig.visit(3, entry, &trail);
+    rig.revise(3, 5000);
+    export_first(&mut rig, 1, late);
+    rig.run(2000);
+    assert_eq!(rig.verdicts()[1..], ["4 spans, host-1 unverified"]);
 }
 
 #[test]
 fn an_export_delay_that_is_longer_than_a_seal_can_wait_is_kept_by_a_later_revision() {
-    let mut rig = Rig::new(4);
-    rig.replace_coordinator_with(Settings { export_delay: Duration::from_secs(30), ..Settings::default() });
+    let mut rig = Rig::with_export_delay(4, Duration::from_secs(30));
     rig.visit(0, OUTSIDE, "");
     assert_eq!(rig.collect(0, 7000), ["1 spans, ? unverified"]);
     rig.fire(0, Class::Manual);
@@ -98,7 +159,7 @@ fn an_export_delay_that_is_longer_than_a_seal_can_wait_is_kept_by_a_later_revisi
 
 #[test]
 fn an_old_database_call_on_a_host_that_has_been_away_costs_no_wait_and_no_doubt() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
     let callee = rig.call(entry, 1, Via::Direct);
     rig.send_call(callee, 2, Via::Outside);
@@ -112,31 +173,29 @@ fn an_old_database_call_on_a_host_that_has_been_away_costs_no_wait_and_no_doubt(
 
 #[test]
 fn a_mirrors_visit_does_not_stand_for_the_stock_sdk_that_replied() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let (entry, _) = rig.pair(Via::Outside);
     rig.collect(0, 4000);
-    rig.describe(2, |info| info.uncounted = true);
-    rig.loose_span(2, entry, 10);
+    export_first(&mut rig, 2, entry);
     rig.run(3000);
     assert_eq!(rig.verdicts(), ["3 spans, host-2 unverified"]);
 }
 
 #[test]
 fn a_retry_from_a_new_stock_sdk_is_waited_for_though_its_callees_host_has_a_stored_part() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     rig.visit(0, OUTSIDE, "");
     assert_eq!(rig.collect(0, 9000), ["1 spans"]);
     rig.visit(0, OUTSIDE + 1, "");
     rig.revise(0, 4500);
-    rig.describe(1, |info| info.uncounted = true);
-    rig.loose_span(1, OUTSIDE, 10);
+    export_first(&mut rig, 1, OUTSIDE);
     rig.run(2500);
     assert_eq!(rig.verdicts()[1..], ["3 spans, host-1 unverified"]);
 }
 
 #[test]
 fn a_partial_trace_that_had_no_room_to_wait_says_so_too() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     rig.hosts[0].is_short_of_pins = true;
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Outside);

@@ -21,7 +21,7 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: an old caller")]
 fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     // The request began outside the fleet, so its trace ID has no mark.
     let caller = rig.begin(0, 69, "");
     rig.send_call(caller, 1, Via::Queue);
@@ -75,34 +75,9 @@ fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
-fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
-    let mut rig = Rig::new(8);
-    let entry = rig.begin(0, 0, "");
-    rig.send_call(entry, 1, Via::Outside);
-    rig.end(&[entry], 0);
-    rig.collect(0, 5300);
-    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
-    rig.run(3000);
-    assert_eq!(rig.verdicts()[0], "1 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a new stock SDK")]
-fn known_issue_a_new_stock_sdk_that_is_a_second_receiver_is_missing_from_a_complete_trace() {
-    let mut rig = Rig::new(4);
-    let (entry, _) = rig.pair(Via::Queue);
-    rig.collect(0, 2400);
-    rig.describe(2, |info| info.uncounted = true);
-    rig.loose_span(2, entry, 10);
-    assert!(rig.revise(2, 7100).starts_with("3 spans"));
-    assert_ne!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: a new stock SDK that nothing points to is not waited for");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: an outside parent")]
 fn known_issue_an_outside_parent_that_begins_with_the_mark_is_no_gap() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     rig.visit(0, 0xb7ac_1234_5678_9abc, "");
     assert_eq!(rig.collect(0, 7100), ["1 spans"], "KNOWN ISSUE: an outside parent passes for a missing caller");
 }

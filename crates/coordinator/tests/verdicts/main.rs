@@ -230,7 +230,7 @@ fn a_stripped_or_forged_trail_costs_only_a_roll_call() {
 
 #[test]
 fn a_missing_caller_that_no_crumb_names_is_still_declared() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let child = rig.begin(1, 7, "100000000000000070.AAAAAAAAAAAA");
     rig.end(&[child], 0);
     rig.kill(0);
@@ -292,7 +292,7 @@ fn a_late_offer_of_an_unflagged_trace_moves_no_bytes() {
 #[test]
 fn a_second_parent_from_outside_is_in_doubt_only_where_an_sdk_exports_late() {
     for (export_delay_ms, verdict) in [(0, "2 spans"), (1000, "2 spans, host-3 unverified")] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         rig.describe(3, |info| info.export_delay_ms = export_delay_ms);
         let visits = [rig.begin(0, 70, ""), rig.begin(1, 71, "")];
         rig.end(&visits, 0);

@@ -122,7 +122,7 @@ fn a_later_revision_waits_past_the_deadline_for_a_piece_that_a_live_host_has_cla
 
 #[test]
 fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     // A younger host may truly have had a pool that nobody knows of.
     rig.run(65_000);
     let forged = backtrail_model::Crumb::new(HostId::of("host-1"), Epoch(99)).to_text();
@@ -139,7 +139,7 @@ fn a_forged_caller_does_not_make_a_host_with_a_finished_visit_running() {
 
 #[test]
 fn records_that_turn_up_long_after_the_deadline_get_a_roll_call_of_their_own() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(1, 0, "");
     rig.send_call(entry, 2, Via::Outside);
     rig.end(&[entry], 0);

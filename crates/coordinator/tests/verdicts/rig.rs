@@ -127,24 +127,36 @@ pub struct Rig {
     /// For each coordinator process.
     last_syncs_ms: BTreeMap<u64, u64>,
     links: u64,
+    /// For every coordinator process.
+    export_delay: Duration,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
 }
 
 impl Rig {
-    /// Host `n` is `host-n`, and runs `service-{n % 4}`.
+    /// A fleet that is declared to have no new stock SDK, so that a trace is sealed as soon as all else allows.
     pub fn new(hosts: usize) -> Self {
+        Self::with_export_delay(hosts, Duration::ZERO)
+    }
+
+    pub fn on_defaults(hosts: usize) -> Self {
+        Self::with_export_delay(hosts, Settings::default().export_delay)
+    }
+
+    /// Host `n` is `host-n`, and runs `service-{n % 4}`.
+    pub fn with_export_delay(hosts: usize, export_delay: Duration) -> Self {
         let host = |n| {
             let (name, services) = (format!("host-{n}").into(), vec![format!("service-{}", n % 4).into()]);
             Host { info: HostInfo { name, services, epoch: Epoch(1), ..HostInfo::default() }, ..Host::default() }
         };
-        let (core, hosts) = (Coordinator::new(Settings::default()), (0..hosts).map(host).collect());
+        let core = Coordinator::new(Settings { export_delay, ..Settings::default() });
         let (revisions, roster, visits) = Default::default();
         let mut rig = Self {
             core,
             now_ms: 0,
             trace: TRACE,
-            hosts,
+            export_delay,
+            hosts: (0..hosts).map(host).collect(),
             revisions,
             other_seals: Vec::new(),
             roster,
@@ -169,12 +181,6 @@ impl Rig {
 
     pub fn declaring_all_calls_direct(mut self) -> Self {
         self.replace_coordinator_with(Settings { all_calls_direct: true, ..Settings::default() });
-        self
-    }
-
-    /// A request with an outside parent is then sealed as soon as any other.
-    pub fn with_no_export_delay(mut self) -> Self {
-        self.replace_coordinator_with(Settings { export_delay: Duration::ZERO, ..Settings::default() });
         self
     }
 
@@ -254,7 +260,7 @@ impl Rig {
     }
 
     pub fn replace_coordinator_with(&mut self, settings: Settings) {
-        self.core = Coordinator::new(Settings { sealer: self.now_ms, ..settings });
+        self.core = Coordinator::new(Settings { sealer: self.now_ms, export_delay: self.export_delay, ..settings });
         for host in 0..self.hosts.len() {
             if self.hosts[host].link.is_some() {
                 self.hosts[host].stream = None;

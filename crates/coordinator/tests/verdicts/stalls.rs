@@ -378,7 +378,7 @@ fn the_silence_of_most_hosts_or_of_all_takes_no_seal_past_its_deadline() {
     let silences: [fn(&mut Rig, usize); 2] = [|rig, host| rig.hosts[host].is_paused = true, Rig::kill];
     for (request, silence) in (0..3).flat_map(|request| [(request, 0), (request, 1)]) {
         for (first_silent, silent_ms) in (0..7000).step_by(300).flat_map(|silent_ms| [(0, silent_ms), (1, silent_ms)]) {
-            let mut rig = Rig::new(8);
+            let mut rig = Rig::on_defaults(8);
             rig.run(2000);
             requests[request](&mut rig);
             rig.fire(0, Class::Error);

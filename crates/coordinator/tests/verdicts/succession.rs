@@ -210,7 +210,7 @@ fn a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced(
 #[test]
 fn the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_time() {
     for (down_ms, later) in [(0, &["1 spans"][..]), (20_000, &["1 spans"]), (50_000, &[])] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         let entry = rig.begin(0, 70, "");
         rig.collect(0, 3000);
         rig.end(&[entry], 0);

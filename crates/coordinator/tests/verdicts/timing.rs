@@ -34,7 +34,7 @@ fn a_dialled_host_is_asked_again_when_a_trail_shows_that_its_visit_has_begun() {
 
 #[test]
 fn a_visit_that_comes_after_the_roll_call_has_its_caller_looked_for() {
-    let mut rig = Rig::new(4).with_no_export_delay();
+    let mut rig = Rig::new(4);
     rig.visit(0, 70, "");
     rig.hosts[3].is_paused = true;
     rig.collect(0, 0);
@@ -163,7 +163,7 @@ fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_calle
 #[test]
 fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue() {
     for (weight, is_blamed) in [(100, true), (30, false)] {
-        let mut rig = Rig::new(8).with_no_export_delay();
+        let mut rig = Rig::new(8);
         rig.tier = Tier { version: 1, members: vec![(Identity::default(), weight)] }.into();
         rig.run(500);
         rig.hosts[3].delay_ms = 2300;

@@ -23,7 +23,7 @@ fn trail_from(name: &str, span: u64) -> String {
 
 #[test]
 fn a_first_known_pool_does_not_disown_the_crumb_of_an_earlier_one() {
-    let mut rig = Rig::new(2);
+    let mut rig = Rig::on_defaults(2);
     join(&mut rig, "new");
     rig.visit(0, 70, &trail_from("new", 70));
     assert_eq!(rig.collect(0, 7100), ["1 spans, new unverified"]);
@@ -40,7 +40,7 @@ fn a_host_whose_first_known_pool_is_younger_than_the_request_cannot_say_no() {
 
 #[test]
 fn a_marked_parent_is_missing_though_the_roster_has_forgotten_its_host() {
-    let (mut rig, parent) = (Rig::new(2), mark_span_id(70));
+    let (mut rig, parent) = (Rig::on_defaults(2), mark_span_id(70));
     rig.visit(0, parent, &trail_from("gone", parent));
     assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified"]);
 }
@@ -88,7 +88,7 @@ fn a_host_that_has_lost_a_pool_and_then_records_is_in_doubt_for_both() {
 
 #[test]
 fn a_silent_host_with_a_stock_sdk_that_was_dialled_and_answered_is_unreachable() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     rig.describe(1, |info| info.uncounted = true);
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Stock);
@@ -100,7 +100,7 @@ fn a_silent_host_with_a_stock_sdk_that_was_dialled_and_answered_is_unreachable()
 
 #[test]
 fn a_message_with_no_consumer_is_unanswered_also_beside_a_database_call() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
     for via in [Via::Outside, Via::Queue, Via::Queue] {
         rig.send_call(entry, 1, via);
@@ -151,7 +151,7 @@ fn a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing(
 #[test]
 fn a_reply_with_no_trail_waits_for_the_first_export_of_a_new_stock_sdk() {
     for (has_sdk, verdict) in [(true, "2 spans, host-1 unverified"), (false, "1 spans")] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::on_defaults(4);
         let entry = rig.begin(0, 0, "");
         rig.send_call(entry, 1, Via::Outside);
         rig.end(&[entry], 0);
@@ -166,13 +166,15 @@ fn a_reply_with_no_trail_waits_for_the_first_export_of_a_new_stock_sdk() {
 }
 
 #[test]
-fn a_request_that_ended_an_export_delay_ago_waits_for_no_new_stock_sdk() {
-    let mut rig = Rig::new(4);
+fn a_request_that_ended_and_was_flagged_an_export_delay_ago_waits_for_no_new_stock_sdk() {
+    let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Outside);
     rig.end(&[entry], 0);
     rig.run(6100);
-    assert_eq!(rig.collect(0, 200), ["1 spans"]);
+    rig.fire_late(0, Class::Error, 6100);
+    rig.run(200);
+    assert_eq!(rig.verdicts(), ["1 spans"]);
 }
 
 #[test]
@@ -200,7 +202,7 @@ fn a_later_revision_does_not_take_the_whole_fleet_for_newcomers() {
 }
 
 fn calling_outside() -> Rig {
-    let mut rig = Rig::new(8);
+    let mut rig = Rig::on_defaults(8);
     let entry = rig.begin(0, 0, "");
     rig.send_call(entry, 1, Via::Outside);
     rig.end(&[entry], 0);

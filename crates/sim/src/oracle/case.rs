@@ -66,7 +66,8 @@ impl Case<'_> {
         self.truth.hosts[host].joined.is_some_and(|joined| joined + ROSTER_LAG < self.revision().as_of)
     }
 
-    /// A stock SDK that has replied to a visit of the revision, or that has called one, is given the time for its first export.
+    /// A stock SDK is given the time for its first export: from the trigger, whether or not anything points to it, and from
+    /// its reply to a visit of the revision or its call to one.
     fn awaits_export_until(&self, visit: &Visit) -> Time {
         let (trace, gaps) = (self.trace, &self.revision().gaps);
         // A seal that could not wait says so, and cannot know the host.
@@ -84,7 +85,9 @@ impl Case<'_> {
         let called = trace.visits.iter().filter(is_its_callee).map(|callee| callee.ended).max();
         let is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
         let latest = if is_partial { trace.flagged + LONGEST_EXPORT_WAIT } else { NEVER };
-        replied.max(called.filter(|_| visit.loose)).map_or(0, |at| at.saturating_add(EXPORT_DELAY).min(latest))
+        let flagged = (!self.truth.all_calls_direct).then_some(trace.flagged);
+        let since = replied.max(called.filter(|_| visit.loose)).max(flagged);
+        since.map_or(0, |at| at.saturating_add(EXPORT_DELAY).min(latest))
     }
 
     /// The design's three limits of scope. They are the only reasons for which a verdict may pass over a visit.

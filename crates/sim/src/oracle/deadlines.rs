@@ -130,7 +130,9 @@ impl Oracle {
             !truth.needs_no_roll_call(trace) && truth.hosts.iter().any(|host| host.was_troubled(trace.flagged, sealed));
         let walk = 2 * end.scenario.link_delay * (trace.visits.len() as Time + 4);
         let limit = walk + if is_doubted { DOUBT_LIMIT } else { PROMPT_LIMIT };
-        let ends = trace.visits.iter().map(|visit| visit.ended).chain(trace.first_export_due(ANNOUNCED_EXPORT_DELAY));
+        let exported = trace.first_export_due(0).max(trigger.at).saturating_add(ANNOUNCED_EXPORT_DELAY);
+        let exported = (!truth.needs_no_roll_call(trace)).then_some(exported);
+        let ends = trace.visits.iter().map(|visit| visit.ended).chain(exported);
         let ready = ends.fold(trigger.at, Time::max);
         if sealed > ready + limit {
             self.report(

@@ -95,7 +95,7 @@ impl Case<'_> {
     /// Whether the first export of a new stock SDK would have come after the seal, which had no time or no room to wait.
     pub fn could_not_wait_for_export(&self) -> bool {
         let (trace, sealed) = (self.trace, self.revision().sealed);
-        let Some(due) = trace.first_export_due(ANNOUNCED_EXPORT_DELAY) else { return false };
+        let due = trace.first_export_due(ANNOUNCED_EXPORT_DELAY);
         // An agent dates a record by when it read it, a slow link blurs that date, and a later revision dates the stored
         // records by the last seal.
         let is_late = |visit: &Visit| self.truth.hosts[visit.host].was_troubled(visit.begun, sealed);

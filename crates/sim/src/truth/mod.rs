@@ -180,15 +180,10 @@ impl Trace {
         visit.call.map(|call| &self.calls[call])
     }
 
-    /// When a new stock SDK would have exported, if the request has a reply with no trail or an unmarked parent. A host
-    /// dates its records only by the newest of the trace.
-    pub fn first_export_due(&self, export_delay: Time) -> Option<Time> {
-        let callers = self.calls.iter().filter(|call| call.is_reply_plain).map(|call| &self.visits[call.visit]);
-        let is_stocks = |visit: &&Visit| self.call_of(visit).is_some_and(|call| self.visits[call.visit].loose);
-        let callees = self.visits.iter().filter(is_stocks).chain(self.visits.first().filter(|_| self.is_from_outside));
-        let hosts = callers.chain(callees).map(|visit| visit.host);
-        let ended = hosts.flat_map(|host| self.visits_on(host)).map(Visit::handed_over).max();
-        ended.map(|ended| ended.saturating_add(export_delay))
+    /// When a new stock SDK would have exported, counted from the trigger and from the last record that no stock SDK exported.
+    pub fn first_export_due(&self, export_delay: Time) -> Time {
+        let counted = self.visits.iter().filter(|visit| !visit.loose).map(Visit::handed_over);
+        counted.fold(self.flagged, Time::max).saturating_add(export_delay)
     }
 
     /// Whether a visit without a trail may pass for the receiver of a chosen call, or of another from the same span whose
