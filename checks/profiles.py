@@ -30,6 +30,8 @@ class Profile:
     all_calls_direct: bool = False
 
 
+# For the profiles whose subject is how soon traces leave a coordinator.
+NO_EXPORT_WAIT = "--coordinator-flags=--export-delay 0s"
 AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
 COORDINATORS = ("coordinator-kill", "coordinator-term", "coordinator-pause", "coordinator-pause", "coordinators-kill")
 ONE_STORE = ("store-kill", "store-term", "store-pause", "store-wipe", "store-rollback")
@@ -73,13 +75,13 @@ _HANDOVER = Profile(
     coordinators=3,
     rps=1000,
     followed=0.5,
-    flags=("--coordinator-flags=--max-traces 600",),
+    flags=("--coordinator-flags=--max-traces 600", NO_EXPORT_WAIT),
 )
 _STOCK = Profile("every host has only stock SDKs", seconds=20, rps=0, otlp_rps=100, stock_hosts=16)
 _MIXED = replace(_STOCK, about="a quarter of the hosts have only stock SDKs", rps=300, otlp_rps=25, stock_hosts=4)
 _NATIVE = replace(_MIXED, about="every host has only the Rust SDK", otlp_rps=0, stock_hosts=0)
 _FLEETS = {"native": _NATIVE, "mixed": _MIXED, "stock": _STOCK}
-_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True, p99_seconds=2)
+_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True, p99_seconds=2, flags=(NO_EXPORT_WAIT,))
 
 
 def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:

@@ -15,6 +15,9 @@ CALLER_SECONDS = 10.0
 # More doubtful hosts than this, with one cause, may share a gap whose detail names them.
 MOST_HOSTS_LISTED = 64
 NAMED_WAIT_SECONDS = 5.8
+# A seal has the time to wait for a new stock SDK if the request's last record is read within 0.8 s of the trigger. An
+# agent may take half of that to read it.
+RAN_ON_SECONDS = 0.4
 # Silence begins with the first answer that a host had yet to send, a little before its fault.
 UNSENT_SECONDS = 0.2
 
@@ -40,6 +43,8 @@ def owes_nothing(facts: Facts, case: Case, body: Body) -> bool:
 
 def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     if gap.reason == "unverified":
+        if gap.cause == "no_counts" and "has never exported" in gap.detail and case.request.via != "otlp":
+            return not gap.hosts and _could_not_wait_for_export(facts, case, body)
         if not gap.host and len(gap.hosts) <= MOST_HOSTS_LISTED:
             return _is_doubt_of_the_fleet(case, body, gap)
         return all(_is_cause(facts, case, body, gap.cause, host) for host in gap.hosts)
@@ -54,6 +59,14 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
     lost = {other.host for other in body.gaps if other.reason == "evicted"}
     lost |= {host for host in receivers if facts.timeline.wiped(host, case.began, body.stored_at)}
     return bool(case.lacking(body) or lost & receivers)
+
+
+def _could_not_wait_for_export(facts: Facts, case: Case, body: Body) -> bool:
+    """The request ended too late for the seal's deadline, a fault held up its records or a roll call, or room was short."""
+    ends = (case.ran.get(place, (math.inf, math.inf))[1] for place in range(len(case.request.visits)))
+    faults = (facts.timeline.of(who, case.began, body.stored_at) for who in ("coordinator", "host"))
+    is_disturbed = any(faults) or facts.timeline.slowed(case.began, body.stored_at)
+    return max(ends) > case.fired + RAN_ON_SECONDS or is_disturbed or facts.setup.overloads or facts.setup.evicts
 
 
 def _is_doubt_of_the_fleet(case: Case, body: Body, gap: Gap) -> bool:

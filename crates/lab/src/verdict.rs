@@ -35,6 +35,10 @@ pub struct Checking {
     #[arg(long)]
     pub untimed: bool,
 
+    /// Whether traces wait for a new stock SDK, as by default, or the coordinators get --export-delay 0s [default: the scenario's]
+    #[arg(long, value_name = "BOOL")]
+    pub export_wait: Option<bool>,
+
     /// Read back only one trace in this many
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     check_one_in: u16,

@@ -70,7 +70,10 @@ impl Evidence<'_> {
                 let sightings = self.audited.outcomes.iter().filter(|outcome| outcome.key.stream() == number);
                 let sightings = sightings.map(|outcome| self.audit.watched.sighting(outcome.key));
                 let slowest = sightings.map(|sighting| sighting.complete_ms.saturating_sub(sighting.fired_ms)).max();
-                unless(slowest.is_some_and(|ms| ms <= limit_ms), format!("it took {slowest:?} ms"))
+                unless(
+                    slowest.is_some_and(|ms| ms <= report.setting.export_wait_ms + limit_ms),
+                    format!("it took {slowest:?} ms"),
+                )
             }
             Expect::WaitAtMostDoubled(base, other) => {
                 let [base, other] = [base, other].map(|name| self.stream(name).1.figures.stored_p99_ms);

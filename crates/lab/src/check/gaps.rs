@@ -102,10 +102,11 @@ impl Case<'_> {
         }
     }
 
-    /// Any host may have an unknown stock SDK that sent a reply with no trail, or have lost the entry before it joined.
+    /// Any host may have an unknown stock SDK that had a part, or have lost the entry before it joined.
     fn is_doubt_of_the_fleet(&self, revision: &Revision<'_>, gap: &Gap, cause: &str) -> bool {
         let has_plain_reply = self.request.visits.iter().any(|plan| plan.calls_outside || plan.stripped);
         match cause {
+            "no_counts" if gap.detail.contains("has never exported") => self.circumstances.export_wait,
             "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
             "crashed" => {
                 // The entry's spans can outlast the record of its beginning.

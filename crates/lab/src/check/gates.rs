@@ -72,6 +72,7 @@ pub struct Storm {
     pub read_p99_ms: Option<f64>,
     pub slowest_giant_ms: Option<u32>,
     pub harmed_and_late: u64,
+    pub export_wait_ms: u32,
 }
 
 impl Storm {
@@ -92,6 +93,7 @@ impl Storm {
             triggers_refused: report.accounts.ledger.values().map(|counts| counts.refused).sum(),
             pin_missing_max_ms: report.pin_missing_max_ms,
             read_p99_ms: report.read_p99_ms,
+            export_wait_ms: report.setting.export_wait_ms,
             slowest_giant_ms: giants.map(|o| seen(o).complete_ms.saturating_sub(seen(o).fired_ms)).max(),
             harmed_and_late: audited.outcomes.iter().filter(|outcome| outcome.is_harmed).filter(is_late).count() as u64,
         }
@@ -107,16 +109,17 @@ impl Gate {
             at_most: at_most.into(),
         };
         let all_in_time = none("traces not complete in 10 s", storm.all.missed + storm.ran_on.missed);
-        let p99 = |at_most| time("p99 wait, ms", storm.all.stored_p99_ms, at_most);
+        let wait = |name, ms, at_most: u32| time(name, ms, storm.export_wait_ms + at_most);
+        let p99 = |at_most| wait("p99 wait, ms", storm.all.stored_p99_ms, at_most);
         let errors = none("errors not complete in 10 s", storm.errors.missed);
         let refused = none("traces refused", storm.all.refused);
         let unharmed = [
             none("traces on unharmed hosts not whole in 10 s", storm.unharmed.not_whole_in_10s),
-            time("p99 wait on unharmed hosts, ms", storm.unharmed.stored_p99_ms, 2500),
+            wait("p99 wait on unharmed hosts, ms", storm.unharmed.stored_p99_ms, 2500),
         ];
         let mut readings = match self {
             Self::Healthy => vec![all_in_time, p99(1500)],
-            Self::Giants => vec![all_in_time, p99(2000), time("slowest giant, ms", storm.slowest_giant_ms, 6000)],
+            Self::Giants => vec![all_in_time, p99(2000), wait("slowest giant, ms", storm.slowest_giant_ms, 6000)],
             Self::OneNode => vec![all_in_time, p99(2000)],
             Self::SlowStore => {
                 let reads = Reading { name: "p99 read, ms", measured: storm.read_p99_ms, at_most: 200.0 };
@@ -174,6 +177,7 @@ mod tests {
         assert_eq!(failed(|storm| storm.all.missed = 1), [Healthy, Giants, OneNode, SlowStore]);
         assert_eq!(failed(|storm| storm.all.stored_p99_ms = Some(1501)), [Healthy]);
         assert_eq!(failed(|storm| storm.all.stored_p99_ms = Some(2001)), [Healthy, Giants, OneNode, SlowStore]);
+        assert_eq!(failed(|storm| (storm.export_wait_ms, storm.all.stored_p99_ms) = (5400, Some(6901))), [Healthy]);
         assert_eq!(failed(|storm| storm.slowest_giant_ms = Some(6001)), [Giants]);
         assert_eq!(failed(|storm| storm.read_p99_ms = Option::None), [SlowStore]);
         assert_eq!(failed(|storm| storm.unharmed.not_whole_in_10s = 1), [SlowHost, HostsLost]);

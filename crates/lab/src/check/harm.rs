@@ -72,6 +72,8 @@ pub struct Circumstances {
     pub fires_on_crash: bool,
     /// The coordinators were told that every call is traced and direct.
     pub all_calls_direct: bool,
+    /// Traces wait for the first export of a new stock SDK.
+    pub export_wait: bool,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.

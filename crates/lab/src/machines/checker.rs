@@ -77,6 +77,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
         tls: true,
         timed: !args.checking.untimed,
         gate: programme.scenario.gate,
+        export_wait_ms: programme.scenario.export_wait_ms(),
         faults,
     };
     let (timeline, checking) = (usage.into_iter().collect(), args.checking);

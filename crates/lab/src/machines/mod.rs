@@ -102,7 +102,7 @@ impl Machine {
         let mut node = Node { role: role.name().into(), name: name.clone(), command, ..Node::default() };
         let common = [("--name", name), ("--http", http)].into_iter().chain(self.credentials.of_node(role));
         common.chain(flags.iter().cloned()).for_each(|(flag, value)| node.set_flag(flag, &value));
-        let of_scenario = (self.programme.scenario.flags)(&self.programme.size);
+        let of_scenario = self.programme.scenario.node_flags(&self.programme.size);
         let of_scenario = of_scenario.iter().filter(|(of, _)| *of == role).map(|(_, flags)| flags);
         let further = of_scenario.chain([[agent_flags, coordinator_flags, store_flags][role as usize]]);
         node.command.extend(further.flat_map(|flags| flags.split_whitespace()).map(String::from));

@@ -11,8 +11,13 @@ use crate::scenario::{self, Act, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHAR
 const TAIL_S: f64 = 12.0;
 /// For the pools of one machine, where unflagged requests are thinned and would not fill them.
 const THINNED_POOLS_BUDGET: u64 = 8 << 30;
-const PHASES: Scenario =
-    Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "384MiB", ..scenario::STORM };
+const PHASES: Scenario = Scenario {
+    name: "machines",
+    rps_per_host: REAL_RPS_PER_HOST,
+    pool_size: "384MiB",
+    export_wait: true,
+    ..scenario::STORM
+};
 
 /// A machine can take a step by itself only if that is a signal to a coordinator or a store node.
 pub fn signal(&Step(_, act, who): &Step) -> Option<Signal> {
@@ -48,7 +53,7 @@ impl Programme {
             (false, _) => Gate::Giants,
         };
         let of_phases = Scenario { seconds, gate, refuses: is_overload, delays: is_overload, ..PHASES };
-        let scenario = args.scenario.copied().unwrap_or(of_phases);
+        let scenario = args.scenario.copied().unwrap_or(of_phases).with_export_wait(args.checking.export_wait);
         let scenario = args.gate.map_or(scenario, |gate| scenario.with_gate(gate));
         let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
         let streams = if args.scenario.is_some() { (scenario.streams)(&size) } else { phases(args, size.rps) };

@@ -47,6 +47,8 @@ pub struct Setting {
     /// Deadlines and rates were judged as well as answers.
     pub timed: bool,
     pub gate: Gate,
+    /// How long each trace waits for a new stock SDK.
+    pub export_wait_ms: u32,
     /// Each fault, and when it struck.
     pub faults: Vec<String>,
 }

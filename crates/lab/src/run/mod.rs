@@ -115,14 +115,14 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 
 struct Run<'a> {
     args: &'a Args,
-    scenario: &'static Scenario,
+    scenario: &'a Scenario,
     size: Size,
     setting: Setting,
 }
 
 /// Tells whether the run passed.
 pub async fn run(args: Args) -> Result<bool> {
-    let scenario = args.scenario;
+    let scenario = &args.scenario.with_export_wait(args.checking.export_wait);
     let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
     let mut setting = Setting {
         scenario: scenario.name.into(),
@@ -148,6 +148,7 @@ pub async fn run(args: Args) -> Result<bool> {
         tls: args.up_flags.iter().any(|flag| flag == "--tls"),
         timed: !args.checking.untimed,
         gate: scenario.gate,
+        export_wait_ms: scenario.export_wait_ms(),
         ..Setting::default()
     };
     let has_faults = !scenario.steps.is_empty();
@@ -174,7 +175,7 @@ impl Run<'_> {
             .or((self.scenario.coordinator_cores)(&self.size))
             .map(|cores| cores.div_ceil(coordinators));
         let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
-        let of_roles = (self.scenario.flags)(&self.size).into_iter().chain(retention).chain(threads);
+        let of_roles = self.scenario.node_flags(&self.size).into_iter().chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
         sizes.split(' ').map(String::from).chain(of_roles).chain(self.args.up_flags.iter().cloned()).collect()
     }

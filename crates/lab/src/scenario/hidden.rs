@@ -47,6 +47,7 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "stripped",
         about: "Trails are stripped from a third of the calls",
         streams: |size| amid_storm(size, Mix { stripped: 0.33, ..Mix::USUAL }),
+        export_wait: true,
         ..HIDDEN
     },
     Scenario {

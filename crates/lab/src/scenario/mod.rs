@@ -181,6 +181,9 @@ pub struct Scenario {
     pub fires_on_crash: bool,
     /// Its `flags` tell the coordinators that every call is traced and direct.
     pub all_calls_direct: bool,
+    /// Each trace waits for a new stock SDK, as by default. Otherwise the coordinators are told that there is none, so that
+    /// faults strike while traces are being sealed and stored, and late work comes after a seal.
+    pub export_wait: bool,
 }
 
 impl Scenario {
@@ -206,11 +209,33 @@ impl Scenario {
         }
     }
 
+    pub fn with_export_wait(self, chosen: Option<bool>) -> Self {
+        Self { export_wait: chosen.unwrap_or(self.export_wait), ..self }
+    }
+
+    pub fn node_flags(&self, size: &Size) -> Vec<(Role, String)> {
+        let no_wait = (!self.export_wait).then(|| (Role::Coordinator, "--export-delay 0s".into()));
+        (self.flags)(size).into_iter().chain(no_wait).collect()
+    }
+
+    /// What the wait adds to every limit on the time to store a trace, but not to the promised 10 s.
+    pub fn export_wait_ms(&self) -> u32 {
+        if self.export_wait { 5400 } else { 0 }
+    }
+
     /// Before any fault.
     pub(crate) fn circumstances(&self) -> Circumstances {
-        let Self { evicts, refuses, fires_on_crash, all_calls_direct, retention_s, .. } = *self;
+        let Self { evicts, refuses, fires_on_crash, all_calls_direct, export_wait, retention_s, .. } = *self;
         let retention_ms = retention_s.map(|seconds| seconds * 1000);
-        Circumstances { evicts, refuses, fires_on_crash, all_calls_direct, retention_ms, ..Circumstances::default() }
+        Circumstances {
+            evicts,
+            refuses,
+            fires_on_crash,
+            all_calls_direct,
+            export_wait,
+            retention_ms,
+            ..Circumstances::default()
+        }
     }
 
     /// An agent reserves its whole pool, so many hosts on one machine share `budget`, unless a giant needs the room.
@@ -251,6 +276,7 @@ pub(crate) const STORM: Scenario = Scenario {
     delays: false,
     fires_on_crash: false,
     all_calls_direct: false,
+    export_wait: false,
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {

@@ -210,6 +210,7 @@ pub const SCENARIOS: &[Scenario] = &[
             vec![aimed(size, WHOLE, vec![entry(0.0), Visit { calls_outside: true, ..visit(size.victims[0], 0) }])]
         },
         expects: &[CompleteWithin("aimed", 2000)],
+        export_wait: true,
         ..AIMED
     },
     Scenario {

@@ -28,7 +28,7 @@ fn trigger(cluster: &Cluster, trace: TraceId) {
 
 #[test]
 fn requests_that_share_a_trace_id_are_stored_or_declared() {
-    let cluster = Cluster::start(1);
+    let cluster = Cluster::start_with(&["--hosts", "1", "--coordinator-flags=--export-delay 0s"]);
     let (recorder, trace) = (recorder(&cluster), TraceId::from(7));
     let refused = || cluster.ask("ledger", None)["error"]["refused"].as_u64().unwrap_or_default();
     // Each waits for the one before, so that each needs a revision of its own.
