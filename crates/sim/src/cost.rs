@@ -154,6 +154,7 @@ impl Load {
             workload,
             declares_routes: self.declare_routes,
             all_calls_direct: self.all_calls_direct,
+            export_wait: true,
             faults: self.silent_host.then_some(silence).into_iter().collect(),
         }
     }

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub declares_routes: bool,
     /// Coordinators are told that every call is traced, and that every proxy marks its replies.
     pub all_calls_direct: bool,
+    /// Each trace waits for a new stock SDK, as by default. Otherwise coordinators are told that there is none.
+    pub export_wait: bool,
     pub workload: Workload,
     pub faults: Vec<Fault>,
 }
@@ -292,6 +294,7 @@ impl Scenario {
             skew,
             declares_routes: false,
             all_calls_direct: rng.random_bool(0.3),
+            export_wait: seed % 2 == 1 || (0..services).any(|service| workload.is_exported(service)),
             workload,
             faults,
         }

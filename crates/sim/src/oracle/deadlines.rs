@@ -131,7 +131,7 @@ impl Oracle {
         let walk = 2 * end.scenario.link_delay * (trace.visits.len() as Time + 4);
         let limit = walk + if is_doubted { DOUBT_LIMIT } else { PROMPT_LIMIT };
         let exported = trace.first_export_due(0).max(trigger.at).saturating_add(ANNOUNCED_EXPORT_DELAY);
-        let exported = (!truth.needs_no_roll_call(trace)).then_some(exported);
+        let exported = (truth.export_wait && !truth.needs_no_roll_call(trace)).then_some(exported);
         let ends = trace.visits.iter().map(|visit| visit.ended).chain(exported);
         let ready = ends.fold(trigger.at, Time::max);
         if sealed > ready + limit {

@@ -102,7 +102,8 @@ impl Case<'_> {
         let read = trace.visits.iter().any(is_late).then_some(sealed).into_iter();
         let stored = self.revisions.iter().rev().nth(1).filter(|base| !base.gaps.is_empty()).map(|base| base.sealed);
         let exported = read.chain(stored).map(|at| at.saturating_add(ANNOUNCED_EXPORT_DELAY)).fold(due, Time::max);
-        exported.saturating_add(DATING_ERROR) > self.revision().as_of
+        self.truth.export_wait
+            && exported.saturating_add(DATING_ERROR) > self.revision().as_of
             && (exported > self.trace.flagged + LONGEST_EXPORT_WAIT || self.lacked_room())
     }
 

@@ -21,6 +21,8 @@ pub struct Truth {
     pub store: Periods,
     /// The operator has declared that every call is traced and direct.
     pub all_calls_direct: bool,
+    /// Traces wait for the first export of a new stock SDK.
+    pub export_wait: bool,
     /// The coordinators have far too little memory.
     pub is_overloaded: bool,
 }

@@ -53,7 +53,7 @@ impl World<'_> {
             identity: coordinator_identity(coordinator),
             cluster_key: KEY,
             sealer: self.rng.random(),
-            export_delay: Duration::from_micros(ANNOUNCED_EXPORT_DELAY),
+            export_delay: Duration::from_micros(if self.scenario.export_wait { ANNOUNCED_EXPORT_DELAY } else { 0 }),
             all_calls_direct: self.scenario.all_calls_direct,
             ..Settings::default()
         };

@@ -163,6 +163,7 @@ impl<'a> World<'a> {
             store_drag: Drag::default(),
             truth: Truth {
                 all_calls_direct: scenario.all_calls_direct,
+                export_wait: scenario.export_wait,
                 is_overloaded: scenario.overloaded,
                 ..Truth::default()
             },
