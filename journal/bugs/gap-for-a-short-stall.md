@@ -21,10 +21,20 @@ The hosts of a waiting trace are now pinged, and only one that was heard in the 
 **Later revisions** still gave up after 1 s, as a tester of the core showed. They now wait as the first does (`a_later_revision_waits_out_a_stall_of_under_two_seconds`), so late work can be 1 s later beside a host that has just hung.
 Two tests that expected the gap after 1 s now expect it after 2.
 
-## At the end of the wait for a new stock SDK (open)
+## At the end of the wait for a new stock SDK
 
 The script with the paused relay passed at 32be1e9, and has failed in most runs since that wait became an obligation: 1 to 12 of 720 first revisions call the relayed host `unreachable`.
 All 15 that were traced belong to the last half second of a batch, so their wait ended just after the next pause began. With the batches 8 s apart in place of 5, five runs had none.
 
 The earlier roll call cannot stand in, since the export was not yet due then, and the change of relay does not always fit in what is left of the 7 s. A wrong guess was that the stall's wait ended when the link was replaced. A test of that
-found a gap only where the link was closed for a while, which is as the manual says. Test: `known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap`.
+found a gap only where the link was closed for a while, which is as the manual says.
+
+**No fix can make such a trace `complete`.** An export is covered until 5.4 s, a stall may last 2 s, and the seal is due at 7 s. A roll call at 5.0 s would fit, but Node's SDK exports exactly 5 s after its first span,
+so it would miss that one every time. A later deadline would take from the 3 s that a commit has for an election.
+
+**Fix.** The host is not blamed. If only hosts that have been silent for under 2 s owe the roll call after the wait, the seal goes back to the one before the wait, which they answered. Its gap is the true one, that the seal
+could not wait for a first export, and a revision 7 s later settles it.
+
+**Tests.** `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. They replace the known issue's test, which asked for `complete`.
+
+**Cost.** A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call.

@@ -22,3 +22,5 @@ The same tester found that a later revision did not wait for a new caller whose 
 
 **Cost.** A trace with a parent from outside is sealed after 5.4 s instead of 0.3 s. Its revision 1 is `unverified` if it ends over 0.8 s after its trigger, or there is no room to wait.
 `--export-delay 0s` turns both off. Five older tests with an outside parent now run with that setting.
+
+[Every trace waits](new-stock-sdk-that-nothing-points-to.md) now.

@@ -2,20 +2,6 @@
 
 Each has a test whose name begins with `known_issue_`, in `crates/coordinator/tests/verdicts/known_issues.rs` or `crates/sim/tests/seeds.rs`.
 
-**A new stock SDK that nothing points to is missing from a `complete` revision 1.** Found by a tester of the core, with a proxy's first try and a topic's second consumer. Until its first export no node knows of it, and the
-trace's records are exactly those of a request that never reached it. The span comes in revision 2.
-
-No agent can know sooner: an exporter connects only when it has a span, and its process may be of any age, in another namespace, and listen on no port. So only a wait can tell the two apart, and since any service may copy its headers,
-every trace would have to wait. That was tried in the simulator, whose SDKs export in half the usual time: 125 hosts, one coordinator, 4,700 traces/s.
-
-| | stored after | fingerprints a host gets each second | `complete` |
-| --- | --- | --- | --- |
-| as it is | 0.1 s | 6,399 | 100% |
-| every trace waits | 2.6 s | 11,160 | 99.8% |
-
-So a sound fix exists, and that run broke no deadline. It was not taken. With the real delay every trace would take 5.4 s, and none that ends over 0.8 s after its trigger would be `complete` in revision 1.
-By arithmetic a storm's 20 kB traces would also fill the quarter of each coordinator's memory that may wait, past which each needs a second revision. It was not run on real processes.
-
 **An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark and the callee is no consumer.** [The mark and the consumer's flag](old-caller-behind-a-foreign-hop.md) cover the rest. Here the records
 are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no request from behind a load balancer `complete` once any host has evicted anything.
 A host cannot remember every trace that it has forgotten, and a lost pool remembers nothing, so no longer look back is sound either.
@@ -44,8 +30,5 @@ The history check showed the same of a host that came back just then. That one i
 
 **A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a drop errs late. Only a host whose every answer is slow still shows it.
 The same holds, by up to a minute, where the entry's first record was evicted. The doubt is needless, and hides nothing.
-
-**A stall at the end of the wait for a new stock SDK can give a gap.** Found by a tester of the fixes. The roll call that counts begins 5.4 s after the trigger, and the seal is due at 7 s.
-Ending the wait before the last call took it from 61 to 3 of 500 traces. Covering 2 s needs a roll call at 5.0 s, which would miss an export that is a moment late and call the trace `complete`.
 
 **A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time, and one whose trace has an open call waits up to 6 s. In the seeds that were read they were a backlog, not a loop. No fix was tried.
