@@ -81,9 +81,13 @@ impl Collection {
     /// could not wait, and blames none of them. Returns whether it went back.
     pub(super) fn give_up_export_wait(&mut self, last: &RollCall, common: &Common) -> bool {
         let Some(before) = self.unchanged_since_wait() else { return false };
-        let tally = before.round.and_then(|number| common.rounds.get(number)?.tally.as_deref());
+        let tally = |number: Option<u64>| common.rounds.get(number?)?.tally.as_deref();
         let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now);
-        if !tally.is_some_and(|tally| is_held_up_only_by(last, tally, &common.fleet, may_be_stalled)) {
+        let is_better = |earlier: &RollCall| is_held_up_only_by(last, earlier, &common.fleet, may_be_stalled);
+        // Hosts that have answered a roll call since the wait did not stall at its end.
+        let have_answered_since =
+            tally(self.round_before).is_some_and(|it| it.asked_at() >= self.changed_at && is_better(it));
+        if have_answered_since || !tally(before.round).is_some_and(is_better) {
             return false;
         }
         (self.round, self.round_before, self.before_export) = (before.round, None, None);
@@ -96,7 +100,11 @@ impl Collection {
         let (settings, stats, shares) = (&shared.settings, &shared.stats, (PARTS * WAITING_SHARE) as u64);
         stats.held_bytes < settings.memory / shares
             && stats.traces < settings.max_traces as u64 / shares
-            && !self.walk.iter().any(|stream| shared.fleet[stream.host].is_short_of_pins)
+            && !self
+                .walk
+                .iter()
+                .map(|stream| &shared.fleet[stream.host])
+                .any(|host| host.is_short_of_pins && host.link.is_some())
     }
 
     /// When the facts last changed. The end of the wait is no such change, or the next revision would wait from there again.

@@ -102,9 +102,12 @@ impl Case<'_> {
         let read = trace.visits.iter().any(is_late).then_some(sealed).into_iter();
         let stored = self.revisions.iter().rev().nth(1).filter(|base| !base.gaps.is_empty()).map(|base| base.sealed);
         let exported = read.chain(stored).map(|at| at.saturating_add(ANNOUNCED_EXPORT_DELAY)).fold(due, Time::max);
-        self.truth.export_wait
-            && exported.saturating_add(DATING_ERROR) > self.revision().as_of
-            && (exported > self.trace.flagged + LONGEST_EXPORT_WAIT || self.lacked_room())
+        let is_too_soon = |due: Time| due.saturating_add(DATING_ERROR) > self.revision().as_of;
+        // The wait also counts from the trigger that brought the trace, which may be any of those before the seal.
+        let fired = trace.triggers.iter().map(|trigger| trigger.at).filter(|&at| at <= sealed).max().unwrap_or(0);
+        let lacked_time = is_too_soon(exported) && exported > trace.flagged + LONGEST_EXPORT_WAIT;
+        let lacked_room = is_too_soon(exported.max(fired + ANNOUNCED_EXPORT_DELAY)) && self.lacked_room();
+        self.truth.export_wait && (lacked_time || lacked_room)
     }
 
     /// Whether the coordinators, or a host that was asked for the trace, had no room for it to wait.
