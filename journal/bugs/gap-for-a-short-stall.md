@@ -35,6 +35,9 @@ so it would miss that one every time. A later deadline would take from the 3 s t
 **Fix.** The host is not blamed. If only hosts that have been silent for under 2 s owe the roll call after the wait, the seal goes back to the one before the wait, which they answered. Its gap is the true one, that the seal
 could not wait for a first export, and a revision 7 s later settles it.
 
-**Tests.** `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. They replace the known issue's test, which asked for `complete`.
+**The script still failed,** for a second cause. The paused relay also owned traces that were waiting, and they moved to the coordinator for which it relayed. That one had called no roll, and was past the 7 s at once, so it gave
+the host 1 s. A trace that is taken over so late now gives a host that has only just fallen silent all of its own deadline, up to 8.5 s after the trigger.
 
-**Cost.** A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call.
+**Tests.** `a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay`, `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. The last two replace the known issue's test, which asked for `complete`.
+
+**Cost.** A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call. Beside a host that has just hung, a trace that was taken over late is stored up to 0.9 s later.

@@ -31,6 +31,8 @@ use crate::time::{
 const HOLD_AFTER: Time = WALK_LIMIT / 2;
 /// A first revision that is past its deadline is looked at this often.
 const LATE_BEAT: Time = LONGEST_ROUND_INTERVAL / 4;
+/// From the trigger. Of the promised 10 s, it leaves 1.5 for the commit.
+const TAKEOVER_DEADLINE: Time = DELIVERY - SILENCE * 3 / 2;
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
@@ -214,7 +216,9 @@ impl Collection {
             return Next::Wait(look_at);
         }
         // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
-        if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(|tally| self.stall_ends(tally, common)) {
+        let stall_ends =
+            |tally| self.stall_ends(tally, common).max(self.stall_after_takeover_ends(tally, deadline, common));
+        if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(stall_ends) {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
         if tally.is_some_and(|tally| self.give_up_export_wait(tally, common)) {
@@ -247,6 +251,20 @@ impl Collection {
     fn stall_ends(&self, tally: &RollCall, Common { fleet, now, .. }: &Common) -> Option<Time> {
         let stalled_until = tally.awaited().filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
         Some(stalled_until.min(tally.asked_at() + STALL).min(self.fired_at + DEADLINE)).filter(|until| until > now)
+    }
+
+    /// A trace that is taken over late in its wait has had no roll call here, and has a deadline of its own. The fault that
+    /// moved it may also have stalled a relay, so a host that has only just fallen silent gets all of that time.
+    fn stall_after_takeover_ends(
+        &self,
+        tally: &RollCall,
+        deadline: Time,
+        Common { fleet, now, .. }: &Common,
+    ) -> Option<Time> {
+        let is_late = self.base.is_none() && self.started_at + WALK_LIMIT > self.fired_at + LAST_CALL;
+        let is_newly_silent = |id| fleet.get(id).is_some_and(|host| host.stalled_until() > Some(self.started_at));
+        let until = deadline.min(self.fired_at + TAKEOVER_DEADLINE);
+        (is_late && *now < until && tally.awaited().any(is_newly_silent)).then_some(until)
     }
 
     /// Whether to wait on for an answer that a round has given up on, because it may be queued behind its host's own records.

@@ -113,6 +113,17 @@ fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
 }
 
 #[test]
+fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Proxy);
+    rig.run(6200);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 1600;
+    rig.fire_late(0, Class::Error, 6200);
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}
+
+#[test]
 fn a_revision_that_follows_a_partial_one_still_waits_for_a_first_export() {
     for parent in [0, OUTSIDE] {
         let mut rig = Rig::on_defaults(4);
