@@ -62,7 +62,7 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
 
 
 def _could_not_wait_for_export(facts: Facts, case: Case, body: Body) -> bool:
-    """The request ended too late for the seal's deadline, a fault held up its records or a roll call, or room was short."""
+    """The request ended too late, a fault held up its records or a roll call, or room was short."""
     ends = (case.ran.get(place, (math.inf, math.inf))[1] for place in range(len(case.request.visits)))
     faults = (facts.timeline.of(who, case.began, body.stored_at) for who in ("coordinator", "host"))
     is_disturbed = any(faults) or facts.timeline.slowed(case.began, body.stored_at)
