@@ -29,4 +29,7 @@ That also ends a stall that showed on reading: after a restart of all three node
 
 **Tests.** `one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark` and `nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damaged`. Both failed without the fix.
 
-**Cost.** One more call in the store's protocol. A pair whose damaged replica cannot even list or open its segments now waits for an operator.
+A review found that a replica whose segment could not be opened then had no known end, and was never rebuilt. Its mark will do if the partner is running, since that one has not just started on an old disk
+(`one_node_of_two_rebuilds_a_damaged_replica_whose_log_cannot_be_read`).
+
+**Cost.** One more call in the store's protocol. If both nodes of a pair have just started and one cannot open its segments, that one waits until its folder is mended or removed.

@@ -13,6 +13,9 @@ The folder is measured only every 2 s or more, so such a segment went uncounted 
 
 **Tests.** `search_rows_count_as_used_before_they_are_written` and `a_pack_that_would_pass_the_capacity_is_refused`. Both failed without the fix.
 
+**A hole in that fix.** A review found that rows in memory outlived their traces, and now kept a small idle store full for ever. A draft is made again once half of its positions have been deleted.
+The test is `search_rows_stop_counting_once_their_traces_are_deleted`.
+
 **Cost.** Refusals begin earlier by the rows in memory, about 2 MiB a shard.
 
 **What is left.** A follower stops at 98% by its own count, and a leader knows its followers' disks by their last statuses. So a node whose disk is far smaller than its fellows' can pass its limit by the append that it takes last. Refusing that append was not done: the node would not count as full, so it would keep its vote, and a group that needed it could not even commit the expiry that makes room.

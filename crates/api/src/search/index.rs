@@ -203,6 +203,11 @@ impl ShardIndex {
                 _ => {}
             }
         }
+        // A draft counts against the disk, so one that has mostly expired is made again from the rest.
+        let expired = oldest_position.saturating_sub(1);
+        if expired > self.draft.after.midpoint(self.draft.through) {
+            self.draft = Draft::after(expired).into();
+        }
         while let Some((after, through)) = first_hole(segments, self.draft.after, oldest_position) {
             let mut draft = Arc::new(Draft::after(after));
             if !fill(store, self.shard, &mut draft, through).await? {

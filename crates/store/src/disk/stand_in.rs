@@ -48,6 +48,11 @@ impl Log {
         }
     }
 
+    /// An entry that a log which does not open had committed.
+    pub fn mark(dir: &Path) -> io::Result<Option<LogId>> {
+        writer::load_mark(dir)
+    }
+
     /// The last entry that a log which does not open may have committed. Its mark lags, so its segments count too.
     pub fn end(dir: &Path) -> io::Result<Option<LogId>> {
         let segments = chain::find(dir, Some(u64::MAX))?;

@@ -15,7 +15,7 @@ use crate::disk::index::{self, Index, Progress};
 use crate::disk::log::{Base, Holder, Limits, Log};
 use crate::hearing::Testimony;
 use crate::node::Context;
-use crate::protocol::{Inner, Request, Status};
+use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::{Command, Group, LogId, node_id};
 use crate::rpc::Message;
 use crate::{blocking, disk};
@@ -99,10 +99,12 @@ async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
         return true;
     }
     let dir = context.group_dir(group);
-    let committed = blocking(move || Log::end(&dir)).await.ok().flatten();
+    let (end, mark) = blocking(move || (Log::end(&dir).ok().flatten(), Log::mark(&dir).ok().flatten())).await;
+    // Of a log that cannot be read only the mark is known. It will do beside a partner that has not just started.
+    let committed = |partner: &ReplicaStatus| end.or(mark.filter(|_| partner.is_running));
     let is_partner = |status: &Status| {
         let pair = BTreeSet::from([context.id, node_id(&status.address)]);
-        status.replica(group).is_some_and(|replica| stands_for_pair(&replica.testimony, pair, committed))
+        status.replica(group).is_some_and(|replica| stands_for_pair(&replica.testimony, pair, committed(replica)))
     };
     context.view.live().iter().any(|(_, status)| is_partner(status))
 }

@@ -207,6 +207,21 @@ async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
     cluster.check(&[1], &writer.stored).await;
 }
 
+#[tokio::test]
+async fn one_node_of_two_rebuilds_a_damaged_replica_whose_log_cannot_be_read() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    cluster.stop(1).await;
+    let log = cluster.logs(1, 0).into_iter().max().unwrap();
+    std::fs::remove_file(&log).unwrap();
+    std::os::unix::fs::symlink(&log, &log).unwrap();
+    std::fs::write(cluster.data(1).join("group-0/base"), [0; 512]).unwrap();
+    cluster.run(1);
+    cluster.settle().await;
+    writer.store(3).await;
+    cluster.crash(0).await;
+    cluster.check(&[1], &writer.stored).await;
+}
+
 /// The other node's disk and this one's mark are both from before the last traces.
 #[tokio::test]
 async fn one_of_a_pair_keeps_the_only_copy_of_what_it_committed_after_its_mark() {

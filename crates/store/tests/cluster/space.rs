@@ -120,6 +120,13 @@ async fn a_rebuild_or_a_removal_never_takes_the_room_for_slow_traces() {
     cluster.check_at_once(&[added], &writer.stored).await;
 }
 
+/// What the first node counts as used beyond its files.
+async fn unwritten_bytes(cluster: &Cluster) -> u64 {
+    let used = cluster.metric(0, "disk_used_bytes").await;
+    let files = crate::harness::files(&cluster.data(0));
+    used.saturating_sub(files.iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum())
+}
+
 /// The search index writes a shard's rows only when they fill a segment, long after their traces were admitted.
 #[tokio::test]
 async fn search_rows_count_as_used_before_they_are_written() {
@@ -128,9 +135,25 @@ async fn search_rows_count_as_used_before_they_are_written() {
     let mut writer = cluster.writer();
     writer.store(5000).await;
     cluster.answer(0, "/api/v1/traces?limit=1").await;
-    let files = || crate::harness::files(&cluster.data(0)).into_iter();
-    let written = || files().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum::<u64>();
-    until("they are counted", async || cluster.metric(0, "disk_used_bytes").await > written() + 5000 * 40).await;
+    until("they are counted", async || unwritten_bytes(&cluster).await > 5000 * 40).await;
+}
+
+#[tokio::test]
+async fn search_rows_stop_counting_once_their_traces_are_deleted() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    writer.store(5000).await;
+    until("they are counted", async || unwritten_bytes(&cluster).await > 5000 * 40).await;
+    // A start closes the segment.
+    cluster.stop(0).await;
+    cluster.run(0);
+    cluster.answer(0, "/api/v1/traces?limit=1").await;
+    cluster.set_clocks(2 * 3600);
+    let is_deleted =
+        async || cluster.logs(0, 0).iter().filter_map(|log| log.metadata().ok()).all(|it| it.len() < 500_000);
+    until("the traces are deleted", is_deleted).await;
+    until("their rows are gone", async || unwritten_bytes(&cluster).await < 5000 * 10).await;
 }
 
 #[tokio::test]
