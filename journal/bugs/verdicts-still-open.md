@@ -31,4 +31,14 @@ The history check showed the same of a host that came back just then. That one i
 **A loss from just before a request can cast doubt on it.** Found by the simulator. A host's clock is known only as well as its quickest round trip, and the date of a drop errs late. Only a host whose every answer is slow still shows it.
 The same holds, by up to a minute, where the entry's first record was evicted. The doubt is needless, and hides nothing.
 
-**A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time, and one whose trace has an open call waits up to 6 s. In the seeds that were read they were a backlog, not a loop. No fix was tried.
+**A starved coordinator judges stored traces again for minutes.** Found by the simulator (seeds 90101740, 90446417). It makes a few revisits at a time. In the seeds that were read they were a backlog, not a loop.
+A revisit of a trace with an open call or a running visit also waited 6 s for it again. That wait is gone (`a_trace_that_is_only_judged_again_does_not_wait_for_its_open_call_again`), and 8 of 16 such seeds then passed.
+The rest are unread. The test's seeds were replaced by seven that still fail.
+
+**A new link at the deadline holds up the seal.** Found by the simulator (`--stalling` seeds 100029192 on 33299ab and 100064305). A host that has just changed its link gets half a second to answer the last roll call on it.
+Without that it would be listed for a stall that it has already got past. If its stream then begins again too late, it is `unreachable`. No fix was tried: the trace is still stored well within 10 s.
+
+**A host that left just before a request can cast doubt on it.** Found by the simulator (seed 100052112). The store dates a departure by when a coordinator passes it on, and a restarted coordinator has only that date. The doubt is needless, and hides nothing. No fix was tried.
+
+**A request that ended in time can have the gap for a first export.** Found by the simulator, in about one seed of 3,500. In three of the six that were read (100070879 among them) a host stalled as the wait ended, and [the seal gave the wait up](new-stock-sdk-that-nothing-points-to.md).
+In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. Why it wanted to was not found.

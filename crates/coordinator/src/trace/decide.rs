@@ -173,7 +173,12 @@ impl Collection {
             return Next::Wait(look_at);
         }
         let findings = Reasons::new(self, &verdict, tally, common).findings();
-        let expiry = findings.iter().map(|finding| finding.expiry).fold(exported_at, Time::max).min(last_call);
+        // The stored revision has waited for its request already, and hosts offer whatever that brings later.
+        let has_waited = |found: &&Finding| {
+            self.is_only_judged_again() && (found.running.is_some() || found.gap.reason == GapReason::Unanswered)
+        };
+        let expiries = findings.iter().filter(|found| !has_waited(found)).map(|found| found.expiry);
+        let expiry = expiries.fold(exported_at, Time::max).min(last_call);
         let running = running_visit(&findings);
         let covers = |time| tally.is_some_and(|tally| tally.asked_at() >= time);
         if self.closing.is_none() {

@@ -17,7 +17,7 @@ use std::cell::OnceCell;
 
 use backtrail_model::work::step;
 use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
-use backtrail_proof::{Answer, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
+use backtrail_proof::{Answer, Begin, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 use foldhash::{HashMap, HashSet};
 
@@ -458,18 +458,25 @@ impl<'a> Reasons<'a> {
         let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
         let find_hosts = || {
             let visits = facts.visits.iter().inspect(step);
-            let mut received: HashSet<(HostId, u64)> =
-                visits.filter_map(|visit| Some((visit.id.host, visit.begin?.parent_span))).collect();
-            received.extend(facts.loose().inspect(step).map(|mark| (mark.visit.host, mark.parent_span)));
+            // A visit whose trail names one call of its parent span received no other.
+            let receipt = |visit: &Visit| {
+                let Begin { parent_span, call, .. } = visit.begin?;
+                Some((visit.id.host, parent_span, call.filter(|call| call.span == parent_span).map(|call| call.number)))
+            };
+            let mut received: HashSet<(HostId, u64, Option<u32>)> = visits.filter_map(receipt).collect();
+            received.extend(facts.loose().inspect(step).map(|mark| (mark.visit.host, mark.parent_span, None)));
             let unanswered =
                 facts.calls.iter().inspect(step).filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
             let dialled = unanswered.filter_map(|call| {
                 let (sent, is_plain) = (call.sent.as_ref()?, call.reply.is_some_and(|reply| !reply.has_trail));
                 let host = &fleet[fleet.dialled_by(sent)?];
                 // A stock SDK's reply has no trail. On any other host, such a reply is not from a traced service.
-                (!is_plain || host.info.uncounted).then_some((host.id, sent.span))
+                (!is_plain || host.info.uncounted).then_some((host.id, sent.span, call.number))
             });
-            dialled.filter(|call| !received.contains(call)).map(|(host, _)| host).collect()
+            let is_received = |&(host, span, number): &(HostId, u64, u32)| {
+                received.contains(&(host, span, Some(number))) || received.contains(&(host, span, None))
+            };
+            dialled.filter(|call| !is_received(call)).map(|(host, ..)| host).collect()
         };
         self.dialled_in_vain.get_or_init(find_hosts).contains(&id)
     }

@@ -94,3 +94,16 @@ fn a_dead_hosts_unused_allowance_does_not_keep_a_live_host_from_its_grant() {
     rig.run(500);
     assert!(rig.hosts[0].allowed >= 1 << 20, "{}", rig.hosts[0].allowed);
 }
+
+#[test]
+fn a_trace_that_is_only_judged_again_does_not_wait_for_its_open_call_again() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.kill(3);
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-3 unverified"]);
+    rig.start(3);
+    rig.run(2000);
+    assert_eq!(rig.verdicts()[1..], ["1 spans, ? unanswered"]);
+}

@@ -108,3 +108,53 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     assert!(verdicts != ["2 spans, host-2 unverified"], "KNOWN ISSUE: a bystander is in doubt");
     assert_eq!(verdicts, ["2 spans"]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a new link")]
+fn known_issue_a_host_that_changes_its_link_at_the_deadline_does_not_hold_up_the_seal() {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 5750);
+    rig.hosts[4].stalled_until_ms = rig.now_ms + 1000;
+    rig.run(995);
+    rig.end(&[entry], 0);
+    rig.hosts[5].is_paused = true;
+    rig.run(200);
+    rig.kill(5);
+    rig.start(5);
+    rig.hosts[5].is_paused = true;
+    rig.run(355);
+    let on_time = rig.verdicts();
+    rig.run(700);
+    assert_eq!(rig.verdicts(), ["1 spans, host-5 unverified"]);
+    assert!(!on_time.is_empty(), "KNOWN ISSUE: a new link at the deadline takes the seal past 7.3 s");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a goodbye")]
+fn known_issue_a_host_that_left_just_before_a_request_casts_no_doubt_on_it() {
+    let mut rig = Rig::new(4);
+    rig.say_goodbye(3, Vec::new(), Default::default());
+    rig.kill(3);
+    rig.run(500);
+    rig.pair(Via::Direct);
+    // The store dates the departure by when it hears of it, and a new coordinator has only that date.
+    rig.list_as_departed(3, true);
+    rig.replace_coordinator();
+    let verdicts = rig.collect(0, 7100);
+    assert!(verdicts != ["2 spans, host-3 unverified"], "KNOWN ISSUE: a goodbye is dated after the request");
+    assert_eq!(verdicts, ["2 spans"]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
+fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Proxy);
+    rig.collect(0, 5300);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
+    rig.run(10_000);
+    let verdicts = rig.verdicts();
+    assert_eq!(verdicts.last().unwrap(), "2 spans");
+    assert_eq!(verdicts[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up");
+}

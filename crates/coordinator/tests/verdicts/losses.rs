@@ -313,3 +313,20 @@ fn a_receiver_that_dropped_its_message_is_named_beside_the_unanswered_call() {
     assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, host-1 unverified"]);
     assert_eq!(rig.revisions[0].1.gaps[1].cause, Some(backtrail_model::Doubt::Evicted));
 }
+
+#[test]
+fn a_host_that_has_one_call_of_a_span_is_still_named_for_another_that_it_lost() {
+    let mut rig = Rig::new(4);
+    rig.describe(2, |info| info.uncounted = true);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Dialled);
+    let message = rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    // A stock SDK's span has no trail, so it passes for the receiver of the call that timed out.
+    rig.loose_span(2, entry, 10);
+    rig.run(100);
+    rig.lose_pool(1);
+    rig.visit(1, entry, &message);
+    let verdicts = rig.collect(0, 7100);
+    assert!(verdicts[0].contains("host-1 crashed"), "{verdicts:?}");
+}
