@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ProcessPoolExecutor
 
 import gevent
+import gevent.queue
 import pytest
 from conftest import INBOUND, KnownIssue, outlines, stamps
 from opentelemetry import propagate
@@ -68,7 +69,33 @@ def test_a_greenlet_gets_its_requests_span_and_none_of_the_applications_variable
     own = contextvars.ContextVar("own", default=None)
     own.set("the request's")
     with sdk.tracer.start_as_current_span("request") as span:
-        assert gevent.spawn(lambda: (get_current_span(), own.get())).get() == (span, None)
+        seen = gevent.spawn(lambda: (get_current_span().get_span_context(), own.get())).get()
+        assert seen == (span.get_span_context(), None)
+
+
+def test_a_worker_greenlet_does_not_keep_the_request_that_started_it(sdk):
+    jobs, traces = gevent.queue.Queue(), gevent.queue.Queue()
+
+    def work():
+        for name in jobs:
+            with sdk.tracer.start_as_current_span(name):
+                traces.put(current_trace())
+
+    with sdk.tracer.start_as_current_span("request"):
+        first, worker = current_trace(), gevent.spawn(work)
+        jobs.put("own job")
+        assert traces.get() == first
+    jobs.put("later job")
+    assert traces.get() != first
+    worker.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from a worker")
+def test_known_issue_a_greenlet_that_begins_after_its_request_is_in_its_trace(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        own, greenlet = current_trace(), gevent.spawn(current_trace)
+    if greenlet.get() != own:
+        raise KnownIssue
 
 
 def test_a_call_carries_no_second_traceparent(sdk):

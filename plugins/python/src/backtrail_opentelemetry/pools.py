@@ -8,7 +8,14 @@ from typing import Any
 
 from opentelemetry import context as contexts
 from opentelemetry.context import Context
-from opentelemetry.trace import NonRecordingSpan, SpanContext, TraceFlags, get_current_span, set_span_in_context
+from opentelemetry.trace import (
+    INVALID_SPAN_CONTEXT,
+    NonRecordingSpan,
+    SpanContext,
+    TraceFlags,
+    get_current_span,
+    set_span_in_context,
+)
 
 from .patches import on_import
 from .processor import Place, place_of, set_place
@@ -24,11 +31,21 @@ def install() -> None:
     on_import("concurrent.futures.process", lambda module: _patch(module.ProcessPoolExecutor, "submit", _for_process))
 
 
+class _Lent(NonRecordingSpan):
+    """Stands for a span until its visit ends. A greenlet that outlives that may be a worker for other requests."""
+
+    def get_span_context(self) -> SpanContext:
+        own = super().get_span_context()
+        place = place_of(own)
+        return own if place and place.visit and place.visit.is_open() else INVALID_SPAN_CONTEXT
+
+
 def _inherit(greenlet: Any) -> None:
-    """A greenlet starts with no context variables. It gets OpenTelemetry's, and none of the application's."""
-    if greenlet.gr_context is None and get_current_span().get_span_context().is_valid:
+    """A greenlet starts with no context variables. It is lent the current span, and gets nothing else."""
+    own = get_current_span().get_span_context()
+    if greenlet.gr_context is None and own.is_valid:
         variables = contextvars.Context()
-        variables.run(contexts.attach, contexts.get_current())
+        variables.run(contexts.attach, set_span_in_context(_Lent(own), Context()))
         greenlet.gr_context = variables
 
 

@@ -67,7 +67,11 @@ class Visit:
         """Stands for another process's visit. It cannot be entered, so work under it is a visit of its own."""
         visit = cls.__new__(cls)
         visit.id, visit.begin, visit.process, visit.served = visit_id, begin, cast(Process, None), []
+        visit._open = 0
         return visit
+
+    def is_open(self) -> bool:
+        return self._open > 0
 
     def enter(self) -> bool:
         """Keeps the visit open until a matching `call` or `end_span`, unless it has ended."""
