@@ -11,8 +11,10 @@ At that moment the call's `cancelled` is still false.
 Then the case was given up, since passing over every such `AbortError` would hide a real failure: a client that has only finished sending never gets its status.
 The reset code that tells the two apart was thought to be out of reach, but the plug-in already walks down to the call that holds the stream.
 
-**Fix.** At such an abort the plug-in ends the span as cancelled. If the stream has not been reset 250 ms later, it fails the request as it does any that fails late.
+**Fix.** At such an abort, after the first answer, the plug-in ends the span. If the stream has not been reset 25 ms later, it fails the request as it does any that fails late.
 
-**Tests.** "a gRPC loop that ends since its client has left has not failed" failed without the fix. "a gRPC loop that aborts its call while its client still waits has failed" guards the other side.
+**Regressions.** The first fix waited 250 ms, and also before the first answer. A tester of it showed that a client with a deadline of 150 ms hid a handler that hung every call, and that an unanswered call fired both `cancelled` and `failed`.
 
-**Cost.** That real failure fires 250 ms later.
+**Tests.** Four whose names begin with "a gRPC loop". Three of them failed without their fix.
+
+**What is left.** A cancel before the first answer fires `failed`, where `cancelled` would be right. So does one whose reset is over 25 ms behind, and a client that gives up within 25 ms of the abort hides it.

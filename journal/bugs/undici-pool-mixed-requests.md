@@ -11,4 +11,7 @@ The note is kept by the call's handler. Its options would not do, since an appli
 
 **Test.** "a call that waits in an undici pool stays in its own request's trace" failed without the fix.
 
+**The same kind.** A tester of the fix found that `RetryAgent` and the redirect interceptor sent their second call in the trace of the connection's first user, in 10 of 10 requests with no pool limit at all.
+Their handlers now keep the context in which they were made. "undici's retry on an older connection stays in its own request's trace", and the same for a redirect, failed without that.
+
 **What is left.** The call's span still begins when it leaves the queue. A bundled undici loads no file of its own, and is not patched.

@@ -14,7 +14,7 @@ const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
 // A handler whose client has left gets this long to answer, and is then taken to have stopped.
 const ANSWER_WAIT_MS = 5000;
 // Node's client ends its side of a stream just before it resets it. The reset gets this long to follow.
-const RESET_WAIT_MS = 250;
+const RESET_WAIT_MS = 25;
 // What a pipeline or a write gives for a call that its client has closed.
 const CLOSED_STREAM = /^ERR_STREAM_(PREMATURE_CLOSE|DESTROYED|UNABLE_TO_PIPE)$/;
 const CODE_KEY = "rpc.grpc.status_code";
@@ -114,7 +114,7 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
   // A `for await` aborts a two-way call at the end of its requests. That fails only a client which still waits.
   /** @type {(error: unknown) => void} */
   const holdAbort = (error) => {
-    if (answer || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
+    if (answer || !response?.headersSent || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
     leave(Date.now());
     // A timer can run before the reset that has arrived is read.
     setTimeout(setImmediate, RESET_WAIT_MS, () => baseOf(call)?.stream?.rstCode || fail(error)).unref();

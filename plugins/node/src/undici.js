@@ -1,5 +1,5 @@
 "use strict";
-// Two ways in which the stock instrumentation of undici and `fetch` sends a call into the wrong trace.
+// Ways in which the stock instrumentation of undici and `fetch` sends a call into the wrong trace.
 
 const channels = require("node:diagnostics_channel");
 const { context } = require("@opentelemetry/api");
@@ -12,6 +12,7 @@ const { onLoad } = require("./modules.js");
 const TRACE_HEADER = /^trace(parent|state)$/i;
 const POOL_FILE = /\/undici\/lib\/(dispatcher\/)?pool-base\.js$/;
 const CLIENT_FILE = /\/undici\/lib\/(dispatcher\/)?client\.js$/;
+const HANDLER_FILE = /\/undici\/lib\/handler\/(retry|redirect)-handler\.js$/;
 
 /**
  * The instrumentation adds its headers to those that a gateway passes on, and a callee that gets two begins a new trace.
@@ -60,12 +61,26 @@ function keepWaitingCallsContexts() {
   onLoad(CLIENT_FILE, (Client) => wrapDispatch(Client?.prototype, restoring));
 }
 
+/**
+ * A retry or a redirect is sent from its connection's events. Its handler is given `dispatch` in the call's own context.
+ * @param {{prototype?: object}} Handler
+ */
+function bindRepeats({ prototype }) {
+  /** @type {(this: object, dispatch: unknown) => void} */
+  const set = function (dispatch) {
+    const value = typeof dispatch === "function" ? context.bind(context.active(), dispatch) : dispatch;
+    Object.defineProperty(this, "dispatch", { value, configurable: true, enumerable: true, writable: true });
+  };
+  if (prototype) Object.defineProperty(prototype, "dispatch", { set, configurable: true });
+}
+
 /** @param {() => void} countLoss */
 function watchUndici(countLoss) {
   /** @type {(message: unknown) => void} */
   const onCreate = (message) => replaceTraceHeaders(/** @type {{request: Request}} */ (message).request);
   channels.subscribe("undici:request:create", guarded(onCreate, countLoss));
   keepWaitingCallsContexts();
+  onLoad(HANDLER_FILE, bindRepeats);
 }
 
 exports.watchUndici = watchUndici;

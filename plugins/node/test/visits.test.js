@@ -481,7 +481,7 @@ test("a gRPC stream whose pipeline breaks since its client has left has not fail
 });
 
 /** Calls an echo that reads with `for await`, and stops the request at its first answer. Gives the status codes once `isOver`. */
-async function stoppedEcho(stop, isOver) {
+async function stoppedEcho(stop, isOver, isSilent = false) {
   const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
   const [own, method] = [new grpc.Server(), { path: "/S/echo", requestStream: true, responseStream: true }];
   let closed;
@@ -498,7 +498,8 @@ async function stoppedEcho(stop, isOver) {
   const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
   const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
   const request = session.request({ ":method": "POST", ":path": method.path, "content-type": "application/grpc", te: "trailers" });
-  request.once("data", () => stop(request)).write(Buffer.alloc(5));
+  if (isSilent) stop(request);
+  else request.once("data", () => stop(request)).write(Buffer.alloc(5));
   try {
     await isOver(new Promise((resolve) => (closed = resolve)));
     return spooled().map((span) => span.status?.code);
@@ -515,12 +516,36 @@ test("a gRPC loop that ends since its client has left has not failed", async () 
   assert.deepEqual([outlines().at(-1).at(-1), codes.includes(2)], ["end 1", false]);
 });
 
-test("a gRPC loop that aborts its call while its client still waits has failed", async () => {
-  const [deadline, { setTimeout: sleep }] = [AbortSignal.timeout(30_000), require("node:timers/promises")];
-  const hasFailed = async () => {
-    while (!spooled().some((span) => span.status?.code === 2)) await sleep(10, null, { signal: deadline });
+for (const [when, isSilent] of [["after", false], ["before", true]]) {
+  test(`a gRPC loop that aborts its call ${when} its first answer, while its client still waits, fails once`, async () => {
+    const [deadline, { setTimeout: sleep }] = [AbortSignal.timeout(30_000), require("node:timers/promises")];
+    const hasFailed = async () => {
+      while (!spooled().some((span) => span.status?.code === 2)) await sleep(10, null, { signal: deadline });
+    };
+    assert.equal((await stoppedEcho((request) => request.end(), hasFailed, isSilent)).at(-1), 2);
+    assert.ok(outlines().every(([role]) => role !== "cancelled"));
+  });
+}
+
+test("a gRPC loop that aborts its call has failed, though its client gives up soon after", async () => {
+  const { setTimeout: sleep } = require("node:timers/promises");
+  const giveUp = async (request) => {
+    request.end();
+    while (!stamps().at(-1).includes("\nend ")) await sleep(1);
+    await sleep(50);
+    await sleep(50);
+    request.close(require("node:http2").constants.NGHTTP2_CANCEL);
   };
-  assert.equal((await stoppedEcho((request) => request.end(), hasFailed)).at(-1), 2);
+  assert.ok((await stoppedEcho(giveUp, (closed) => closed.then(() => sleep(300)))).includes(2));
+});
+
+knownIssue("a_grpc_loop_whose_client_cancels_before_its_first_answer_has_not_failed", "its abort comes first", async (_, issue) => {
+  const cancel = (request) => setTimeout(() => request.close(require("node:http2").constants.NGHTTP2_CANCEL), 50);
+  const isBegun = async (request) => {
+    while (!stamps().length) await require("node:timers/promises").setTimeout(1);
+    cancel(request);
+  };
+  if ((await stoppedEcho(isBegun, (closed) => closed, true)).includes(2)) throw issue;
 });
 
 test("a gRPC stream is marked once it has sent a message", async () => {
@@ -647,6 +672,26 @@ test("a call that waits in an undici pool stays in its own request's trace", asy
   own.close();
   assert.deepEqual(seen, roots.map((root) => root.spanContext().traceId));
 });
+
+for (const [kind, status] of [["retry", 503], ["redirect", 302]]) {
+  test(`undici's ${kind} on an older connection stays in its own request's trace`, async () => {
+    const [{ Agent, interceptors }, seen] = [require("undici"), []];
+    const own = await listen((request, response) => {
+      const count = seen.push(request.headers.traceparent.split("-")[1]);
+      response.writeHead(count % 2 ? status : 200, { location: "/next" }).end();
+    });
+    const dispatcher = new Agent({ connections: 1 }).compose(interceptors[kind]({ minTimeout: 1, maxRedirections: 1 }));
+    const [options, expected] = [{ origin: `http://127.0.0.1:${own.address().port}`, method: "GET", path: "/" }, []];
+    for (const root of [1, 2].map(() => tracer.startSpan("GET", {}, ROOT_CONTEXT))) {
+      await context.with(under(root), async () => (await dispatcher.request(options)).body.text());
+      root.end();
+      expected.push(root.spanContext().traceId, root.spanContext().traceId);
+    }
+    await dispatcher.close();
+    own.close();
+    assert.deepEqual(seen, expected);
+  });
+}
 
 test("without the folder, a visit that ends after the SDK's shutdown is still sent", async (t) => {
   const own = await startAgent({ mounted: false });
