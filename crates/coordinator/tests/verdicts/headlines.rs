@@ -143,3 +143,14 @@ fn counting_triggers_does_not_use_up_a_traces_revisions() {
     (1..=300).for_each(|sequence| fire_together(&mut rig, [sequence]));
     assert_eq!((rig.revisions.len(), counted(&rig)), (257, (257, false)));
 }
+
+#[test]
+fn a_traces_last_revision_does_not_call_its_count_of_triggers_exact() {
+    let mut rig = chain(Via::Direct);
+    fire_together(&mut rig, [1]);
+    let first = rig.revisions[0].clone();
+    rig.revisions.resize(backtrail_store::shard::MAX_REVISIONS as usize - 1, first);
+    rig.visit(0, 0, "");
+    rig.revise(0, 7100);
+    assert_eq!((rig.hosts[0].released.last(), counted(&rig)), (Some(&Outcome::Closed), (1, false)));
+}
