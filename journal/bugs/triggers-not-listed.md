@@ -24,9 +24,10 @@ Testers of the count found two faults. A trace from before it was called exact u
 **A count that was too low, and called exact,** was the second. A release settled every offered trigger. The last offer of a flood, and a trigger that came while the seal was in flight, were then only in the coordinator's memory, and one that was killed left 34 of 200 counted.
 Reading for the same mistake found two more. A full store, or a full coordinator, answered `Stored` for a trigger that no revision had. And the last revision of a trace that had reached a limit called its count exact.
 
-A coordinator now names the triggers that the store has, in a `Covered` message before the release, and an agent ends no other. The rest stay pending, so they also outlive the agent's restart. A last revision stops the count.
+A coordinator now names the triggers that the store has, in a `Covered` message before the release, and an agent drops no other. The rest count as merged and stay in its journal to be offered, so they also outlive its restart. A last revision stops the count.
+The first version left them pending in the ledger too. Beside a store that stays full they would have had no outcome for as long.
 A digest of the covered triggers would have fitted in the release, but would never match during a flood. A sum could let an old trigger stand in for a missing one.
-It costs link version 9, one message of about 40 bytes for each origin of a revision, and a pin that stays while the store is too full for a late trigger's revision.
+It costs link version 9, pool format 15, one message of about 40 bytes for each origin of a revision, and a pin that stays while the store is too full for a late trigger's revision.
 Tests: `a_trigger_is_offered_until_a_revision_has_counted_it`, `a_trigger_that_was_offered_too_late_for_a_seal_outlives_its_release`, `a_host_is_told_of_only_the_triggers_that_the_store_has`.
 
 **Only 8 were listed** from a host whose room for pins was half taken. A review found that this had become a limit in the promises, with no fix. A host now keeps 32 apart while it has any room. One that finds none is counted with an earlier one, where it used to be refused.

@@ -352,11 +352,12 @@ pub enum ToAgent {
 pub enum Outcome {
     /// An acknowledged revision covers the first `taken` bytes of the subscription's records.
     ///
-    /// Pending triggers of `class` or lower end if they are related or [covered](ToAgent::Covered): as stored if they are
-    /// `by`, otherwise as merged. The others are offered again. The pin ends unless it has further records (a `Late`
-    /// offer), a running visit or another live subscriber. A `taken` of zero asks for such an offer, where the verdict
-    /// still needs work. The agent then watches the trace for one horizon, and merges by itself a further related trigger
-    /// if no record has arrived since.
+    /// Pending triggers of `class` or lower count as stored if they are `by`, and otherwise as merged. Each is still
+    /// offered until it is [covered](ToAgent::Covered), unless it is related. A higher one, or one that has never been
+    /// offered, stays pending. The pin ends unless it has such a trigger, further records (a `Late` offer), a running
+    /// visit or another live subscriber. A `taken` of zero asks for such an offer, where the verdict still needs work. The
+    /// agent then watches the trace for one horizon, and merges by itself a further related trigger if no record has
+    /// arrived since.
     Stored { class: Class, by: Option<TriggerId>, taken: u64 },
     /// Pending triggers of `class` or lower end as refused, unless another live link subscribes to the trace. The
     /// pin ends when no trigger or subscriber is left, unless an earlier revision is owed late work.

@@ -22,7 +22,7 @@ const SCANNED_CRUMBS: usize = 16;
 /// Enough for the pieces that follow a seal while it commits.
 const MOST_PIECE_ENDS: usize = 256;
 
-/// A trigger that fired here and has no outcome yet.
+/// A trigger that fired here, and has no outcome yet or is in no revision yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pending {
     pub sequence: u64,
@@ -31,12 +31,21 @@ pub struct Pending {
     pub since_ms: u64,
     /// Further triggers of this class, past a pin's limit, which end with this one.
     pub repeats: u32,
+    /// How many of the `1 + repeats` triggers the ledger already has as stored or merged.
+    pub settled: u32,
     pub cause: Cause,
     #[serde(skip)]
     pub offered: bool,
-    /// How many of the `1 + repeats` triggers an acknowledged revision is known to count.
+    /// How many of the `1 + repeats` triggers the revision of the next release counts.
     #[serde(skip)]
     pub covered: u32,
+}
+
+impl Pending {
+    /// How many triggers it stands for that have no outcome in the ledger.
+    pub fn unsettled(&self) -> u32 {
+        self.repeats.saturating_add(1).saturating_sub(self.settled)
+    }
 }
 
 /// One extent of the piece.

@@ -37,7 +37,7 @@ impl Agent {
         // The store keeps the old epoch's counts, so the new one begins with what has no reported outcome.
         let mut ledger = Ledger::default();
         for pending in pending().filter(|pending| self.totals.former_epoch(pending.sequence).is_none()) {
-            ledger[pending.class as usize].fired += 1 + u64::from(pending.repeats);
+            ledger[pending.class as usize].fired += u64::from(pending.unsettled());
         }
         for refused in &self.reports.refusals {
             let counts = &mut ledger[refused.class as usize];

@@ -99,12 +99,14 @@ impl Agent {
 
     fn open_triggers(&self) -> OpenTriggers {
         let pending = self.pins.all.values().flat_map(|pin| {
-            pin.pending.iter().map(|&Pending { sequence, class, repeats, .. }| PendingTrigger {
-                trace: pin.trace,
-                sequence,
-                class,
-                count: 1 + repeats,
-            })
+            pin.pending.iter().filter(|pending| pending.unsettled() > 0).map(
+                |pending @ &Pending { sequence, class, .. }| PendingTrigger {
+                    trace: pin.trace,
+                    sequence,
+                    class,
+                    count: pending.unsettled(),
+                },
+            )
         });
         let held_back = self.reports.refusals.len().saturating_sub(Class::ALL.len() * MOST_LISTED);
         OpenTriggers {

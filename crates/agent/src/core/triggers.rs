@@ -1,11 +1,12 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
 
-use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
+use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, RefusedTriggers, Ticket, TraceId, TriggerId};
 use backtrail_rules::Redactor;
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
 use super::pin::{Offered, Pending, Pin};
+use super::saved::Totals;
 use super::watch::Ending;
 
 /// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank.
@@ -18,6 +19,19 @@ const MOST_PENDING_RELATED: usize = 8;
 pub(super) const UNFLAGGED_RETRIES: u8 = 5;
 const UNFLAGGED_RETRY_MS: u64 = 1_000;
 pub const LATER_RETRY_MS: u64 = 2_000;
+
+impl Totals {
+    /// Counts a trigger whose trace is stored, unless an earlier epoch than the `present` has counted it.
+    fn settle(&mut self, pending: &mut Pending, host: HostId, present: Epoch, by: Option<TriggerId>) {
+        let id = self.trigger_id(host, present, pending.sequence);
+        if id.epoch == present {
+            let (counts, stored) = (&mut self.ledger[pending.class as usize], by == Some(id) && pending.settled == 0);
+            counts.stored += u64::from(stored);
+            counts.merged += u64::from(pending.unsettled()) - u64::from(stored);
+        }
+        pending.settled += pending.unsettled();
+    }
+}
 
 impl Agent {
     pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause) {
@@ -52,8 +66,17 @@ impl Agent {
             pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool);
             pin.redactor.iter().for_each(|own| own.redactor.conceal_cause(&mut cause));
         }
-        let pending =
-            Pending { sequence, class, unix_us, since_ms: self.now.ms, repeats: 0, cause, offered: false, covered: 0 };
+        let pending = Pending {
+            sequence,
+            class,
+            unix_us,
+            since_ms: self.now.ms,
+            repeats: 0,
+            settled: 0,
+            cause,
+            offered: false,
+            covered: 0,
+        };
         pin.pending.reserve_exact(1);
         pin.pending.push(pending);
         pin.ending = false;
@@ -79,9 +102,11 @@ impl Agent {
     /// A trigger of an earlier epoch is counted again here, since that one may never have reported it.
     fn refuse_pending(&mut self, trace: TraceId, pending: &Pending, reason: RefusalReason) {
         if self.totals.former_epoch(pending.sequence).is_some() {
-            self.totals.ledger[pending.class as usize].fired += 1 + u64::from(pending.repeats);
+            self.totals.ledger[pending.class as usize].fired += u64::from(pending.unsettled());
         }
-        self.refuse(trace, pending.class, reason, 1 + pending.repeats);
+        if pending.unsettled() > 0 {
+            self.refuse(trace, pending.class, reason, pending.unsettled());
+        }
     }
 
     /// Turns the pins that lost their room into refusals.
@@ -162,13 +187,22 @@ impl Agent {
                 pin.may_have_revision = true;
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
-                self.links.set_offered(pin, None, now_ms);
                 // The revision may have been sealed before it heard of an eviction.
                 let unstored = pin.unstored || pin.evicted;
-                // The coordinator may stop before another revision, so a trigger that this one lacks stays here.
-                self.settle(hash, by, |pending| {
-                    pending.class <= class && (pending.covered > pending.repeats || pending.cause.related_to.is_some())
+                // No coordinator has heard of a trigger that has just fired. One that is in no revision stays to be
+                // offered, since its coordinator may stop before the next.
+                let is_related = |pending: &Pending| pending.cause.related_to.is_some();
+                let settled = pin.pending.iter_mut().filter(|it| it.class <= class && (it.offered || is_related(it)));
+                settled.for_each(|pending| self.totals.settle(pending, self.host, self.pool.epoch, by));
+                let has_covered = pin.pending.iter().any(|pending| pending.covered > 0);
+                pin.pending.retain_mut(|it| {
+                    std::mem::take(&mut it.covered) <= it.repeats && !is_related(it) || it.unsettled() > 0
                 });
+                // A store that has no room for it is not asked again at once.
+                let must_wait =
+                    taken == 0 && !has_covered && pin.pending.iter().any(|pending| pending.unsettled() == 0);
+                let standing = Offered { link: link as u16, at_ms: now_ms, repeats: 0, answered: false };
+                self.links.set_offered(pin, must_wait.then_some(standing), now_ms);
                 // What was put off before this stream is now stored, or the pin answers for it.
                 if let Some(put_off) = self.pins.put_off.get_mut(&hash).filter(|_| taken > 0) {
                     put_off.unstored_at_ms = None;
@@ -177,7 +211,9 @@ impl Agent {
             }
             Outcome::Closed => {
                 (pin.asked, pin.unstored) = (None, false);
-                self.settle(hash, None, |_| true);
+                for mut pending in pin.pending.drain(..) {
+                    self.totals.settle(&mut pending, self.host, self.pool.epoch, None);
+                }
                 self.note_ending(hash, Ending::Closed);
                 self.end_pin(hash);
             }
@@ -240,21 +276,6 @@ impl Agent {
             }
         }
         self.pins.changed(hash);
-    }
-
-    /// Ends the pending triggers that a stored revision covers.
-    fn settle(&mut self, hash: u64, by: Option<TriggerId>, is_covered: impl Fn(&Pending) -> bool) {
-        let Some(pin) = self.pins.get_mut(hash) else { return };
-        pin.pending.retain(|pending| {
-            let id = self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence);
-            let ends = is_covered(pending);
-            if ends && id.epoch == self.pool.epoch {
-                let (counts, stored) = (&mut self.totals.ledger[pending.class as usize], u64::from(by == Some(id)));
-                counts.stored += stored;
-                counts.merged += 1 + u64::from(pending.repeats) - stored;
-            }
-            !ends
-        });
     }
 
     /// Ends a pin that has no trigger left, or lets it end with its last subscription.

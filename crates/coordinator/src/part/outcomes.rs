@@ -139,6 +139,7 @@ impl Turn<'_> {
         let (trace, class, first) = (collection.trace, collection.triggers.class, collection.triggers.first);
         if collection.base.is_some() && collection.owes_only_spans() {
             collection.next_revisit = collection.next_revisit.max(collection.revisit);
+            collection.triggers.give_up_storing();
             let by = |host| first.map(|first| first.id).filter(|first| first.host == host);
             return self.finish(ticket, |host, _| Outcome::Stored { class, by: by(host), taken: 0 });
         }

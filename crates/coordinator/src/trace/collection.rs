@@ -294,7 +294,7 @@ impl Collection {
     pub(crate) fn owes_only_spans(&self) -> bool {
         self.base.as_ref().is_some_and(|base| base.class >= self.triggers.class)
             && self.lost_late_work.is_empty()
-            && !self.triggers.has_unstored()
+            && (self.triggers.manual.is_empty() || !self.triggers.has_unstored())
     }
 
     /// A trace that waited past its deadline with nothing to store needs a last call for what has now turned up.

@@ -77,6 +77,13 @@ impl Triggers {
         std::mem::take(&mut self.after_seal)
     }
 
+    /// No further revision is made, so no host is told that a trigger is covered unless all are.
+    pub(crate) fn give_up_storing(&mut self) {
+        if self.has_unstored() {
+            self.heard.clear();
+        }
+    }
+
     /// The host's triggers that the store has, once the collection has ended as stored.
     pub(crate) fn covered(&self, host: HostId) -> Vec<(TriggerId, u32)> {
         let of_host = self.heard.range(TriggerId { host, epoch: Epoch(0), sequence: 0 }..);

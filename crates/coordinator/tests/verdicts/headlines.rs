@@ -113,7 +113,8 @@ fn a_host_is_told_of_only_the_triggers_that_the_store_has() {
 
     rig.is_store_full = true;
     fire_together(&mut rig, [4]);
-    assert_eq!((rig.hosts[0].covered.len(), rig.hosts[0].released.last()), (3, Some(&Outcome::Later)));
+    assert_eq!(rig.hosts[0].covered.len(), 3);
+    assert!(matches!(rig.hosts[0].released[..], [_, _, Outcome::Stored { taken: 0, .. }]));
 }
 
 #[test]

@@ -228,7 +228,7 @@ fn a_flood_of_triggers_for_one_trace_is_bounded_and_balances() {
     (0..5_000).for_each(|_| rig.fire(1, Class::Error));
     let offers = rig.offers();
     assert_eq!(offers.len(), 32);
-    (0..2).for_each(|_| drop(rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id))));
+    rig.store(1, Class::Error, Some(trigger_of(&offers[7].1).id));
     assert_eq!(rig.counts(Class::Error), Counts { fired: 5_000, stored: 1, merged: 4_999, ..Counts::default() });
 }
 
@@ -381,7 +381,26 @@ fn a_trigger_that_was_offered_too_late_for_a_seal_outlives_its_release() {
     rig.uncovered.pop();
     rig.store(1, Class::Error, Some(trigger_of(&first.1).id));
     assert_eq!(rig.offers(), [late]);
-    assert_eq!(rig.counts(Class::Error), Counts { fired: 2, stored: 1, ..Counts::default() });
+    assert_eq!(rig.counts(Class::Error), Counts { fired: 2, stored: 1, merged: 1, ..Counts::default() });
+}
+
+#[test]
+fn a_trigger_for_whose_revision_the_store_has_no_room_is_counted_once_and_offered_after_a_wait() {
+    let mut rig = flagged(1, Class::Error);
+    let by = Some(trigger_of(&rig.offers()[0].1).id);
+    for _ in 0..2 {
+        rig.ask(owners(1)[0], 1, Class::Error);
+        rig.uncovered.clear();
+        rig.offers();
+        rig.release(owners(1)[0], 1, Outcome::Stored { class: Class::Error, by, taken: 0 });
+        assert_eq!(rig.offers(), []);
+        rig.wait(2_100);
+        assert!(matches!(rig.offers()[..], [(_, Offer { reason: OfferReason::Fired { .. }, .. })]));
+        rig = rig.restart();
+    }
+    rig.store(1, Class::Error, by);
+    assert_eq!(rig.counts(Class::Error), Counts { fired: 1, stored: 1, ..Counts::default() });
+    assert!(!rig.is_pinned(1));
 }
 
 #[test]
