@@ -55,6 +55,9 @@ Test: `a_hidden_value_does_not_leave_however_often_it_is_escaped`, of whose 18 s
 That is done once, when it fires, since a stored note is matched by its cause. It costs a hash of the resource for each request, and the reading of a trace that may then be refused; neither was timed.
 Tests: `a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_message`, `a_redacted_value_of_another_span_does_not_leave_in_a_trigger`.
 
+A tester of that fix found the street of a hidden address in a label. The label was searched, and it had already lost the words with digits, so the value was not whole there. The message that it was made from is now searched too:
+`a_label_keeps_no_word_of_another_spans_redacted_value`.
+
 **Values that are cut short,** as by pydantic or Node's `inspect`, are now found in their own span, where the text shows the cut or keeps 64 bytes. Any common start of 8 bytes was ruled out, since a hidden statement would
 hide the name `SELECT orders`, and a hidden path every other. A trace's other values are kept as hashes, which cannot show a part. Test: `a_hidden_value_that_is_cut_short_does_not_leave_in_its_own_span`.
 

@@ -46,8 +46,8 @@ pub struct Judge {
     pub unjudged: u64,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
-    /// The labels and names of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
-    labels: BTreeMap<(TraceId, u64), (Text, Text)>,
+    /// The labels, names and messages of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
+    labels: BTreeMap<(TraceId, u64), (Text, Text, Vec<u8>)>,
     labels_made: u64,
     plain_names: PlainNames,
     source_redactors: SourceRedactors,
@@ -154,8 +154,9 @@ impl Judge {
         !self.rules.ignores(BuiltIn::StillOpen, service, operation)
     }
 
-    /// The cause of a trigger from an SDK as it may leave the host, or `None` if the rules turn that trigger off.
-    pub fn sdk_cause(&mut self, trace: TraceId, cause: &Cause) -> Option<Cause> {
+    /// The cause of a trigger from an SDK as it may leave the host, or `None` if the rules turn that trigger off. With it
+    /// comes the message for [`Redactor::conceal_cause`].
+    pub fn sdk_cause(&mut self, trace: TraceId, cause: &Cause) -> Option<(Cause, Vec<u8>)> {
         if self.ignores(cause) {
             return None;
         }
@@ -164,11 +165,18 @@ impl Judge {
         let label = waiting.filter(|_| is_spans).and_then(|key| self.labels.remove(&key));
         // Without its span, nothing tells whether a status message repeats a hidden value.
         let is_hidden = if is_spans { !redactor.is_empty() } else { redactor.hides_messages() };
-        let (error, operation) = label.unwrap_or_else(|| {
+        let (error, operation, message) = label.unwrap_or_else(|| {
             let error = failure_label(if is_hidden { b"" } else { cause.error.as_bytes() });
-            (error, operations::name(&self.bare_name(cause.operation.as_bytes(), redactor)))
+            (
+                error,
+                operations::name(&self.bare_name(cause.operation.as_bytes(), redactor)),
+                cause.error.as_bytes().to_vec(),
+            )
         });
-        Some(Cause { error, operation, service: redactor.service(&cause.service).into_owned(), ..cause.clone() })
+        Some((
+            Cause { error, operation, service: redactor.service(&cause.service).into_owned(), ..cause.clone() },
+            message,
+        ))
     }
 
     /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
@@ -201,7 +209,10 @@ impl Judge {
             }
             self.labels_made += 1;
             let Cause { error, operation, .. } = self.cause(FAILED_RULE, span, source);
-            self.labels.insert((header.trace, self.labels_made), (error, operation));
+            self.labels.insert(
+                (header.trace, self.labels_made),
+                (error, operation, self.rules.redact.message_for_label(span)),
+            );
             return None;
         }
         let (class, rule, threshold_ns) =

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
-use crate::failure::{STATUS_ERROR, has_failed, is_protocol_status, shortened};
+use crate::failure::{STATUS_ERROR, failure_label, has_failed, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
 use crate::pattern::Pattern;
@@ -27,6 +27,8 @@ const MAX_PATH_LEN: usize = 1024;
 pub(crate) const SHORTEST_REPEATED: usize = 3;
 /// A name or a status message is hidden if searching it for the span's hidden values would compare more bytes than this.
 pub(crate) const MOST_COMPARED: usize = 1 << 22;
+/// A label is made from a message's first 192 bytes, and a value that begins there may go on for 256.
+const LABELS_MESSAGE_LEN: usize = 512;
 /// OpenTelemetry's name for the status message, and the attribute that its SDKs copy there.
 const STATUS_KEYS: [&str; 2] = ["otel.status_description", "exception.message"];
 /// The attributes from which instrumentations take the path in a span's name.
@@ -143,14 +145,24 @@ impl Redactor {
         texts.iter().for_each(|text| Arc::make_mut(self.others.get_or_insert_default()).insert(text));
     }
 
-    /// Takes the values from [`Redactor::learn`] out of a trigger's name and label.
-    pub fn conceal_cause(&self, cause: &mut Cause) {
+    /// As much of the span's status message as [`Redactor::conceal_cause`] needs. It must not leave the host.
+    pub fn message_for_label(&self, span: &[u8]) -> Vec<u8> {
+        let message = if self.is_empty() { &[] } else { SpanHead::scan(span).status_message };
+        message[..message.len().min(LABELS_MESSAGE_LEN)].to_vec()
+    }
+
+    /// Takes the values from [`Redactor::learn`] out of a trigger's name and label. A label has only some words of its
+    /// `message`, so that is searched too.
+    pub fn conceal_cause(&self, cause: &mut Cause, message: &[u8]) {
         let name = cause.operation.as_bytes();
         let values = self.others_in(name).map(Cow::Borrowed).collect();
         if let Cow::Owned(name) = Secrets::new(values, None, Some(self.cluster_key)).conceal(name) {
             cause.operation = shortened(&name, Self::MOST_CAUSE_GROWTH);
         }
-        if !is_protocol_status(&cause.error) && self.others_in(cause.error.as_bytes()).next().is_some() {
+        let repeats = |text| self.others_in(text).next().is_some();
+        let is_from_message = failure_label(message) == cause.error;
+        if !is_protocol_status(&cause.error) && (repeats(cause.error.as_bytes()) || is_from_message && repeats(message))
+        {
             cause.error = Text::default();
         }
     }

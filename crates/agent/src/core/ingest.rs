@@ -60,8 +60,8 @@ impl Agent {
                 });
                 continue;
             }
-            let Some(shown) = self.judge.sdk_cause(*trace, cause) else { continue };
-            self.fire(*trace, *class, *unix_us, shown);
+            let Some((shown, message)) = self.judge.sdk_cause(*trace, cause) else { continue };
+            self.fire(*trace, *class, *unix_us, shown, &message);
             self.fire_related(*trace, &cause.related);
         }
         for (counts, dropped) in self.totals.ledger.iter_mut().zip(batch.dropped_triggers) {
@@ -114,7 +114,7 @@ impl Agent {
 
     fn judge_left_out(&mut self, header: &Header, span: &[u8], source: &Source) {
         if let Some((class, cause)) = self.judge.span(header, span, source, self.now.ms) {
-            self.fire(header.trace, class, self.now.unix_us, cause);
+            self.fire(header.trace, class, self.now.unix_us, cause, &self.judge.redactor().message_for_label(span));
         }
     }
 
@@ -184,7 +184,9 @@ impl Agent {
                     if self.judge.wants(header.flags) {
                         let held = self.sources.get(source).expect("the source was just translated");
                         let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
-                        flagged.extend(fired.map(|fired| (header.trace, fired)));
+                        flagged.extend(
+                            fired.map(|fired| (header.trace, fired, self.judge.redactor().message_for_label(span))),
+                        );
                     }
                     if template.is_none() && bytes.len() <= MAX_LEN {
                         bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
@@ -211,8 +213,8 @@ impl Agent {
             }
         }
         self.refuse_given_up();
-        for (trace, (class, cause)) in flagged {
-            self.fire(trace, class, self.now.unix_us, cause);
+        for (trace, (class, cause), message) in flagged {
+            self.fire(trace, class, self.now.unix_us, cause, &message);
         }
         if !receipts.is_empty() {
             self.take_records(process, numbers, templates, &receipts);

@@ -248,7 +248,7 @@ impl Agent {
         let (service, operation) =
             (self.judge.redactor().service(&survey.service).into_owned(), survey.shown_operation);
         let cause = Cause { rule: rule.into(), error: error.into(), service, operation, ..Cause::default() };
-        self.fire(trace, class, self.now.unix_us, cause);
+        self.fire(trace, class, self.now.unix_us, cause, b"");
     }
 
     /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.

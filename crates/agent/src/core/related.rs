@@ -73,7 +73,7 @@ impl Agent {
 
     pub(super) fn fire_related(&mut self, flagged: TraceId, related: &[TraceId]) {
         for &trace in related {
-            self.fire(trace, Class::Slow, self.now.unix_us, Cause::related_to(flagged));
+            self.fire(trace, Class::Slow, self.now.unix_us, Cause::related_to(flagged), b"");
         }
     }
 }

@@ -34,7 +34,8 @@ impl Totals {
 }
 
 impl Agent {
-    pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause) {
+    /// The cause's label may have been made from `message`, which is not kept.
+    pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause, message: &[u8]) {
         let (hash, sequence) = (self.settings.key.hash(trace), self.totals.next_trigger);
         self.totals.next_trigger += 1;
         self.totals.ledger[class as usize].fired += 1;
@@ -64,7 +65,7 @@ impl Agent {
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
         if may_repeat_a_secret {
             pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool);
-            pin.redactor.iter().for_each(|own| own.redactor.conceal_cause(&mut cause));
+            pin.redactor.iter().for_each(|own| own.redactor.conceal_cause(&mut cause, message));
         }
         let pending = Pending {
             sequence,

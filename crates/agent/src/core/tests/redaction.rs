@@ -393,6 +393,29 @@ fn a_redacted_value_of_another_span_does_not_leave_in_a_trigger() {
 }
 
 #[test]
+fn a_label_keeps_no_word_of_another_spans_redacted_value() {
+    let long = format!("xqzmarker{}", " and more".repeat(20));
+    for value in ["xqzmarker, 12 Main Road", "xqzmarker:hunter", &long] {
+        let (message, user) =
+            (format!("cannot ship to {value}"), pair(&[9], "user.name", &wrap(&[1], value.as_bytes())));
+        let span = failed_span(&[], message.as_bytes());
+        // The agent fires, the Rust SDK fires for the span, or the application gives the message itself.
+        for (flags, rule) in [(REQUEST, ""), (REQUEST | flag::FIRED, "failed"), (0, "explicit")] {
+            for is_hidden in [true, false] {
+                let mut rig = hiding_user_names().0;
+                let child = record(1, 1, 0, Body::Span(if is_hidden { &user } else { b"" }));
+                let records = &[child, record(1, 1, flags, Body::Span(&span))].concat();
+                let error = if rule == "explicit" { message.as_str() } else { "" }.into();
+                let cause = Cause { rule: rule.into(), error, ..Cause::default() };
+                let triggers = &Vec::from_iter((!rule.is_empty()).then(|| Fired { cause, ..fired(1, Class::Error) }));
+                rig.ingest(Batch { records, triggers, ..Batch::new(PROCESS) });
+                assert_eq!(has_marker(&mut rig), !is_hidden, "{value} {rule}");
+            }
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: durations")]
 fn known_issue_a_redacted_value_of_another_span_does_not_leave_with_a_duration() {
     let [_, is_in_sketch] = leaves_from_a_request(source("rates"), &child_with_user_name(), 0);
