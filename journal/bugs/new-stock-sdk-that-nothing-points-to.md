@@ -20,6 +20,9 @@ The simulator's oracle owes every such visit. Tests whose subject needs a quick 
 
 **Wrong guess.** At first an exported span counted as a last record. Beside a stock SDK each export then began the wait again, and every trace got a further gap and a further revision. Such a trace is `unverified` anyway, so exports do not count.
 
+**What the fix missed.** A trace whose records were all lost had no last record, and did not wait, so the new SDK's host was in no gap (harsh seed 100088609). It now waits from its trigger:
+`a_trace_whose_records_are_all_lost_waits_for_a_first_export_too`.
+
 **Cost.** Each trace is stored 5.4 s later and has two roll calls. A request that runs on for over 0.8 s after its trigger is `unverified` in revision 1. `--export-delay 0s` turns all of it off.
 
 `storm --hosts 200 --seconds 10` stored all 75,000 traces `complete` in revision 1 in each of three runs, and refused none. Against 0.4.0 the p99 went from 0.43 s to 5.93 s, and the coordinators' memory from 397 MiB to 1,225 MiB.

@@ -50,7 +50,9 @@ impl Collection {
         let stored_at = self.base.as_ref().filter(|_| is_unsettled).map(|base| base.changed_at);
         let has_news = self.base.as_ref().is_none_or(|base| self.weight > base.weight);
         let newest_at = self.ended_by.filter(|_| has_news);
-        let ended_by = newest_at.max(stored_at)?;
+        // A trace with no record is stored if the evidence names a host, and then waits from its trigger alone.
+        let is_stored_empty = self.base.is_none() && verdict.open.iter().any(|open| open.named_host().is_some());
+        let ended_by = newest_at.max(stored_at).or(is_stored_empty.then_some(LONG_AGO))?;
         let fired_at = if self.base.is_none() { self.fired_at } else { LONG_AGO };
         Some(FirstExport {
             due_at: (ended_by + delay * 5 / 6).max(fired_at + delay * 9 / 10),

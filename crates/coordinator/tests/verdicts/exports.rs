@@ -124,6 +124,18 @@ fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
 }
 
 #[test]
+fn a_trace_whose_records_are_all_lost_waits_for_a_first_export_too() {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.visit(0, 0, "");
+    rig.evict(0);
+    rig.collect(0, 3000);
+    export_first(&mut rig, 2, entry);
+    rig.run(4000);
+    let first = rig.verdicts().remove(0);
+    assert!(first.starts_with("1 spans") && first.ends_with("host-0 evicted, host-2 unverified"), "{first}");
+}
+
+#[test]
 fn a_revision_that_follows_a_partial_one_still_waits_for_a_first_export() {
     for parent in [0, OUTSIDE] {
         let mut rig = Rig::on_defaults(4);
