@@ -32,4 +32,7 @@ That also ends a stall that showed on reading: after a restart of all three node
 A review found that a replica whose segment could not be opened then had no known end, and was never rebuilt. Its mark will do if the partner is running, since that one has not just started on an old disk
 (`one_node_of_two_rebuilds_a_damaged_replica_whose_log_cannot_be_read`).
 
-**Cost.** One more call in the store's protocol. If both nodes of a pair have just started and one cannot open its segments, that one waits until its folder is mended or removed.
+The same review showed that stall of three nodes with an unreadable segment, where no base helps. Such a replica is now emptied if all other voters answer with logs, at least two, and one has reached its mark. That is the loss of one disk, which the hearing covers
+(`nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_file`).
+
+**Cost.** One more call in the store's protocol. If both nodes of a pair have just started and one cannot open its segments, that one waits until its folder is mended or removed, since nothing shows that the other has the last commits (`known_issue_a_pair_that_restarts_goes_on_although_one_cannot_read_its_log`).

@@ -1,6 +1,6 @@
 //! Opening a replica's files, and making sure that its index belongs to its log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -62,14 +62,35 @@ pub async fn open(context: &Arc<Context>, group: Group) -> io::Result<Arc<Replic
 }
 
 /// Empties the folder if other replicas have all that it may have committed. Otherwise its log may be the only one with
-/// some entries, so only a damaged base is replaced.
+/// some entries, so replacing a damaged base goes first.
 async fn mend(context: &Context, group: Group) -> Option<()> {
     let dir = context.group_dir(group);
-    if is_held_elsewhere(context, group).await {
-        blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;
-        tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
-        return Some(());
+    if !is_held_elsewhere(context, group).await {
+        if replace_base(context, group).await.is_some() {
+            return Some(());
+        }
+        let read = dir.clone();
+        let mark = blocking(move || Log::mark(&read)).await.ok()?;
+        is_awaited_by_two(context, group, mark).then_some(())?;
     }
+    blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;
+    tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
+    Some(())
+}
+
+/// Whether all of at least two other voters have logs, and one has reached the mark. They can elect no leader until they
+/// have heard this replica, and they survive the loss of its disk.
+fn is_awaited_by_two(context: &Context, group: Group, mark: Option<LogId>) -> bool {
+    let live = context.view.live();
+    let testimony = |status: &Status| Some((node_id(&status.address), status.replica(group)?.testimony.clone()));
+    let heard: BTreeMap<_, _> = live.iter().filter_map(|(_, status)| testimony(status)).collect();
+    let Some(newest) = heard.values().map(|one| &one.membership).max_by_key(|it| *it.log_id()) else { return false };
+    let lasts = newest.voter_ids().filter(|&id| id != context.id).map(|id| heard.get(&id)?.last);
+    lasts.collect::<Option<Vec<_>>>().is_some_and(|lasts| lasts.len() >= 2 && lasts.into_iter().max() >= mark)
+}
+
+async fn replace_base(context: &Context, group: Group) -> Option<()> {
+    let dir = context.group_dir(group);
     let read = dir.clone();
     let needed = blocking(move || Log::has_damaged_base(&read).then(|| Log::before_segments(&read))).await?.ok()?;
     let base = match needed {

@@ -207,14 +207,31 @@ async fn one_node_of_two_rebuilds_a_replica_whose_base_is_damaged() {
     cluster.check(&[1], &writer.stored).await;
 }
 
+/// Leaves a stopped node's shard with a segment that cannot be opened, and damage that no new base can mend.
+fn ruin(cluster: &Cluster, node: usize) {
+    let (folder, log) = (cluster.data(node).join("group-0"), cluster.logs(node, 0).into_iter().max().unwrap());
+    std::fs::remove_file(&log).unwrap();
+    std::os::unix::fs::symlink(&log, &log).unwrap();
+    std::fs::write(folder.join("base"), [0; 512]).unwrap();
+    std::fs::create_dir(folder.join("base.new")).unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a pair waits for a log that cannot be read")]
+async fn known_issue_a_pair_that_restarts_goes_on_although_one_cannot_read_its_log() {
+    let (mut cluster, _writer) = six_packs(2).await;
+    cluster.crash_together(&[0, 1]).await;
+    ruin(&cluster, 1);
+    (0..2).for_each(|node| cluster.run(node));
+    let settled = tokio::time::timeout(Duration::from_secs(20), cluster.settle()).await;
+    assert!(settled.is_ok(), "KNOWN ISSUE: a pair waits for a log that cannot be read");
+}
+
 #[tokio::test]
 async fn one_node_of_two_rebuilds_a_damaged_replica_whose_log_cannot_be_read() {
     let (mut cluster, mut writer) = six_packs(2).await;
     cluster.stop(1).await;
-    let log = cluster.logs(1, 0).into_iter().max().unwrap();
-    std::fs::remove_file(&log).unwrap();
-    std::os::unix::fs::symlink(&log, &log).unwrap();
-    std::fs::write(cluster.data(1).join("group-0/base"), [0; 512]).unwrap();
+    ruin(&cluster, 1);
     cluster.run(1);
     cluster.settle().await;
     writer.store(3).await;
@@ -262,6 +279,17 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damag
     cluster.settle().await;
     let has_host = async || std::fs::read(folder.join("base")).is_ok_and(|it| it.windows(4).any(|it| it == b"kept"));
     until("its base has the host again", has_host).await;
+}
+
+#[tokio::test]
+async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_file() {
+    let (mut cluster, mut writer) = six_packs(3).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    ruin(&cluster, 0);
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    writer.store(3).await;
+    cluster.check(&[0], &writer.stored).await;
 }
 
 #[tokio::test]
