@@ -8,4 +8,7 @@
 
 **Test.** `a_trigger_after_the_watch_has_the_trace_searched_for_again`.
 
+**What the fix broke.** A tester of the fixes fired late from a busy host with no part in the request. The search then called that host `evicted`, which is worth a revision, and a `complete` trace became partial.
+A host that a stored revision did not blame, and that only its trigger names, is now only in doubt. That leaves the verdict and its `as_of` as they were: `a_bystanders_trigger_after_the_watch_leaves_a_complete_trace_as_it_was`.
+
 **Cost.** One roll call for each such revision.

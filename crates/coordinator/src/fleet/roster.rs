@@ -183,6 +183,8 @@ impl Fleet {
         let former = std::mem::replace(&mut host.info, info).epoch;
         if former != host.info.epoch && former != Epoch::default() {
             host.lose(former);
+            let had_link = host.generation > u32::from(host.link.is_some());
+            host.lost_pool_linked_until = had_link.then_some(host.down_since);
             host.clock = RemoteClock::default();
         }
     }

@@ -166,7 +166,7 @@ impl<'a> Reasons<'a> {
                 let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
                 match explain(crumb) {
                     found if found.gap.reason == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
-                        let detail = "fired a trigger, and has lost older records that may have been of this trace";
+                        let detail = "fired a trigger, and has lost records that may have been of this trace";
                         doubt(Some(crumb.host), Doubt::Evicted, detail, LONG_AGO)
                     }
                     found if found.gap.reason != GapReason::Running => found,
@@ -244,17 +244,19 @@ impl<'a> Reasons<'a> {
         }
     }
 
-    /// Whether only the host's trigger says that anything is missing, and it has lost nothing in the request's time. An
-    /// application may fire for another host's request.
+    /// Whether only the host's trigger says that anything is missing, and it has lost nothing in the request's time or a stored
+    /// revision found no part of it lacking. An application may fire for another host's request.
     fn may_be_bystander(&self, id: HostId) -> bool {
         let is_unrelated = |open: &Obligation| match open {
             Obligation::Named(crumb) => crumb.host == id,
             Obligation::Receiver { .. } | Obligation::UnknownCaller(_) | Obligation::Entry => false,
             other => other.named_host().is_none(),
         };
+        let is_blamed = |gap: &Gap| gap.cause.is_none() && gap.host.as_deref().map(HostId::of) == Some(id);
+        let has_said_no = self.collection.base.as_ref().is_some_and(|base| !base.gaps.iter().any(is_blamed));
         self.verdict.open.iter().all(is_unrelated)
             && self.collection.triggers.notes.iter().any(|note| HostId::of(&note.host) == id)
-            && self.loss(id, self.since(), None, "").is_none()
+            && (has_said_no || self.loss(id, self.since(), None, "").is_none())
     }
 
     fn answer(&self, host: HostId) -> Option<&Answer> {
@@ -405,12 +407,15 @@ impl<'a> Reasons<'a> {
     }
 
     /// An older copy of a pool has visits open whose ends were in the lost part. Its agent waits a horizon for those.
+    ///
+    /// A record from when the lost pool was still linked can only be in a copy. A later one may have waited in a ring.
     fn may_have_ended_in_lost_pool(&self, id: HostId) -> bool {
         let Common { fleet, now, .. } = self.common;
         let lost_at = self.answer(id).and_then(|answer| answer.pool_lost_at);
         fleet.find(id).zip(lost_at).is_some_and(|(index, lost_at)| {
             let began_by = self.collection.walk.get(index).and_then(|stream| stream.began_by);
-            began_by.is_some_and(|at| at < lost_at) && now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
+            began_by.is_some_and(|at| Some(at) < fleet[index].lost_pool_linked_until)
+                && now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
         })
     }
 

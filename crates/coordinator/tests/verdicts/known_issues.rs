@@ -158,3 +158,12 @@ fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
     assert_eq!(verdicts.last().unwrap(), "2 spans");
     assert_eq!(verdicts[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a visit in an older copy")]
+fn known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_running() {
+    let mut rig = crate::pools::open_across_epochs(0);
+    rig.replace_coordinator();
+    rig.collect(0, 57_000);
+    assert!(!rig.revise(1, 7100).contains("running"), "KNOWN ISSUE: a visit in an older copy stays `running`");
+}

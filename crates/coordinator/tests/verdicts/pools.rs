@@ -151,23 +151,33 @@ fn a_pool_whose_clock_has_lost_time_may_be_a_restored_snapshot_and_vouches_for_n
     }
 }
 
+/// Host 1 takes a new epoch, and its pool then has an open visit. That began before its agent stopped (0), while it was
+/// down (1) or afterwards (2).
+pub fn open_across_epochs(begins_in: usize) -> Rig {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    for step in 0..3 {
+        if step == 1 {
+            rig.kill(1);
+        } else if step == 2 {
+            (rig.hosts[1].pool_born_ms, rig.hosts[1].info.epoch) = (rig.now_ms, Epoch(2));
+            rig.start(1);
+        }
+        rig.run(1500);
+        if step == begins_in {
+            rig.begin(1, entry, &trail);
+        }
+        rig.run(1500);
+    }
+    rig
+}
+
 #[test]
 fn a_visit_that_is_open_in_an_older_copy_of_its_pool_does_not_stay_running() {
-    for (is_in_copy, verdict) in [(true, "host-1 crashed"), (false, "host-1 running")] {
-        let mut rig = Rig::new(2);
-        let entry = rig.begin(0, 0, "");
-        let trail = rig.send_call(entry, 1, Via::Dialled);
-        rig.end(&[entry], 0);
-        if is_in_copy {
-            rig.begin(1, entry, &trail);
-        }
-        rig.run(3000);
-        rig.hosts[1].pool_born_ms = rig.now_ms;
-        rig.describe(1, |info| info.epoch.0 += 1);
-        rig.run(3000);
-        if !is_in_copy {
-            rig.begin(1, entry, &trail);
-        }
+    for (begins_in, verdict) in ["host-1 crashed", "host-1 running", "host-1 running"].into_iter().enumerate() {
+        let mut rig = open_across_epochs(begins_in);
         assert!(rig.collect(0, 57_000)[0].contains("host-1 running"));
         // Its agent offers the trace when it gives up on the end.
         assert!(rig.revise(1, 7100).contains(verdict), "{:?}", rig.verdicts());

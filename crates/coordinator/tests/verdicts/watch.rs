@@ -473,3 +473,13 @@ fn a_new_coordinator_that_is_offered_a_hung_visit_notices_its_hosts_reboot() {
     rig.run(5000);
     assert!(rig.verdicts()[1].contains("host-1 crashed"));
 }
+
+#[test]
+fn a_bystanders_trigger_after_the_watch_leaves_a_complete_trace_as_it_was() {
+    let mut rig = Rig::new(4);
+    rig.pair(Via::Direct);
+    rig.collect(0, 75_000);
+    rig.hosts.iter_mut().for_each(|host| host.forgot_ms = Some(70_000));
+    rig.hosts[..2].iter_mut().for_each(|host| (host.records, host.oldest_ms) = (Vec::new(), None));
+    assert_eq!(rig.collect(2, 7100), ["2 spans", "2 spans"]);
+}
