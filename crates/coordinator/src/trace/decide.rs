@@ -291,6 +291,7 @@ impl Collection {
         if let Err(until) = self.pace.take(self.facts.len(), common.now, NEVER) {
             return Next::Wait(until);
         }
+        self.skips_export_wait = true;
         self.weigh();
         let (tally, is_pending) = self.roll(NEVER, common);
         let verdict = self.judge(tally, common);

@@ -158,3 +158,16 @@ fn an_offer_just_before_the_seal_does_not_make_its_host_running() {
         assert_eq!(rig.verdicts()[0], "1 spans, ? unanswered", "at {offered_at_ms} ms");
     }
 }
+
+#[test]
+fn late_work_that_is_stored_early_for_want_of_a_pin_says_that_it_could_not_wait_for_a_first_export() {
+    let mut rig = Rig::on_defaults(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.collect(0, 7100);
+    rig.begin(2, entry, &trail);
+    rig.revise(2, 100);
+    rig.send(2, ToCoordinator::GaveUp { trace: TRACE, rank: Rank::Error });
+    rig.run(200);
+    let gaps = &rig.revisions[1].1.gaps;
+    assert!(gaps.iter().any(|gap| gap.awaits_export()), "{gaps:?}");
+}
