@@ -29,6 +29,7 @@ runs takes a new epoch though it lacks nothing.
 
 **Triggers that were pending in the copy** were counted and listed twice, since they took the new epoch into their IDs: a tester's history with four restored pools had 698 errors for 678. They now keep their IDs, and the new epoch counts one only if it
 is refused. One that the old epoch never reported, and that ends as merged, is in no count, as the ledger says of a lost pool's last moments: a copy cannot know what was reported after it (`known_issue_a_restored_trigger_that_was_never_reported_is_counted`). Test: `a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted_again`.
+Only the store knows the old epoch's last reported sequence number. A fix would have each status name its restored triggers, which changes the fleet's log, and was not tried.
 
 **A snapshot of a running machine** takes back the kernel's state too, so only another machine can notice. The agent now tells each coordinator its last transaction, with frames that leave anyway.
 A coordinator repeats it on the next link, and an agent that never told it so much takes a new epoch before it answers anything. The link is version 7 for that.

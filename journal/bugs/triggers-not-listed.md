@@ -34,5 +34,8 @@ Tests: `a_trigger_is_offered_until_a_revision_has_counted_it`, `a_trigger_that_w
 The cost falls on a host where every trace has 32 triggers: the default pool then pins about 1,800 of them, not 4,400, by calculation. Folding triggers later, when the room is needed, was ruled out, since one that has been offered would count twice.
 Test: `every_trigger_of_a_trace_is_offered_to_be_listed`.
 
+**Still open.** A trigger that is refused is in no revision's count, though the ledger calls it merged once its trace is stored: `known_issue_a_refused_trigger_of_a_stored_trace_is_in_its_count`.
+Its host could go on offering it, but would then keep the pin and the load that the refusal is there to shed, and a host with no room could not. That was not tried.
+
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

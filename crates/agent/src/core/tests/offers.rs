@@ -404,6 +404,19 @@ fn a_trigger_for_whose_revision_the_store_has_no_room_is_counted_once_and_offere
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: no revision")]
+fn known_issue_a_refused_trigger_of_a_stored_trace_is_in_its_count() {
+    let mut rig = flagged(1, Class::Slow);
+    rig.store(1, Class::Slow, None);
+    rig.fire(1, Class::Slow);
+    rig.offers();
+    rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    rig.wait(30_000);
+    let is_fired = |(_, offer): &(_, Offer)| matches!(offer.reason, OfferReason::Fired { .. });
+    assert!(rig.offers().iter().any(is_fired), "KNOWN ISSUE: no revision hears of a trigger that was refused");
+}
+
+#[test]
 fn a_trigger_that_fires_just_before_its_traces_release_is_still_offered() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     let owner = owners(1)[0];
