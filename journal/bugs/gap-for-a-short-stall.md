@@ -32,12 +32,15 @@ found a gap only where the link was closed for a while, which is as the manual s
 **No fix can make such a trace `complete`.** An export is covered until 5.4 s, a stall may last 2 s, and the seal is due at 7 s. A roll call at 5.0 s would fit, but Node's SDK exports exactly 5 s after its first span,
 so it would miss that one every time. A later deadline would take from the 3 s that a commit has for an election.
 
-**Fix.** The host is not blamed. If only hosts that have been silent for under 2 s owe the roll call after the wait, the seal goes back to the one before the wait, which they answered. Its gap is the true one, that the seal
+**Fix.** The host is not blamed. If only hosts that have been silent for under 3 s owe the roll call after the wait, the seal goes back to the one before the wait, which they answered. Its gap is the true one, that the seal
 could not wait for a first export, and a revision 7 s later settles it.
 
 **The script still failed,** for a second cause. The paused relay also owned traces that were waiting, and they moved to the coordinator for which it relayed. That one had called no roll, and was past the 7 s at once, so it gave
 the host 1 s. A trace that is taken over so late now gives a host that has only just fallen silent all of its own deadline, up to 8.5 s after the trigger.
 
-**Tests.** `a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay`, `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. The last two replace the known issue's test, which asked for `complete`.
+**Tests.** `a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay`, `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. The gap itself stays a known issue: `known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap`.
+
+**Wrong guess.** The limit was 2 s at first, and the script failed in two runs of three on a crowded machine: there a change of relay took just over 2 s
+(`a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host`).
 
 **Cost.** A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call. Beside a host that has just hung, a trace that was taken over late is stored up to 0.9 s later.

@@ -16,6 +16,8 @@ use crate::time::{DEADLINE, LONG_AGO, Time, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
+/// An agent that is only being asked notices late that its relay has stopped, so its silence can outlast a stall by this much.
+const RELAY_CHANGE: Time = millis(1000);
 /// Traces wait only while less than one in this many parts of the memory, and of the room for traces, is in use.
 const WAITING_SHARE: usize = 4;
 
@@ -84,7 +86,7 @@ impl Collection {
     pub(super) fn give_up_export_wait(&mut self, last: &RollCall, common: &Common) -> bool {
         let Some(before) = self.unchanged_since_wait() else { return false };
         let tally = |number: Option<u64>| common.rounds.get(number?)?.tally.as_deref();
-        let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now);
+        let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now - RELAY_CHANGE);
         let is_better = |earlier: &RollCall| is_held_up_only_by(last, earlier, &common.fleet, may_be_stalled);
         // Hosts that have answered a roll call since the wait did not stall at its end.
         let have_answered_since =

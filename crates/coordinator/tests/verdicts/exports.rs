@@ -100,6 +100,16 @@ fn a_stall_at_the_end_of_the_wait_blames_no_host() {
 }
 
 #[test]
+fn a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Proxy);
+    rig.collect(0, 3900);
+    rig.hosts[1].stalled_until_ms = rig.now_ms + 3200;
+    rig.run(3110);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
+}
+
+#[test]
 fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     let mut rig = Rig::on_defaults(8);
     let (entry, _) = rig.pair(Via::Proxy);
@@ -117,7 +127,7 @@ fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
     let mut rig = Rig::on_defaults(4);
     rig.pair(Via::Proxy);
     rig.run(6200);
-    rig.hosts[1].stalled_until_ms = rig.now_ms + 1600;
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
     rig.fire_late(0, Class::Error, 6200);
     rig.run(2000);
     assert_eq!(rig.verdicts(), ["2 spans"]);

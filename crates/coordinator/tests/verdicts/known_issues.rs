@@ -167,3 +167,14 @@ fn known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_runn
     rig.collect(0, 57_000);
     assert!(!rig.revise(1, 7100).contains("running"), "KNOWN ISSUE: a visit in an older copy stays `running`");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
+fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Direct);
+    rig.collect(0, 5300);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
+    rig.run(3000);
+    assert_eq!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
+}
