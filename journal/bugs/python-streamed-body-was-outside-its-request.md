@@ -11,4 +11,4 @@ the whole request's time and outcome. It opens at the first step, since a body t
 
 **Tests.** `test_a_streamed_body_is_part_of_its_request_and_keeps_it_in_flight`, `test_an_asynchronous_body_is_part_of_its_request`; `test_a_body_that_is_made_already_adds_nothing` for the other side.
 
-**Cost.** A streamed response has one more span, and gives its threshold two durations. The body's visit is late work, so a body that hangs fires `slow` when it ends, and not `still_open` before.
+**Cost.** The second span [counted twice](python-streamed-request-counted-twice.md), and has since been replaced. A body that hangs fires `slow` when it ends, and not `still_open` before.

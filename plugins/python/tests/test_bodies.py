@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import datetime
+import time
 import wsgiref.util
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import aiohttp.web
 import falcon
+import falcon.testing
 import flask
 import grpc
 import pytest
@@ -62,6 +64,73 @@ def test_a_streamed_body_is_part_of_its_request_and_keeps_it_in_flight(sdk, stre
     whole = sdk.spooled()[-1]
     assert (outlines(sdk)[-1][0], whole["startTimeUnixNano"], open_visits(sdk)) == ("entry", request.start_time, 0)
     assert whole["endTimeUnixNano"] >= inner.end_time and not failures(sdk)
+
+
+def stream_from_falcon(sdk, body):
+    app = falcon.App()
+    app.add_sink(lambda _, response: setattr(response, "stream", body))
+    # As its instrumentation does.
+    with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER) as span:
+        return app(falcon.testing.create_environ() | {"opentelemetry-falcon.span_key": span}, Mock())
+
+
+STREAMS = [stream_from_flask, stream_with_flasks_context, stream_from_falcon, django_response]
+
+
+def judged(sdk):
+    """The spans of which each gives the agent a duration, and may fire."""
+    return [span for span, lines in zip(sdk.spooled(), outlines(sdk), strict=True) if lines[0] in ("entry", "top")]
+
+
+@pytest.mark.parametrize("error", [None, KeyError])
+@pytest.mark.parametrize("stream", STREAMS)
+def test_a_streamed_request_is_judged_once_by_its_whole_time_and_outcome(sdk, stream, error):
+    times = []
+
+    def rows():
+        yield b"row"
+        times.append(time.time_ns())
+        if error:
+            raise error
+
+    with pytest.raises(error) if error else contextlib.nullcontext():
+        list(stream(sdk, rows()))
+    (whole,), (exported,) = judged(sdk), sdk.exporter.get_finished_spans()
+    assert (whole["spanId"], whole["startTimeUnixNano"]) == (f"{exported.context.span_id:016x}", exported.start_time)
+    assert (whole["endTimeUnixNano"] >= times[0], failures(sdk), open_visits(sdk)) == (True, bool(error), 0)
+
+
+@pytest.mark.parametrize("stream", [stream_from_falcon, django_response])
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_request_whose_body_is_never_read_is_recorded_as_it_ended(sdk, monkeypatch, stream, is_closed):
+    monkeypatch.setattr("backtrail_opentelemetry.processor._UNREAD_BODY_WAIT_S", 0)
+    body = stream(sdk, iter([b"row"]))
+    body.close() if is_closed else sdk.processor.catch_up()
+    (whole,), (exported,) = judged(sdk), sdk.exporter.get_finished_spans()
+    assert (whole["endTimeUnixNano"], open_visits(sdk)) == (exported.end_time, 0)
+
+
+def test_a_body_that_is_read_only_after_its_request_was_recorded_still_fails_it(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.processor._UNREAD_BODY_WAIT_S", 0)
+    body = django_response(sdk, map({}.__getitem__, ["row"]))
+    sdk.processor.catch_up()
+    with pytest.raises(KeyError):
+        list(body)
+    assert (failures(sdk), open_visits(sdk)) == (1, 0)
+
+
+def test_a_long_body_is_marked_as_a_stream(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+    monkeypatch.setattr("backtrail_opentelemetry.processor._UNREAD_BODY_WAIT_S", 0)
+    for _ in stream_from_flask(sdk, iter([b"row"])):
+        sdk.processor.catch_up()
+        assert (sdk.spooled()[-1]["name"], open_visits(sdk), judged(sdk)) == ("http send", 1, [])
+
+
+def test_a_request_that_has_failed_does_not_wait_for_its_body(sdk):
+    body = flask_client(sdk, lambda: (iter([b"row"]), 503)).get("/").response
+    assert failures(sdk) == 1
+    assert (list(body), len(judged(sdk)), open_visits(sdk)) == ([b"row"], 1, 0)
 
 
 def test_an_asynchronous_body_is_part_of_its_request(sdk):

@@ -49,6 +49,20 @@ def test_work_in_an_older_process_is_a_visit_under_its_requests(sdk):
     assert begins["inner"][7] == begins["entry"][1]
 
 
+def test_a_span_whose_name_or_time_cannot_be_pickled_breaks_no_pool(sdk):
+    class Name(str):
+        def __str__(self):
+            return self
+
+    class Time(int):
+        pass
+
+    with ProcessPoolExecutor(1) as pool:
+        for name in (threading.Lock(), Name("request")):
+            with sdk.tracer.start_as_current_span(name, start_time=Time(1)):
+                assert pool.submit(current_trace).result() == current_trace()
+
+
 def test_a_pool_passes_on_arguments_and_exceptions():
     with ProcessPoolExecutor(1) as pool:
         assert pool.submit(dict, func=len, work=1).result() == {"func": len, "work": 1}

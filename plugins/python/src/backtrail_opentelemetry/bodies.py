@@ -19,7 +19,7 @@ from opentelemetry.trace import Span
 from . import clients, outcome
 from .guard import suppress
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, Processor
+from .processor import LAST_REQUEST, MAY_STREAM, Processor
 from .steps import Steps
 
 _BODILESS_STATUSES = ("1", "204", "304")
@@ -95,8 +95,14 @@ class _Reply:
 class _Body:
     """A WSGI server closes a body even if it has read none of it."""
 
-    def __init__(self, chunks: Generator[bytes, None, None], close: Callable[[], object], steps: Steps) -> None:
-        self._chunks, self._close, self._steps = chunks, close, steps
+    def __init__(
+        self,
+        chunks: Generator[bytes, None, None],
+        close: Callable[[], object],
+        steps: Steps,
+        release: Callable[[], object],
+    ) -> None:
+        self._chunks, self._close, self._steps, self._release = chunks, close, steps, release
 
     def close(self) -> None:
         try:
@@ -105,6 +111,7 @@ class _Body:
         finally:
             if not getattr(self._chunks, "gi_running", False):
                 self._chunks.close()
+                self._release()
 
     def __iter__(self) -> Iterator[bytes]:
         return self
@@ -144,13 +151,15 @@ class _Watcher:
                 self._processor.end_body(span, visit, failure)
             elif failure is not None:
                 self._processor.fail(span, failure)
+            else:
+                self._processor.release(span)
             # The exception refers to this frame.
             failure = None
 
     def _watch(
-        self, chunks: Iterable[bytes], span: Span, promised: Callable[[], int], steps: Steps
+        self, chunks: Iterable[bytes], span: Span, promised: Callable[[], int], steps: Steps, is_streamed: bool
     ) -> Generator[bytes, None, None]:
-        with self._sending(span, not _is_made(chunks), promised) as count:
+        with self._sending(span, is_streamed, promised) as count:
             with steps.step():
                 rest = iter(chunks)
             while True:
@@ -215,21 +224,33 @@ class _Watcher:
                 self._processor.fail(span, ResponseError(f"answered {str(status)[:3]}"))
             return start_response(status, response_headers, *args, **kwargs)
 
+        token = MAY_STREAM.set(lambda: environ.get(span_key))
         try:
             body = app(environ, start)
-        except Exception as error:
+        except BaseException as error:
             if (span := environ.get(span_key)) is not None:
                 self._processor.fail(span, error)
             raise
+        finally:
+            MAY_STREAM.reset(token)
         span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
         is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
         is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
-        if span is not None and isinstance(body, list):
-            self._check_length(span, sum(map(_size, body)), promised)
-        if span is None or is_file or isinstance(body, Sized):
+        if span is None:
             return body
-        steps = Steps(span)
-        return _Body(self._watch(body, span, lambda: promised, steps), getattr(body, "close", lambda: None), steps)
+        if isinstance(body, list):
+            self._check_length(span, sum(map(_size, body)), promised)
+        release = functools.partial(self._processor.release, span)
+        if is_file or isinstance(body, Sized):
+            release()
+            return body
+        steps, is_streamed = Steps(span), not _is_made(body)
+        if is_streamed:
+            self._processor.hold(span)
+        else:
+            release()
+        chunks = self._watch(body, span, lambda: promised, steps, is_streamed)
+        return _Body(chunks, getattr(body, "close", lambda: None), steps, release)
 
     def patch_asgi(self, asgi: ModuleType) -> None:
         """The span ends with the last message. A middleware may send that for a broken body, and raise later."""
@@ -373,14 +394,16 @@ class _Watcher:
                 if promised and getattr(response, "is_rendered", True):
                     self._check_length(span, _size(getattr(response, "content", None)), promised)
             elif span and not _is_on_disk(getattr(response, "file_to_stream", None)):
-                chunks = response.streaming_content
+                chunks, closers = response.streaming_content, getattr(response, "_resource_closers", [])
                 if getattr(response, "is_async", False):
                     response.streaming_content = self._watch_async(chunks, span, promised)
                 else:
                     # Closing the body is a step too, in which its own spans may end.
-                    steps, closers = Steps(span), getattr(response, "_resource_closers", [])
+                    steps = Steps(span)
                     closers[:] = [steps.step()(close) for close in closers]
-                    response.streaming_content = self._watch(chunks, span, lambda: promised, steps)
+                    response.streaming_content = self._watch(chunks, span, lambda: promised, steps, True)
+                closers.append(functools.partial(self._processor.release, span))
+                self._processor.hold(span)
             return stock_process(middleware, request, response)
 
         kind.process_response = process_response

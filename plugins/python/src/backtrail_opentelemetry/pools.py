@@ -2,6 +2,7 @@
 
 import contextvars
 import functools
+import json
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -17,6 +18,7 @@ from opentelemetry.trace import (
     set_span_in_context,
 )
 
+from . import trail
 from .patches import on_import
 from .processor import Place, place_of, set_place
 from .visit import Begin, Visit
@@ -75,10 +77,15 @@ def _for_thread(work: _Work) -> _Work:
 
 
 def _for_process(work: _Work) -> _Work:
+    """A pool pickles its work again for each item of an `imap`. Text is quick for that, and cannot fail."""
     own = get_current_span().get_span_context()
-    place = place_of(own)
-    visit = (place.visit.id, place.visit.begin) if place and place.visit else None
-    return functools.partial(_run_under, (own.trace_id, own.span_id, int(own.trace_flags)), visit, work)
+    visit = None
+    if (place := place_of(own)) and place.visit:
+        begin = place.visit.begin
+        # A span's name may be any object.
+        visit = place.visit.id, begin.source, begin.down.passed, str(begin.operation)[:255]
+    parent = json.dumps((own.span_id, own.trace_flags, visit))
+    return functools.partial(_run_under, int(own.trace_id), parent, work)
 
 
 def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
@@ -89,14 +96,19 @@ def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
         contexts.detach(token)
 
 
-def _run_under(
-    ids: tuple[int, int, int], visit: tuple[int, Begin] | None, work: _Work, /, *args: Any, **kwargs: Any
-) -> Any:
+def _run_under(trace_id: int, parent: str, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
     """A worker keeps the context of the request in which it was forked, which is right for that request alone."""
-    trace_id, span_id, flags = ids
     if get_current_span().get_span_context().trace_id == trace_id:
         return work(*args, **kwargs)
-    parent = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
+    return _run_in(_context_under(trace_id, parent), work, *args, **kwargs)
+
+
+@functools.lru_cache(maxsize=1)
+def _context_under(trace_id: int, parent: str) -> Context:
+    span_id, flags, visit = json.loads(parent)
+    own = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
     if visit:
-        set_place(parent, Place(Visit.elsewhere(*visit), "span", None, None))
-    return _run_in(set_span_in_context(NonRecordingSpan(parent), Context()), work, *args, **kwargs)
+        visit_id, source, passed, operation = visit
+        begin = Begin(trace_id, source, False, 0, trail.Down("", passed), False, operation, None)
+        set_place(own, Place(Visit.elsewhere(visit_id, begin), "span", None, None))
+    return set_span_in_context(NonRecordingSpan(own), Context())

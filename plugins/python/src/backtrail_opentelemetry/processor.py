@@ -1,6 +1,7 @@
 """The span processor, which sorts spans into visits and records them."""
 
 import asyncio
+import copy
 import logging
 import os
 import re
@@ -29,6 +30,8 @@ from .visit import Begin, Process, Visit
 W3C_PARENT = create_key("backtrail-w3c-parent")
 #: The span of the latest request that this task or thread has taken, also after its end.
 LAST_REQUEST: ContextVar[Span | None] = ContextVar("backtrail-last-request", default=None)
+#: Gives the span to `Processor.hold`, for an application that begins and ends it before its body is known.
+MAY_STREAM: ContextVar[Callable[[], object]] = ContextVar("backtrail-may-stream", default=lambda: None)
 CAPTURED_HEADERS = (trail.REPLY_HEADER, *trail.PROXY_HEADERS)
 CAPTURE_SETTING = "OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_CLIENT_RESPONSE"
 
@@ -38,6 +41,8 @@ _COPY = "copy"
 _LOOSE_ENTRY = "entry"
 _PLACE = "_backtrail_place"
 _CAPTURED_ATTRIBUTES = tuple(f"http.response.header.{name.replace('-', '_')}" for name in CAPTURED_HEADERS)
+# A server may drop a body, neither reading nor closing it.
+_UNREAD_BODY_WAIT_S = 1.0
 _NO_TRAIL = trail.Down("", "")
 _URL = re.compile(r"(https?)://(?:[^/?#@]*@)?([^/?#]*?)(?::(\d+))?(?:[/?#]|$)")
 _ADDRESS = re.compile(r"[!-~]{1,255}")
@@ -70,6 +75,8 @@ class Place:
     interruption: BaseException | None = None
     #: The agent has been told of a failure that the span does not show.
     has_failed: bool = False
+    #: Its span is to be held when it ends.
+    may_stream: bool = False
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         """A span context that is pickled or copied deeply has no place."""
@@ -89,15 +96,14 @@ class Processor(SpanProcessor):
     def __init__(self, address: str, source: str, streams: Streams, on_agent: Callable[[], None]) -> None:
         def is_counting() -> bool:
             on_agent()
-            streams.mark()
-            for request, name in streams.renamed():
-                self._rename(request, name)
-            self._record_unended()
+            self.catch_up()
             return self._propagates_w3c()
 
         self._textmap: TextMapPropagator | None = None
         self._sees_calls = False
         self.streams = streams
+        #: The keys of `streams.held` whose body has not begun, and since when.
+        self._unread: dict[int, float] = {}
         # A user who captures response headers may want the proxies' ones too.
         self._ours_alone = _CAPTURED_ATTRIBUTES[: 1 if os.environ.get(CAPTURE_SETTING) else None]
         self._sources: dict[tuple[int, int], tuple[str, object, object]] = {}
@@ -120,7 +126,17 @@ class Processor(SpanProcessor):
     def after_fork(self) -> None:
         self._forking = threading.RLock()
         self.streams.requests.clear()
+        self.streams.held.clear()
+        self._unread.clear()
         self._process.link.disown()
+
+    def catch_up(self) -> None:
+        """Records what no hook is called for. The link's thread does so about once a second."""
+        self._release_unread(_UNREAD_BODY_WAIT_S)
+        self.streams.mark()
+        for request, name in self.streams.renamed():
+            self._rename(request, name)
+        self._record_unended()
 
     def count_loss(self) -> None:
         """Without a spool, the agent learns of a loss from the visit that it leaves short or open."""
@@ -175,6 +191,8 @@ class Processor(SpanProcessor):
         is_request = place.request is not None and place.request.span_id == own.span_id
         if place.request and is_request:
             place.request.is_open = False
+            if MAY_STREAM.get()() is span:
+                self.hold(span)
         if place.visit and place.visit.process is not self.process():
             place.visit, place.call = self._enter(place.visit, span, span.start_time), None
         if place.visit is None:
@@ -202,7 +220,47 @@ class Processor(SpanProcessor):
         if span.context and (place := place_of(span.context)) and place.visit:
             error, place.interruption = place.interruption, None
             place.has_failed = error is not None and span.status.is_unset
-            self._record(place.visit, place.role, span, span.context, error if span.status.is_unset else None)
+            if place.may_stream and not (place.has_failed or outcome.has_failed(span)):
+                self.streams.held[id(span.context)] = span
+                self._unread[id(span.context)] = time.monotonic()
+            else:
+                self._record(place.visit, place.role, span, span.context, error if span.status.is_unset else None)
+
+    @guarded
+    def hold(self, request: AnySpan) -> None:
+        """A body will outlast this span. When it ends, its record waits for `release`, unless it has failed."""
+        own = request.get_span_context()
+        if (place := place_of(own)) and place.request and place.request.span_id == own.span_id:
+            place.may_stream = True
+
+    @guarded
+    def release(self, request: AnySpan, error: BaseException | None = None) -> bool:
+        """Records a request's span if it is held. It lasts until now if its body has begun or `error` has failed it.
+
+        The agent takes a duration from every entry span, and may fire for each. So one span must stand for it all.
+        """
+        key = id(request.get_span_context())
+        is_unread = self._unread.pop(key, None) is not None
+        return self._release(key, None if is_unread and error is None else time.time_ns(), error)
+
+    @guarded
+    def _release_unread(self, wait_s: float) -> None:
+        for key, since in self._unread.copy().items():
+            if time.monotonic() - since >= wait_s and self._unread.pop(key, None) is not None:
+                self._release(key, None, None)
+
+    def _release(self, key: int, end_ns: int | None, error: BaseException | None) -> bool:
+        span = self.streams.held.pop(key, None)
+        place = place_of(span.context) if span else None
+        if not (span and span.context and place and place.visit and place.visit.process is self.process()):
+            return False
+        if end_ns:
+            # The exporters have the same object.
+            span = copy.copy(span)
+            span._end_time = end_ns
+        place.has_failed = error is not None
+        self._record(place.visit, place.role, span, span.context, error)
+        return True
 
     @guarded
     def fail(self, request: AnySpan, error: BaseException) -> None:
@@ -214,7 +272,9 @@ class Processor(SpanProcessor):
 
     @guarded
     def fail_late(self, request: AnySpan, error: BaseException) -> None:
-        """Fails a request whose span has ended, by one more span of the same name. No exporter gets that span."""
+        """Fails a request whose span has ended. If it has been recorded, that takes one more span of the same name."""
+        if self.release(request, error):
+            return
         place = place_of(request.get_span_context())
         if not (isinstance(request, Span) and place and place.visit) or place.has_failed or outcome.has_failed(request):
             return
@@ -225,7 +285,13 @@ class Processor(SpanProcessor):
 
     @guarded
     def begin_body(self, request: AnySpan) -> Visit | None:
-        """Keeps a request whose span has ended in flight until `end_body`. Its later work joins the same visit."""
+        """A held span now waits for `release` however long that takes.
+
+        A request that has been recorded gets a visit instead, which its later work joins until `end_body`.
+        """
+        if self._unread.pop(id(request.get_span_context()), None) is not None:
+            self.streams.sending.add(request)
+            return None
         place = place_of(request.get_span_context())
         if not (isinstance(request, Span) and place and place.visit) or request.is_recording():
             return None
@@ -298,6 +364,7 @@ class Processor(SpanProcessor):
 
     def shutdown(self) -> None:
         if self._process.pid == os.getpid():
+            self._release_unread(0)
             self._record_unended()
             self._process.link.stop()
 

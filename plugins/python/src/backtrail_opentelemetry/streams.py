@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from opentelemetry.context import Context
-from opentelemetry.sdk.trace import Span
+from opentelemetry.sdk.trace import ReadableSpan, Span
 from opentelemetry.trace import Tracer, set_span_in_context
 
 from . import otlp
@@ -27,6 +27,8 @@ class Streams:
         self.requests: weakref.WeakValueDictionary[int, Span] = weakref.WeakValueDictionary()
         #: The spans of requests whose response has begun, where no attribute shows that.
         self.sending: weakref.WeakSet[object] = weakref.WeakSet()
+        #: By the identity of their contexts: requests' spans that have ended, and wait for a body to be recorded.
+        self.held: dict[int, ReadableSpan] = {}
 
     def status_of(self, span: Span) -> Any:
         """None until the response has begun. WSGI's and ASGI's instrumentations then put its status on the span."""
@@ -40,7 +42,9 @@ class Streams:
     def _old_requests(self) -> Iterator[Span]:
         for reference in self.requests.valuerefs():
             span = reference()
-            if span is not None and span.is_recording() and time.time_ns() >= (span.start_time or 0) + _STREAM_AGE_NS:
+            if span is None or not (span.is_recording() or id(span.context) in self.held):
+                continue
+            if time.time_ns() >= (span.start_time or 0) + _STREAM_AGE_NS:
                 yield span
 
     def renamed(self) -> Iterator[tuple[Span, str]]:
