@@ -17,5 +17,4 @@
 
 **Tests.** `plugins/python/tests/test_bodies.py`.
 
-**Still open.** No fix was tried for these. gRPC decodes a request before the span begins, and sends trailers after its end: `test_known_issue_a_grpc_request_that_cannot_be_decoded_has_failed`.
-A connection that an aiohttp or Tornado handler closes looks like one that its client closed: `test_known_issue_a_handler_that_closes_its_connection_unanswered_has_failed`.
+Later: [gRPC decoding and metadata](python-grpc-failed-outside-its-handler.md), and [handlers that hang up](python-handler-hung-up.md).

@@ -2,9 +2,15 @@
 
 import asyncio
 import contextlib
+import contextvars
 import datetime
+import operator
+import socket
+import struct
+import threading
 import time
 import wsgiref.util
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp
@@ -14,19 +20,25 @@ import falcon.testing
 import flask
 import grpc
 import pytest
-from conftest import KnownIssue, outlines
+import tornado.httpserver
+import tornado.testing
+import tornado.web
+from conftest import INBOUND, KnownIssue, outlines
+from django.core.exceptions import PermissionDenied
 from django.core.handlers.asgi import ASGIHandler
 from django.core.handlers.wsgi import WSGIHandler
 from django.http import Http404, HttpResponse
 from django.test import RequestFactory
 from opentelemetry import trace
 from opentelemetry.instrumentation.django import _DjangoMiddleware
-from opentelemetry.instrumentation.grpc import aio_server_interceptor
-from test_servers import call_grpc, django_response, flask_client, serve_aiohttp, start_django, traced
+from opentelemetry.instrumentation.grpc import aio_server_interceptor, server_interceptor
+from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
+from test_servers import django_response, flask_client, start_django, traced
 from werkzeug.test import Client
 
 from backtrail_opentelemetry import clients
 
+TRACEPARENT = INBOUND["traceparent"]
 SCOPE = {"type": "http", "method": "GET", "path": "/", "scheme": "http", "server": ("rates", 80), "headers": []}
 
 
@@ -287,37 +299,212 @@ def test_a_grpc_handler_that_is_cancelled_has_failed_unless_its_client_gave_up(s
     assert (outlines(sdk)[-1][0], failures(sdk)) == (role, role == "entry")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="gRPC decodes a request before any interceptor runs")
-def test_known_issue_a_grpc_request_that_cannot_be_decoded_has_failed(sdk):
-    assert call_grpc(sdk, lambda *_: iter([b""]), request_deserializer=Mock(side_effect=ValueError)) == "INTERNAL"
-    if not failures(sdk):
-        raise KnownIssue
+def serve_grpc(sdk, is_async, handle, streams=False, **options):
+    """The code that a client gets from `handle`, which is given the call's context and may return what to await."""
+
+    def plain(request, context):
+        list(request)
+        handle(context)
+        return b""
+
+    async def awaited(request, context):
+        if streams:
+            [message async for message in request]
+        await (handle(context) or asyncio.sleep(0))
+        return b""
+
+    async def call():
+        kind = grpc.stream_unary_rpc_method_handler if streams else grpc.unary_unary_rpc_method_handler
+        handlers = grpc.method_handlers_generic_handler("a.B", {"C": kind(awaited if is_async else plain, **options)})
+        make, interceptor = (grpc.aio.server, aio_server_interceptor) if is_async else (grpc.server, server_interceptor)
+        with ThreadPoolExecutor(1) as pool:
+            server = make(pool, [handlers], [interceptor(sdk.provider)])
+            address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+            await (server.start() or asyncio.sleep(0))
+            async with grpc.aio.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+                method = (channel.stream_unary if streams else channel.unary_unary)("/a.B/C")
+                code = await method([b""] if streams else b"", metadata=[("traceparent", TRACEPARENT)]).code()
+            await (server.stop(30) if is_async else asyncio.to_thread(server.stop(None).wait))
+        return code.name
+
+    return asyncio.run(call())
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_grpc_request_that_cannot_be_decoded_has_failed(sdk, is_async, streams):
+    code = serve_grpc(sdk, is_async, lambda _: None, streams, request_deserializer=Mock(side_effect=ValueError))
+    (span,) = judged(sdk)
+    assert (code in ("INTERNAL", "UNKNOWN"), failures(sdk), open_visits(sdk)) == (True, 1, 0)
+    assert (span["name"], span["traceId"]) == ("/a.B/C", "ab" * 16)
+
+
+@pytest.mark.parametrize("method", ["set_trailing_metadata", "send_initial_metadata"])
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize(
+    ("pair", "failed"),
+    [
+        (("X-Cost", "1"), 1),
+        (("x cost", "1"), 1),
+        (("x-city", "Zürich"), 1),
+        (("x-error", "one\ntwo"), 1),
+        (("x-city", b"\xff"), 1),
+        (("x_cost.1", " 1 ~"), 0),
+        (("x-cost", b""), 0),
+        (("x-city-bin", b"\xff\n"), 0),
+    ],
+)
+def test_a_grpc_request_has_failed_if_its_metadata_cannot_be_sent(sdk, is_async, method, pair, failed):
+    code = serve_grpc(sdk, is_async, lambda context: getattr(context, method)((pair,)))
+    assert (code != "OK", failures(sdk), len(judged(sdk))) == (failed, failed, 1)
+
+
+def test_grpc_trailers_that_are_replaced_fail_nothing(sdk):
+    def handle(context):
+        context.set_trailing_metadata([("X-Cost", "1")])
+        context.set_trailing_metadata([("x-cost", "1")])
+
+    assert (serve_grpc(sdk, False, handle), failures(sdk)) == ("OK", 0)
+
+
+def hang_up(port, has_begun, leave):
+    """Sends a request and waits for its end. With `leave`, it instead leaves so once the handler has begun."""
+    with socket.create_connection(("127.0.0.1", port)) as client:
+        client.sendall(b"GET / HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+        assert has_begun.wait(30)
+        if leave == "reset":
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        while not leave and client.recv(4096):
+            pass
+
+
+HANG_UPS = [
+    ("nothing", None, 1),
+    ("part", None, 1),
+    ("all", None, 0),
+    ("nothing", "close", 0),
+    ("nothing", "reset", 0),
+    ("part", "close", 0),
+]
+
+
+@pytest.mark.parametrize("lingers", [False, True])
+@pytest.mark.parametrize("close", ["close", "abort"])
+@pytest.mark.parametrize(("sent", "leave", "failed"), HANG_UPS)
+def test_an_aiohttp_handler_that_hangs_up_on_its_client_has_failed(sdk, sent, leave, failed, close, lingers):
+    has_begun, tasks = threading.Event(), []
+
+    async def handle(request):
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            response, transport = aiohttp.web.StreamResponse(), request.transport
+            if sent != "nothing":
+                await response.prepare(request)
+                await (response.write_eof if sent == "all" else response.write)(b"row")
+            tasks.append(request.task)
+            has_begun.set()
+            while leave and not transport.is_closing():
+                await asyncio.sleep(0.001)
+            getattr(transport, close)()
+            while lingers and request.transport:
+                await asyncio.sleep(0.001)
+            return response
+
+    async def run():
+        loop = asyncio.get_running_loop()
+        async with await loop.create_server(aiohttp.web.Server(handle), "127.0.0.1", 0) as server:
+            await asyncio.to_thread(hang_up, server.sockets[0].getsockname()[1], has_begun, leave)
+            await asyncio.wait(tasks)
+
+    asyncio.run(run())
+    assert (failures(sdk), open_visits(sdk)) == (failed, 0)
+
+
+def lose_tls_as_uvloop_does(sdk, closes, lingers):
+    """It reports the loss of a TLS connection in the same way, whichever side has closed it."""
+
+    async def handle(request):
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            transport.is_closing.return_value = True
+            if lingers or not closes:
+                loop.call_soon(connection.connection_lost, None, context=contextvars.Context())
+            if lingers:
+                await asyncio.sleep(0)
+            handled.set_result(request.task)
+            return aiohttp.web.Response()
+
+    async def run():
+        nonlocal loop, connection, handled
+        loop = asyncio.get_running_loop()
+        connection, handled = aiohttp.web.Server(handle)(), loop.create_future()
+        connection.connection_made(transport)
+        connection.data_received(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+        await asyncio.wait([await handled])
+
+    loop = connection = handled = None
+    transport = Mock(get_extra_info={"sslcontext": object()}.get, is_closing=Mock(return_value=False))
+    asyncio.run(run())
+    assert judged(sdk)
+
+
+@pytest.mark.parametrize(("closes", "lingers"), [(True, False), (False, False), (False, True)])
+def test_an_aiohttp_request_under_tls_has_failed_only_if_its_handler_hung_up(sdk, closes, lingers):
+    lose_tls_as_uvloop_does(sdk, closes, lingers)
+    assert failures(sdk) == closes
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it looks like a client that has left")
-def test_known_issue_a_handler_that_closes_its_connection_unanswered_has_failed(sdk):
-    async def handle(request):
-        request.transport.close()
-        return aiohttp.web.Response()
-
-    async def ask(client):
-        with contextlib.suppress(aiohttp.ClientError):
-            await client.post("/")
-
-    serve_aiohttp(sdk, handle, ask)
-    assert outlines(sdk)
+def test_known_issue_a_handler_that_closes_a_tls_connection_under_uvloop_and_goes_on_has_failed(sdk):
+    lose_tls_as_uvloop_does(sdk, closes=True, lingers=True)
     if not failures(sdk):
         raise KnownIssue
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the stock instrumentation sets the error status")
-def test_known_issue_a_django_view_that_raises_http404_has_not_failed(sdk):
+@pytest.mark.parametrize("close", ["close", "stream.close"])
+@pytest.mark.parametrize(("sent", "leave", "failed"), HANG_UPS)
+def test_a_tornado_handler_that_hangs_up_on_its_client_has_failed(sdk, sent, leave, failed, close):
+    has_begun, has_ended = threading.Event(), asyncio.Event()
+
+    class Handler(tornado.web.RequestHandler):
+        async def get(self):
+            connection = self.request.connection
+            with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+                # As its instrumentation does.
+                get_global_response_propagator().inject(self, setter=FuncSetter(Handler.add_header))
+                if sent != "nothing":
+                    self.set_header("Content-Length", 3 if sent == "all" else 4)
+                    self.write(b"row")
+                    await self.flush()
+                has_begun.set()
+                while leave and not connection.stream.closed():
+                    await asyncio.sleep(0.001)
+                operator.attrgetter(close)(connection)()
+            has_ended.set()
+
+    async def run():
+        listener, port = tornado.testing.bind_unused_port()
+        server = tornado.httpserver.HTTPServer(tornado.web.Application([("/", Handler)]))
+        server.add_socket(listener)
+        await asyncio.to_thread(hang_up, port, has_begun, leave)
+        await has_ended.wait()
+        server.stop()
+
+    asyncio.run(run())
+    assert (failures(sdk), len(judged(sdk))) == (failed, 1)
+
+
+@pytest.mark.parametrize(
+    ("error", "status", "is_marked", "failed"),
+    [(Http404, 404, False, 0), (PermissionDenied, 403, False, 0), (KeyError, 500, False, 1), (Http404, 404, True, 1)],
+)
+def test_a_django_view_whose_exception_blames_its_client_has_not_failed(sdk, error, status, is_marked, failed):
     def view(request):
-        middleware.process_exception(request, Http404())
-        return HttpResponse(status=404)
+        if is_marked:
+            trace.get_current_span().set_status(trace.StatusCode.ERROR)
+        middleware.process_exception(request, error())
+        return HttpResponse(status=status)
 
     start_django(sdk)
     middleware = _DjangoMiddleware(view)
     middleware(RequestFactory().get("/"))
-    if failures(sdk):
-        raise KnownIssue
+    assert (failures(sdk), len(judged(sdk))) == (failed, 1)
+    assert not sdk.exporter.get_finished_spans()[0].status.is_ok

@@ -290,8 +290,11 @@ class _Watcher:
                 try:
                     return await stock(response, *args, **kwargs)
                 except Exception as error:
-                    if (span := LAST_REQUEST.get()) and not span.is_recording() and is_awaited(response):
-                        self._processor.fail_late(span, error)
+                    if (span := LAST_REQUEST.get()) and not span.is_recording():
+                        if is_awaited(response):
+                            self._processor.fail_late(span, error)
+                        elif getattr(getattr(response, "_req", None), "method", None) != "CONNECT":
+                            clients.if_dismissed(lambda: self._processor.fail_late(span, clients.HangUpError()))
                     raise
 
             return send
@@ -306,7 +309,7 @@ class _Watcher:
                 self._check_length(span, 0, promised)
             return await stock_end(response, data)
 
-        module.StreamResponse.write_eof = end
+        module.StreamResponse.write_eof = failing(end)
         module.StreamResponse.prepare = failing(module.StreamResponse.prepare)
         module.Response.write_eof = failing(module.Response.write_eof)
 

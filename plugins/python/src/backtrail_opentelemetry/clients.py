@@ -1,6 +1,8 @@
 """Whether a request's client has left. A server cancels a request for that, but also at a deadline or as it stops."""
 
+import asyncio
 import functools
+from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass
 from types import ModuleType
@@ -9,9 +11,23 @@ from typing import Any
 from .patches import on_import
 
 
+class HangUpError(Exception):
+    """Never raised. It labels a request whose server closed the connection before the response had ended."""
+
+
 @dataclass(slots=True)
 class Client:
     has_left: bool = False
+    has_tls: bool = False
+    #: The server has closed the connection first.
+    is_dismissed: bool = False
+    on_dismissed: Callable[[], object] | None = None
+
+    def dismiss(self) -> None:
+        self.is_dismissed = not self.has_left
+        callback, self.on_dismissed = self.on_dismissed, None
+        if callback and self.is_dismissed:
+            callback()
 
 
 _CURRENT: ContextVar[Client | None] = ContextVar("backtrail-client", default=None)
@@ -33,6 +49,14 @@ def is_waiting() -> bool:
     return client is not None and not client.has_left
 
 
+def if_dismissed(callback: Callable[[], object]) -> None:
+    """For a request whose connection is closing. Who closed it may be known only once it is closed."""
+    if client := _CURRENT.get():
+        client.on_dismissed = callback
+        if client.is_dismissed:
+            client.dismiss()
+
+
 def watch_asgi(receive: Any) -> Any:
     """Call it in the request's task, and give the application the `receive` that it returns."""
     _CURRENT.set(client := Client())
@@ -46,22 +70,46 @@ def watch_asgi(receive: Any) -> Any:
 
 
 def _watch_aiohttp(module: ModuleType) -> None:
+    """A client leaves by an error, or by an end of file that finds the transport open. Other ends are the server's."""
     kind, clients = module.RequestHandler, dict[object, Client]()
-    stock_handle, stock_lose = kind._handle_request, kind.connection_lost
+    stock_handle, stock_end, stock_lose = kind._handle_request, kind.eof_received, kind.connection_lost
+
+    def is_open(connection: Any) -> bool:
+        return connection.transport is not None and not connection.transport.is_closing()
 
     @functools.wraps(stock_handle)
-    async def handle(connection: object, *args: Any, **kwargs: Any) -> Any:
-        _CURRENT.set(clients.setdefault(connection, Client()))
+    async def handle(connection: Any, *args: Any, **kwargs: Any) -> Any:
+        client = clients[connection] = Client(has_left=not (is_open(connection) or connection._force_close))
+        client.has_tls = is_open(connection) and connection.transport.get_extra_info("sslcontext") is not None
+        _CURRENT.set(client)
         try:
             return await stock_handle(connection, *args, **kwargs)
         finally:
-            clients.pop(connection, None)
+            # Without a manager, the connection has been lost already.
+            if client.on_dismissed is None or connection._manager is None:
+                clients.pop(connection, None)
+            elif not is_open(connection):
+                # The news of a connection that its client has broken would come first.
+                asyncio.get_running_loop().call_soon(client.dismiss)
+
+    @functools.wraps(stock_end)
+    def eof_received(connection: Any) -> Any:
+        if (client := clients.get(connection)) and not (client.has_left or client.is_dismissed):
+            if is_open(connection):
+                client.has_left = True
+            else:
+                client.dismiss()
+        return stock_end(connection)
 
     @functools.wraps(stock_lose)
-    def connection_lost(connection: object, *args: Any, **kwargs: Any) -> Any:
-        # The server sets this when it closes the connection itself.
-        if (client := clients.get(connection)) and not getattr(connection, "_force_close", False):
-            client.has_left = True
-        return stock_lose(connection, *args, **kwargs)
+    def connection_lost(connection: Any, exc: BaseException | None) -> Any:
+        if (client := clients.pop(connection, None)) and not (client.has_left or client.is_dismissed):
+            # Some loops report no end of file under TLS. A transport calls back in the context that closed it.
+            is_sure = not client.has_tls or _CURRENT.get() is client
+            if connection._force_close or (exc is None and is_sure):
+                client.dismiss()
+            else:
+                client.has_left = True
+        return stock_lose(connection, exc)
 
-    kind._handle_request, kind.connection_lost = handle, connection_lost
+    kind._handle_request, kind.eof_received, kind.connection_lost = handle, eof_received, connection_lost

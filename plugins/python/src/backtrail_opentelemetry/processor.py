@@ -18,7 +18,7 @@ from opentelemetry.context import Context, create_key, get_value
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
 from opentelemetry.trace import Span as AnySpan
-from opentelemetry.trace import SpanContext, SpanKind, get_current_span
+from opentelemetry.trace import SpanContext, SpanKind, Status, get_current_span
 
 from . import clients, otlp, outcome, trail
 from .guard import guarded, suppress
@@ -77,6 +77,8 @@ class Place:
     has_failed: bool = False
     #: Its span is to be held when it ends.
     may_stream: bool = False
+    #: The error status with which its span will end is only the way in which a client was refused.
+    is_excused: bool = False
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         """A span context that is pickled or copied deeply has no place."""
@@ -218,13 +220,17 @@ class Processor(SpanProcessor):
     @guarded
     def on_end(self, span: ReadableSpan) -> None:
         if span.context and (place := place_of(span.context)) and place.visit:
-            error, place.interruption = place.interruption, None
+            error, place.interruption, own = place.interruption, None, span.context
+            if place.is_excused:
+                # The exporters have the same object.
+                span = copy.copy(span)
+                span._status = Status()
             place.has_failed = error is not None and span.status.is_unset
             if place.may_stream and not (place.has_failed or outcome.has_failed(span)):
-                self.streams.held[id(span.context)] = span
-                self._unread[id(span.context)] = time.monotonic()
+                self.streams.held[id(own)] = span
+                self._unread[id(own)] = time.monotonic()
             else:
-                self._record(place.visit, place.role, span, span.context, error if span.status.is_unset else None)
+                self._record(place.visit, place.role, span, own, error if span.status.is_unset else None)
 
     @guarded
     def hold(self, request: AnySpan) -> None:

@@ -1,25 +1,150 @@
-"""What the stock instrumentation of gRPC servers misses: a stream's start, an abort's code, a bad response."""
+"""What gRPC's stock server instrumentation misses: a stream's start, an abort's code, bad messages or metadata."""
 
 import contextlib
 import functools
 import importlib
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+import re
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
+from dataclasses import dataclass
 from types import ModuleType
 from typing import Any
 
-from opentelemetry.trace import get_current_span
+from opentelemetry import propagate
+from opentelemetry.context import Context
+from opentelemetry.trace import Span, SpanKind, StatusCode, get_current_span
 
 from . import outcome
+from .guard import guarded, suppress
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, Processor
 from .streams import Streams
+
+_METADATA_KEY = re.compile(rb"[0-9a-z_.-]+")
+_METADATA_TEXT = re.compile(rb"[ -~]*")
+
+
+class MetadataError(Exception):
+    """Never raised. It gives the failure its label."""
 
 
 def install(processor: Processor) -> None:
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_streams(processor.streams, grpc))
     on_import(f"{STOCK}.grpc", _watch_grpc_aborts)
     on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_encoding(processor, grpc))
+    on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_decoding(processor, grpc))
+    on_import(f"{STOCK}.grpc", lambda grpc: _watch_grpc_metadata(processor, grpc))
+
+
+@dataclass(slots=True)
+class _Call:
+    interceptor: Any
+    details: Any
+    is_async: bool
+    count_loss: Callable[[], None]
+    span: Span | None = None
+
+    @guarded
+    def fail(self, processor: Processor, error: Exception) -> None:
+        if self.span is not None:
+            processor.fail(self.span, error)
+            return
+        parent = propagate.extract(dict(self.details.invocation_metadata or ()), Context())
+        service, _, method = self.details.method.lstrip("/").partition("/")
+        attributes = {"rpc.system": "grpc", "rpc.service": service, "rpc.method": method}
+        attributes["error.type"] = type(error).__qualname__
+        span = self.span = self.interceptor._tracer.start_span(self.details.method, parent, SpanKind.SERVER, attributes)
+        span.set_status(StatusCode.ERROR, "the request could not be decoded")
+        span.end()
+
+
+def _watch_grpc_decoding(processor: Processor, grpc: ModuleType) -> None:
+    """gRPC calls no handler for a request that it cannot decode. A handler that reads a stream sees its client leave.
+
+    Interceptors run in the call's own context, as its handler does. Decoding may not.
+    """
+    calls = ContextVar[_Call | None]("backtrail-grpc-call", default=None)
+    modules: list[Any] = [importlib.import_module(f"{grpc.__name__}.{name}") for name in ("_server", "_aio_server")]
+    plain, aio = modules[0].OpenTelemetryServerInterceptor, modules[1].OpenTelemetryAioServerInterceptor
+    stock_plain, stock_aio = plain.intercept_service, aio.intercept_service
+    stock_wrap, stock_start = modules[0]._wrap_rpc_behavior, plain._start_span
+
+    def intercept_plain(self: object, continuation: object, handler_call_details: object) -> Any:
+        calls.set(_Call(self, handler_call_details, False, processor.count_loss))
+        return stock_plain(self, continuation, handler_call_details)
+
+    async def intercept_aio(self: object, continuation: object, handler_call_details: object) -> Any:
+        calls.set(_Call(self, handler_call_details, True, processor.count_loss))
+        return await stock_aio(self, continuation, handler_call_details)
+
+    @contextlib.contextmanager
+    def start_span(*args: Any, **kwargs: Any) -> Iterator[Span]:
+        with stock_start(*args, **kwargs) as span:
+            if (call := calls.get()) and call.span is None:
+                call.span = span
+            yield span
+
+    def watched(call: _Call, deserialize: Callable[[bytes], object], encoded: bytes) -> object:
+        try:
+            request = deserialize(encoded)
+        except Exception as error:
+            # An asynchronous handler that has begun gets the exception, and may handle it.
+            if not (call.is_async and call.span):
+                call.fail(processor, error)
+            raise
+        if request is None and not call.is_async:
+            call.fail(processor, TypeError("the request is None"))
+        return request
+
+    def wrap(*args: Any) -> Any:
+        handler, call = stock_wrap(*args), calls.get()
+        if handler is None or handler.request_deserializer is None or call is None:
+            return handler
+        return handler._replace(request_deserializer=functools.partial(watched, call, handler.request_deserializer))
+
+    plain.intercept_service, aio.intercept_service, plain._start_span = intercept_plain, intercept_aio, start_span
+    for module in modules:
+        module._wrap_rpc_behavior = wrap
+
+
+def _can_be_sent(key: object, value: object) -> bool:
+    key = key.encode() if isinstance(key, str) else key
+    if not (isinstance(key, bytes) and _METADATA_KEY.fullmatch(key)):
+        return False
+    if key.endswith(b"-bin"):
+        return isinstance(value, bytes)
+    value = value.encode(errors="surrogatepass") if isinstance(value, str) else value
+    return value is None or (isinstance(value, bytes) and _METADATA_TEXT.fullmatch(value) is not None)
+
+
+def _watch_grpc_metadata(processor: Processor, grpc: ModuleType) -> None:
+    """gRPC's core fails a call whose metadata breaks the protocol's rules, and tells Python nothing."""
+    server = importlib.import_module(f"{grpc.__name__}._server")
+    interceptor, plain = server.OpenTelemetryServerInterceptor, server._OpenTelemetryServicerContext
+    stock_start, stock_send = interceptor._start_span, plain.send_initial_metadata
+
+    def check(span: Span, metadata: Any) -> None:
+        # Reading an iterator would use it up.
+        with suppress(Exception):
+            if isinstance(metadata, Collection) and not all(_can_be_sent(key, value) for key, value in metadata):
+                processor.fail(span, MetadataError("gRPC cannot send the response's metadata"))
+
+    @contextlib.contextmanager
+    def start_span(self: object, details: object, context: Any, *args: Any, **kwargs: Any) -> Iterator[Span]:
+        with stock_start(self, details, context, *args, **kwargs) as span:
+            try:
+                yield span
+            finally:
+                with suppress(Exception):
+                    check(span, context.trailing_metadata())
+
+    def send(self: Any, *args: Any, **kwargs: Any) -> Any:
+        # An asynchronous handler gets an exception instead.
+        result = stock_send(self, *args, **kwargs)
+        check(self._active_span, args[0] if args else kwargs.get("initial_metadata"))
+        return result
+
+    interceptor._start_span, plain.send_initial_metadata = start_span, send
 
 
 def _watch_grpc_encoding(processor: Processor, grpc: ModuleType) -> None:

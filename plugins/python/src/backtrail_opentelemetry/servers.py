@@ -10,9 +10,10 @@ from opentelemetry import propagate
 from opentelemetry.context import Context
 from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
+from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, clients, replies, rpc, websockets
+from . import bodies, clients, hangups, replies, rpc, websockets
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
 
@@ -25,8 +26,10 @@ def install(processor: Processor) -> None:
     clients.install()
     rpc.install(processor)
     websockets.install(processor, tornado_contexts)
+    hangups.install(processor, tornado_contexts)
     _read_every_requests_headers()
     on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
+    on_import(f"{STOCK}.django.middleware.otel_middleware", _excuse_django_refusals)
 
 
 def _read_every_requests_headers() -> None:
@@ -64,6 +67,21 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
     return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
+
+
+def _excuse_django_refusals(module: ModuleType) -> None:
+    """The stock middleware sets the error status for any exception, even `Http404`, which Django answers with a 4xx."""
+    kind = module._DjangoMiddleware
+    stock_process, span_key, exception_key = kind.process_response, kind._environ_span_key, kind._environ_exception_key
+
+    def process_response(middleware: object, request: Any, response: Any) -> Any:
+        if exception_key in request.META and getattr(response, "status_code", None) in range(400, 500):
+            span = request.META.get(span_key)
+            if isinstance(span, RecordedSpan) and span.status.is_unset and (place := place_of(span.context)):
+                place.is_excused = True
+        return stock_process(middleware, request, response)
+
+    kind.process_response = process_response
 
 
 def _end_interrupted_django_spans(module: ModuleType) -> None:
