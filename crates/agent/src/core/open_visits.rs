@@ -97,7 +97,11 @@ impl Agent {
         let (key, pool) = (self.settings.key, &self.pool);
         let chosen = self.visits.unbegun.waiting.extract_if(|_, visit| is_chosen(visit));
         let mut chosen = Vec::from_iter(chosen.map(|((trace, _), visit)| (trace, visit)));
-        chosen.retain(|&(trace, _)| !pool.evicted.contains(&pool.memory, key.hash(trace)));
+        let forgotten_ms = pool.evicted.forgotten_ms(&pool.memory);
+        chosen.retain(|&(trace, visit)| {
+            let may_have_forgotten_end = forgotten_ms.is_some_and(|ms| visit.since_ms <= ms + OVERTAKEN_MS);
+            !may_have_forgotten_end && !pool.evicted.contains(&pool.memory, key.hash(trace))
+        });
         chosen.sort_unstable_by_key(|&(trace, visit)| (trace, visit.id));
         let lost_ms = self.totals.loss_ms.unwrap_or(0).max(self.pool.created_ms);
         for (trace, visit, survey) in self.survey(&chosen) {

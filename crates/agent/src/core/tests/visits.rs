@@ -454,6 +454,18 @@ fn a_visit_with_no_begin_is_no_crash_if_its_end_may_have_been_lost_too() {
 }
 
 #[test]
+fn a_span_that_was_overtaken_by_an_end_that_the_pool_has_forgotten_is_no_crash() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.wait(2_000);
+    rig.record(&[begin(1, 1, flag::AUTOMATIC), end(1, 1)]);
+    rig.fill(4 << 20);
+    // Only the pool can then tell of the End.
+    rig = rig.restart();
+    rig.record(&[automatic_span(1)]);
+    assert_eq!(fired_by_death(&mut rig), []);
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: a new pool")]
 fn known_issue_a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost() {
     let mut lost = Rig::new(MIN_POOL_BYTES);
