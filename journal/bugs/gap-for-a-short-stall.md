@@ -38,9 +38,12 @@ could not wait for a first export, and a revision 7 s later settles it.
 **The script still failed,** for a second cause. The paused relay also owned traces that were waiting, and they moved to the coordinator for which it relayed. That one had called no roll, and was past the 7 s at once, so it gave
 the host 1 s. A trace that is taken over so late now gives a host that has only just fallen silent all of its own deadline, up to 8.5 s after the trigger.
 
-**Tests.** `a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay`, `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. The gap itself stays a known issue: `known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap`.
+**Tests.** `a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay`, `a_stall_at_the_end_of_the_wait_blames_no_host` and `a_stall_at_the_end_of_the_wait_hides_no_first_export`. The gap itself stays a known issue: `known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export`.
 
 **Wrong guess.** The limit was 2 s at first, and the script failed in two runs of three on a crowded machine: there a change of relay took just over 2 s
 (`a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host`).
 
-**Cost.** A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call. Beside a host that has just hung, a trace that was taken over late is stored up to 0.9 s later.
+**What that broke.** The seal still waited only 2 s for the host, and then gave the wait up, with time to spare. So a host that had died 2 to 3 s before was in no gap, and a change of relay that would have ended by the deadline
+cost the trace its `complete`. Harsh seed 2105425, which runs with the tests, showed it. The wait is now given up only at the deadline: `a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait`.
+
+**Cost.** Beside a host that has just hung, a seal can come up to 1 s later, within its 7 s. A host that hangs for good in a quiet cluster can be named only in revision 2, if it had answered the first roll call. Beside a host that has just hung, a trace that was taken over late is stored up to 0.9 s later.

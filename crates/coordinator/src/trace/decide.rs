@@ -226,7 +226,12 @@ impl Collection {
         if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(stall_ends) {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
-        if tally.is_some_and(|tally| self.give_up_export_wait(tally, common)) {
+        if let Some(before) = tally.and_then(|tally| self.before_stalled_export(tally, common)) {
+            // By the deadline such a host may answer, or have been silent for long enough to be named.
+            if now < self.fired_at + DEADLINE {
+                return Next::Wait((self.fired_at + DEADLINE).min(next_beat(now, LONGEST_ROUND_INTERVAL)));
+            }
+            self.give_up_export_wait(before);
             return self.collect(shared);
         }
         self.seal(Some((verdict, tally)), shared)

@@ -80,23 +80,23 @@ impl Collection {
         self.before_export.filter(|before| before.weight == self.weight && self.changed_at == self.search_until)
     }
 
-    /// The deadline leaves the roll call after the wait too little time to outlast a stall. If only hosts that may be
-    /// stalled owe it their answers, the trace goes back to the roll call before the wait. Its gap then says that the seal
-    /// could not wait, and blames none of them. Returns whether it went back.
-    pub(super) fn give_up_export_wait(&mut self, last: &RollCall, common: &Common) -> bool {
-        let Some(before) = self.unchanged_since_wait() else { return false };
+    /// The trace as it was before the wait, if only hosts that may be stalled owe the roll call after it their answers.
+    pub(super) fn before_stalled_export(&self, last: &RollCall, common: &Common) -> Option<BeforeExport> {
+        let before = self.unchanged_since_wait()?;
         let tally = |number: Option<u64>| common.rounds.get(number?)?.tally.as_deref();
         let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now - RELAY_CHANGE);
         let is_better = |earlier: &RollCall| is_held_up_only_by(last, earlier, &common.fleet, may_be_stalled);
         // Hosts that have answered a roll call since the wait did not stall at its end.
         let have_answered_since =
             tally(self.round_before).is_some_and(|it| it.asked_at() >= self.changed_at && is_better(it));
-        if have_answered_since || !tally(before.round).is_some_and(is_better) {
-            return false;
-        }
+        (!have_answered_since && tally(before.round).is_some_and(is_better)).then_some(before)
+    }
+
+    /// The deadline has left too little time to outlast a stall, so the trace goes back to the roll call before the wait.
+    /// Its gap then says that the seal could not wait, and blames no host.
+    pub(super) fn give_up_export_wait(&mut self, before: BeforeExport) {
         (self.round, self.round_before, self.before_export) = (before.round, None, None);
         (self.changed_at, self.search_until, self.skips_export_wait) = (before.changed_at, before.changed_at, true);
-        true
     }
 
     /// Traces that only wait must leave room for new ones: in their hosts' pins, and in this coordinator's memory and table.

@@ -110,6 +110,22 @@ fn a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host
 }
 
 #[test]
+fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
+    for (lasts_ms, verdict) in [(2600, "2 spans"), (60_000, "2 spans, host-1 unverified")] {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Proxy);
+        rig.collect(0, 3850);
+        rig.hosts[1].stalled_until_ms = rig.now_ms + lasts_ms;
+        // Another trace makes the host owe an answer from now on.
+        let trace = std::mem::replace(&mut rig.trace, 1.into());
+        rig.fire(1, Class::Manual);
+        rig.trace = trace;
+        rig.run(3160);
+        assert_eq!(rig.verdicts(), [verdict]);
+    }
+}
+
+#[test]
 fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     let mut rig = Rig::on_defaults(8);
     let (entry, _) = rig.pair(Via::Proxy);
@@ -124,13 +140,15 @@ fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
 
 #[test]
 fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
-    let mut rig = Rig::on_defaults(4);
-    rig.pair(Via::Proxy);
-    rig.run(6200);
-    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
-    rig.fire_late(0, Class::Error, 6200);
-    rig.run(2000);
-    assert_eq!(rig.verdicts(), ["2 spans"]);
+    for stalled in [1, 2] {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Proxy);
+        rig.run(6200);
+        rig.hosts[stalled].stalled_until_ms = rig.now_ms + 1600;
+        rig.fire_late(0, Class::Error, 6200);
+        rig.run(2000);
+        assert_eq!(rig.verdicts(), ["2 spans"], "host {stalled}");
+    }
 }
 
 #[test]
