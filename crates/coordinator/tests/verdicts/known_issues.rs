@@ -169,12 +169,18 @@ fn known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_runn
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
-fn known_issue_a_stall_at_the_end_of_the_wait_for_a_new_stock_sdk_is_no_gap() {
-    let mut rig = Rig::on_defaults(8);
-    rig.pair(Via::Direct);
-    rig.collect(0, 5300);
-    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
-    rig.run(3000);
-    assert_eq!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait outlasts the deadline");
+#[should_panic(expected = "KNOWN ISSUE: a restored roster")]
+fn known_issue_a_host_that_is_down_across_a_restore_of_the_store_is_not_missed() {
+    let first_verdict = |is_restored: bool| {
+        let mut rig = Rig::on_defaults(3);
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.visit(2, entry, &trail);
+        rig.kill(2);
+        rig.roster.retain(|entry| !is_restored || entry.info.name != "host-2");
+        rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 1);
+        rig.replace_coordinator();
+        rig.collect(0, 7100).remove(0)
+    };
+    assert_eq!(first_verdict(false), "2 spans, host-2 unverified");
+    assert_ne!(first_verdict(true), "2 spans", "KNOWN ISSUE: a restored roster lacks a host that has a visit");
 }
