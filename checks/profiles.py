@@ -30,6 +30,7 @@ class Profile:
     all_calls_direct: bool = False
 
 
+EXPORT_WAIT_SECONDS = 5.4
 # For the profiles whose subject is how soon traces leave a coordinator.
 NO_EXPORT_WAIT = "--coordinator-flags=--export-delay 0s"
 AGENTS = ("agent-kill", "agent-term", "agent-pause", "agent-wipe")
@@ -81,17 +82,21 @@ _STOCK = Profile("every host has only stock SDKs", seconds=20, rps=0, otlp_rps=1
 _MIXED = replace(_STOCK, about="a quarter of the hosts have only stock SDKs", rps=300, otlp_rps=25, stock_hosts=4)
 _NATIVE = replace(_MIXED, about="every host has only the Rust SDK", otlp_rps=0, stock_hosts=0)
 _FLEETS = {"native": _NATIVE, "mixed": _MIXED, "stock": _STOCK}
-_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True, p99_seconds=2, flags=(NO_EXPORT_WAIT,))
+_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True)
 
 
 def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:
     def profile(about: str, when: str, *others: tuple[str, ...]) -> Profile:
         lane = tuple(f"{role}{when}-{kind}" for kind in kinds)
-        return replace(_SLOW, about=about, lanes=(lane, *others), p99_seconds=0 if others else 2)
+        return replace(_SLOW, about=about, lanes=(lane, *others), p99_seconds=0 if others else EXPORT_WAIT_SECONDS + 2)
 
+    slow = profile(f"one {role} is slow from the start, in a way that the seed draws", "-early")
     return {
-        f"{role}-slow": profile(f"one {role} is slow from the start, in a way that the seed draws", "-early"),
-        f"{role}-slow-late": profile("the same from the middle of the load", "-late"),
+        f"{role}-slow": slow,
+        f"{role}-slow-no-wait": replace(
+            slow, about="the same with no wait for a first export", flags=(NO_EXPORT_WAIT,), p99_seconds=2
+        ),
+        f"{role}-slow-late": profile(f"one {role} is slow from the middle of the load", "-late"),
         f"{role}-flapping": profile("the same for up to 12 s at a time, on any of them", ""),
         f"{role}-slow-dead": profile("one is slow, and another dead", "-early", (f"{role}-late-kill",)),
     }

@@ -6,6 +6,7 @@ use backtrail_model::Class;
 use backtrail_node::Role;
 
 use super::audit::{Audit, Audited, Fate};
+use super::deadlines::DEADLINE_MS;
 use super::{Findings, Promise};
 use crate::player::USUAL_RING_BYTES;
 use crate::report::{Report, StreamReport};
@@ -71,7 +72,7 @@ impl Evidence<'_> {
                 let sightings = sightings.map(|outcome| self.audit.watched.sighting(outcome.key));
                 let slowest = sightings.map(|sighting| sighting.complete_ms.saturating_sub(sighting.fired_ms)).max();
                 unless(
-                    slowest.is_some_and(|ms| ms <= report.setting.export_wait_ms + limit_ms),
+                    slowest.is_some_and(|ms| ms <= DEADLINE_MS.min(report.setting.export_wait_ms + limit_ms)),
                     format!("it took {slowest:?} ms"),
                 )
             }

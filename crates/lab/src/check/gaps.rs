@@ -5,7 +5,7 @@ use super::judge::{Case, Revision};
 use super::{Harm, Promise};
 use crate::api::Gap;
 use crate::load::{Hop, host_number};
-use crate::truth::NEVER;
+use crate::truth::{NEVER, TriggerFact};
 
 /// The reasons that say what befell a host. An `unverified` gap gives one of them as its cause.
 const MISHAPS: [&str; 3] = ["unreachable", "crashed", "evicted"];
@@ -13,6 +13,8 @@ const MISHAPS: [&str; 3] = ["unreachable", "crashed", "evicted"];
 const MOST_HOSTS_LISTED: usize = 64;
 /// The player gives up on a call to another lab process no sooner than this, which would leave an open edge.
 const LEAST_PATIENCE_MS: u32 = 1000;
+/// A request that ends this soon after its trigger needs no longer wait for a first export than the trigger does.
+const EXPORT_SLACK_MS: u32 = 400;
 
 impl Case<'_> {
     /// The first example of each way in which the revision's gaps are wrong. Nothing was sealed before `cut_ms`.
@@ -106,7 +108,9 @@ impl Case<'_> {
     fn is_doubt_of_the_fleet(&self, revision: &Revision<'_>, gap: &Gap, cause: &str) -> bool {
         let has_plain_reply = self.request.visits.iter().any(|plan| plan.calls_outside || plan.stripped);
         match cause {
-            "no_counts" if gap.detail.contains("has never exported") => self.circumstances.export_wait,
+            "no_counts" if gap.detail.contains("has never exported") => {
+                self.could_not_wait_for_export() && gap.hosts().next().is_none()
+            }
             "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
             "crashed" => {
                 // The entry's spans can outlast the record of its beginning.
@@ -115,6 +119,11 @@ impl Case<'_> {
             }
             _ => false,
         }
+    }
+
+    fn could_not_wait_for_export(&self) -> bool {
+        let ran_on = |trigger: &TriggerFact| self.ended_ms() > trigger.at_ms() + EXPORT_SLACK_MS;
+        self.circumstances.export_wait && (self.circumstances.is_strained || self.triggers.iter().any(ran_on))
     }
 
     fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {

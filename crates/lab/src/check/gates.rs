@@ -6,7 +6,7 @@ use backtrail_model::Class;
 use serde::Serialize;
 
 use super::audit::{Audit, Audited, Outcome};
-use super::deadlines::PIN_DEADLINE_MS;
+use super::deadlines::{DEADLINE_MS, PIN_DEADLINE_MS};
 use crate::load::Shape;
 use crate::report::{Figures, Report};
 use crate::truth::NEVER;
@@ -109,7 +109,7 @@ impl Gate {
             at_most: at_most.into(),
         };
         let all_in_time = none("traces not complete in 10 s", storm.all.missed + storm.ran_on.missed);
-        let wait = |name, ms, at_most: u32| time(name, ms, storm.export_wait_ms + at_most);
+        let wait = |name, ms, at_most: u32| time(name, ms, DEADLINE_MS.min(storm.export_wait_ms + at_most));
         let p99 = |at_most| wait("p99 wait, ms", storm.all.stored_p99_ms, at_most);
         let errors = none("errors not complete in 10 s", storm.errors.missed);
         let refused = none("traces refused", storm.all.refused);
@@ -179,6 +179,7 @@ mod tests {
         assert_eq!(failed(|storm| storm.all.stored_p99_ms = Some(2001)), [Healthy, Giants, OneNode, SlowStore]);
         assert_eq!(failed(|storm| (storm.export_wait_ms, storm.all.stored_p99_ms) = (5400, Some(6901))), [Healthy]);
         assert_eq!(failed(|storm| storm.slowest_giant_ms = Some(6001)), [Giants]);
+        assert_eq!(failed(|storm| (storm.export_wait_ms, storm.slowest_giant_ms) = (5400, Some(10_001))), [Giants]);
         assert_eq!(failed(|storm| storm.read_p99_ms = Option::None), [SlowStore]);
         assert_eq!(failed(|storm| storm.unharmed.not_whole_in_10s = 1), [SlowHost, HostsLost]);
         assert_eq!(failed(|storm| storm.unharmed.stored_p99_ms = Some(2501)), [SlowHost, HostsLost]);

@@ -74,6 +74,8 @@ pub struct Circumstances {
     pub all_calls_direct: bool,
     /// Traces wait for the first export of a new stock SDK.
     pub export_wait: bool,
+    /// The scenario has faults, or more load than there is room for.
+    pub is_strained: bool,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.

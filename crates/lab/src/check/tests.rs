@@ -330,3 +330,16 @@ fn a_doubt_of_the_whole_fleet_needs_a_reply_with_no_trail_or_a_missing_entry() {
     assert!(is_untrue(World::new().without(2), "crashed") && !is_untrue(World::new().without(0), "crashed"));
     assert!(is_untrue(calling_outside().without(0), "unreachable"));
 }
+
+#[test]
+fn a_gap_for_a_first_export_needs_a_strained_cluster_or_a_request_that_ran_on() {
+    let is_untrue = |edit: fn(&mut World)| {
+        let mut world = World::new().edit(|world| world.circumstances.export_wait = true).edit(edit);
+        let (cause, detail) = (Some("no_counts".into()), "a stock SDK that has never exported".into());
+        world.gaps.push(Gap { reason: "unverified".into(), cause, detail, ..Gap::default() });
+        world.judged()[0].contains(&"untrue gap")
+    };
+    assert!(is_untrue(|_| {}));
+    assert!(!is_untrue(|world| world.circumstances.is_strained = true));
+    assert!(!is_untrue(|world| world.facts[3].ended_ms = FIRED_MS + 401));
+}

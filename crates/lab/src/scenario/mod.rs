@@ -233,6 +233,7 @@ impl Scenario {
             fires_on_crash,
             all_calls_direct,
             export_wait,
+            is_strained: !self.steps.is_empty() || evicts || refuses || self.delays,
             retention_ms,
             ..Circumstances::default()
         }
