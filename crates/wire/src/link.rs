@@ -74,7 +74,7 @@ pub enum ToCoordinator {
         rank: Rank,
     },
     /// The agent has offered the trace to another coordinator. This one answers [`Outcome::Later`], unless it has sealed the
-    /// trace, or has begun it and [`MOVABLE_FOR_MS`] have passed.
+    /// trace, may hold the only copy of its spans, or has begun it and [`MOVABLE_FOR_MS`] have passed.
     Withdrawn {
         trace: TraceId,
     },

@@ -111,7 +111,7 @@ impl Turn<'_> {
     /// keep their pins, and any other origin offers the trace again.
     fn handle_withdrawn(&mut self, trace: TraceId) {
         let is_spare = |found: &&Collection| match found.phase {
-            _ if found.is_recheck => false,
+            _ if found.is_recheck || found.may_hold_only_copy(&self.shared.fleet) => false,
             Phase::Queued(_) => true,
             Phase::Reading | Phase::Collecting => self.shared.now < found.fired_at + millis(MOVABLE_FOR_MS),
             Phase::Sealing => false,

@@ -18,7 +18,7 @@ use super::triggers::Triggers;
 use super::walk::{Stream, Walk};
 use super::{Common, Shared, USUAL};
 use crate::admission::Place;
-use crate::fleet::Revisit;
+use crate::fleet::{Fleet, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::{Arrival, Contents};
 use crate::time::{LONG_AGO, NEVER, SILENCE, Time, millis};
@@ -305,6 +305,15 @@ impl Collection {
     /// A first revision is refused whole. Late work that has arrived may be lost from its host next, so that is kept.
     pub(crate) fn outlives_a_pin(&self) -> bool {
         self.phase == Phase::Sealing || (self.phase == Phase::Collecting && self.base.is_some())
+    }
+
+    /// Whether another coordinator may not get all that this one has: a host that was asked has lost its link since, or
+    /// the walk is over, and would have been sealed but for a wait in which any host can be lost.
+    pub(crate) fn may_hold_only_copy(&self, fleet: &Fleet) -> bool {
+        let has_lost_link = |stream: &Stream| {
+            stream.generation != 0 && fleet[stream.host].link.as_ref().is_none_or(|it| it.opened_at > self.started_at)
+        };
+        self.facts.has_work() && (!self.was_pulling || self.walk.iter().any(has_lost_link))
     }
 
     /// Whether it has no revision, and outranks what a host or the store has found no room for.

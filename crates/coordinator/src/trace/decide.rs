@@ -226,6 +226,9 @@ impl Collection {
         if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(stall_ends) {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }
+        if let Some(until) = self.relinked_piece_due(common) {
+            return Next::Work(until);
+        }
         if let Some(before) = tally.and_then(|tally| self.before_stalled_export(tally, common)) {
             // By the deadline such a host may answer, or have been silent for long enough to be named.
             if now < self.fired_at + DEADLINE {

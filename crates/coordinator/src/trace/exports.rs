@@ -9,10 +9,11 @@ use backtrail_proof::{Obligation, RollCall, Verdict};
 
 use super::collection::Collection;
 use super::decide::is_held_up_only_by;
+use super::walk::Stream;
 use super::{Common, Shared};
 use crate::fleet::Host;
 use crate::ids::PARTS;
-use crate::time::{DEADLINE, LONG_AGO, Time, millis};
+use crate::time::{DEADLINE, DELIVERY, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
@@ -65,7 +66,9 @@ impl Collection {
     /// Until when the seal waits before the roll call that is to rule such an SDK out.
     pub(super) fn export_wait_ends(&self, verdict: &Verdict, last_call: Time, common: &Common) -> Time {
         let export = self.first_export(verdict, common).filter(|_| !self.skips_export_wait);
-        export.map_or(LONG_AGO, |export| export.overdue_at.min(export.due_at.clamp(last_call - MARGIN, last_call)))
+        // A trace that is only judged again has had what time there was to spare.
+        let no_sooner = if self.is_only_judged_again() { LONG_AGO } else { last_call - MARGIN };
+        export.map_or(LONG_AGO, |export| export.overdue_at.min(export.due_at.clamp(no_sooner, last_call)))
     }
 
     /// The wait has ended, so only a roll call from then on counts.
@@ -81,11 +84,16 @@ impl Collection {
     }
 
     /// The trace as it was before the wait, if only hosts that may be stalled owe the roll call after it their answers.
+    /// So may one that has just changed its link, or has lost it together with most others.
     pub(super) fn before_stalled_export(&self, last: &RollCall, common: &Common) -> Option<BeforeExport> {
         let before = self.unchanged_since_wait()?;
         let tally = |number: Option<u64>| common.rounds.get(number?)?.tally.as_deref();
-        let may_be_stalled = |host: &Host| host.stalled_until() > Some(common.now - RELAY_CHANGE);
-        let is_better = |earlier: &RollCall| is_held_up_only_by(last, earlier, &common.fleet, may_be_stalled);
+        let Common { fleet, now, .. } = common;
+        let may_be_stalled = |host: &Host| match &host.link {
+            Some(link) => host.stalled_until() > Some(now - RELAY_CHANGE) || link.opened_at > now - SILENCE,
+            None => host.link_changed_at() > now - STALL && fleet.is_mostly_mute(*now),
+        };
+        let is_better = |earlier: &RollCall| is_held_up_only_by(last, earlier, fleet, may_be_stalled);
         // Hosts that have answered a roll call since the wait did not stall at its end.
         let have_answered_since =
             tally(self.round_before).is_some_and(|it| it.asked_at() >= self.changed_at && is_better(it));
@@ -97,6 +105,17 @@ impl Collection {
     pub(super) fn give_up_export_wait(&mut self, before: BeforeExport) {
         (self.round, self.round_before, self.before_export) = (before.round, None, None);
         (self.changed_at, self.search_until, self.skips_export_wait) = (before.changed_at, before.changed_at, true);
+    }
+
+    /// A host that has just changed its link claims its records again at the roll call after the wait. Until when the seal
+    /// waits for the piece that follows, though its time is up.
+    pub(super) fn relinked_piece_due(&self, Common { fleet, now, .. }: &Common) -> Option<Time> {
+        let until = self.fired_at + DEADLINE + LONGEST_ROUND_INTERVAL;
+        let is_relinked = |stream: &Stream| {
+            let is_new = fleet[stream.host].link.as_ref().is_some_and(|link| link.opened_at > now - SILENCE);
+            is_new && stream.lead.unread().is_some() && stream.owes()
+        };
+        (self.before_export.is_some() && *now < until && self.walk.iter().any(is_relinked)).then_some(until)
     }
 
     /// Traces that only wait must leave room for new ones: in their hosts' pins, and in this coordinator's memory and table.
@@ -117,9 +136,13 @@ impl Collection {
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room or met a stall leaves time for that to pass.
+    /// Any other waits until the export is overdue, unless a verdict from when it is due can still be readable in time.
     pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Time {
-        let overdue_at = self.facts_changed_at() + settings.export_delay.as_micros() as Time;
-        if self.skips_export_wait { now + DEADLINE } else { overdue_at.clamp(*now, now + DEADLINE) }
+        let (delay, delivered_at) = (settings.export_delay.as_micros() as Time, self.fired_at + DELIVERY);
+        let (due_at, overdue_at) = (self.facts_changed_at() + delay * 5 / 6, self.facts_changed_at() + delay);
+        let can_be_in_time = self.base.is_none() && due_at < delivered_at;
+        let at = if can_be_in_time { (delivered_at - SILENCE).clamp(due_at, overdue_at) } else { overdue_at };
+        if self.skips_export_wait { now + DEADLINE } else { at.clamp(*now, now + DEADLINE) }
     }
 
     /// What the trace owes if its search ended too soon for that.

@@ -126,6 +126,58 @@ fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
 }
 
 #[test]
+fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
+    for linked_at_ms in (6600..7100).step_by(10) {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Proxy);
+        rig.hosts[1].delay_ms = 30;
+        rig.collect(0, 5350);
+        rig.hosts[1].is_paused = true;
+        rig.run(linked_at_ms - 5350);
+        rig.hosts[1].is_paused = false;
+        rig.kill(1);
+        rig.start(1);
+        rig.run(7200 - linked_at_ms);
+        let first = rig.verdicts();
+        assert!(first == ["2 spans"] || first == ["2 spans, ? unverified"], "at {linked_at_ms} ms: {first:?}");
+    }
+}
+
+#[test]
+fn links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts() {
+    for (reset_ms, is_running) in [5100, 5300, 5700].into_iter().flat_map(|ms| [(ms, true), (ms, false)]) {
+        let mut rig = Rig::on_defaults(8);
+        let entry = rig.begin(0, 0, "");
+        if !is_running {
+            rig.end(&[entry], 0);
+        }
+        rig.collect(0, reset_ms);
+        (0..8).for_each(|host| rig.kill(host));
+        rig.run(1800);
+        (0..8).for_each(|host| rig.start(host));
+        rig.run(1000);
+        let first = rig.verdicts()[0].replace(", ? unverified", "");
+        assert_eq!(first, if is_running { "1 spans, host-0 running" } else { "1 spans" }, "at {reset_ms} ms");
+    }
+}
+
+#[test]
+fn a_request_that_runs_on_is_complete_within_ten_seconds_if_its_first_export_is_due_by_then() {
+    for ends_at_ms in [3000, 4000, 4800] {
+        assert_eq!(verdict_after_ten_seconds(ends_at_ms), "1 spans", "it ends at {ends_at_ms} ms");
+    }
+}
+
+pub fn verdict_after_ten_seconds(ends_at_ms: u64) -> String {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, ends_at_ms);
+    rig.end(&[entry], 0);
+    rig.run(10_000 - ends_at_ms);
+    rig.verdicts().pop().unwrap()
+}
+
+#[test]
 fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     let mut rig = Rig::on_defaults(8);
     let (entry, _) = rig.pair(Via::Proxy);

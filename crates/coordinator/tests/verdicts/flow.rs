@@ -135,6 +135,28 @@ fn a_withdrawn_trace_is_left_to_its_new_coordinator_unless_it_is_too_old_to_star
 }
 
 #[test]
+fn a_withdrawn_trace_keeps_the_spans_that_its_new_coordinator_may_not_get() {
+    // In turn: the walk is over and the host dies later, and the walk goes on when the host has died.
+    for is_walk_over in [true, false] {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Direct);
+        rig.hosts[0].has_more = !is_walk_over;
+        rig.collect(0, 500);
+        if !is_walk_over {
+            rig.lose_pool(1);
+            rig.run(10);
+        }
+        rig.send(0, ToCoordinator::Withdrawn { trace: TRACE });
+        rig.run(10);
+        rig.hosts[0].has_more = false;
+        rig.send_piece(0);
+        rig.kill(1);
+        rig.run(7000);
+        assert!(rig.verdicts().first().is_some_and(|it| it.starts_with("2 spans")), "{:?}", rig.verdicts());
+    }
+}
+
+#[test]
 fn a_slow_trace_that_turns_out_to_have_failed_is_asked_for_as_an_error() {
     let mut rig = finished_request(Settings { memory: 8 << 20, ..Settings::default() });
     rig.fire(0, Class::Slow);

@@ -184,3 +184,42 @@ fn known_issue_a_host_that_is_down_across_a_restore_of_the_store_is_not_missed()
     assert_eq!(first_verdict(false), "2 spans, host-2 unverified");
     assert_ne!(first_verdict(true), "2 spans", "KNOWN ISSUE: a restored roster lacks a host that has a visit");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the wait")]
+fn known_issue_a_request_that_ends_five_seconds_after_its_trigger_is_complete_within_ten() {
+    let verdict = crate::exports::verdict_after_ten_seconds(5300);
+    assert!(verdict != "1 spans, ? unverified", "KNOWN ISSUE: the wait for a first export passes the 10 s");
+    assert_eq!(verdict, "1 spans");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a newcomer")]
+fn known_issue_a_host_that_joins_during_the_wait_for_a_first_export_casts_no_doubt() {
+    let mut rig = Rig::on_defaults(4);
+    rig.kill(3);
+    rig.roster.retain(|entry| entry.info.name != "host-3");
+    rig.replace_coordinator();
+    rig.run(5000);
+    rig.pair(Via::Direct);
+    rig.collect(0, 3000);
+    rig.hosts[3].pool_born_ms = rig.now_ms;
+    rig.start(3);
+    rig.run(20_000);
+    let verdict = rig.verdicts().pop().unwrap();
+    assert!(verdict != "2 spans, host-3 unverified", "KNOWN ISSUE: a newcomer is in doubt for a request that was over");
+    assert_eq!(verdict, "2 spans");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a host that has said no")]
+fn known_issue_a_host_that_forgets_a_request_during_the_wait_for_a_first_export_casts_no_doubt() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Direct);
+    rig.collect(0, 5000);
+    rig.hosts[3].forgot_ms = Some(rig.now_ms - 2000);
+    rig.run(20_000);
+    let verdict = rig.verdicts().pop().unwrap();
+    assert!(verdict != "2 spans, host-3 unverified", "KNOWN ISSUE: a host that has said no is in doubt again");
+    assert_eq!(verdict, "2 spans");
+}
