@@ -303,7 +303,12 @@ def serve_grpc(sdk, is_async, handle, streams=False, **options):
     """The code that a client gets from `handle`, which is given the call's context and may return what to await."""
 
     def plain(request, context):
-        list(request)
+        if streams:
+            # If a handler returns while gRPC is aborting its call, gRPC sends a second status and can never stop.
+            has_ended = threading.Event()
+            context.add_callback(has_ended.set)
+            list(request)
+            assert has_ended.wait(30)
         handle(context)
         return b""
 
