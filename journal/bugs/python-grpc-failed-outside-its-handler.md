@@ -14,4 +14,6 @@
 
 **Tests.** `test_a_grpc_request_that_cannot_be_decoded_has_failed`, and `test_a_grpc_request_has_failed_if_its_metadata_cannot_be_sent`, which holds the plug-in's rules to the code that a real client gets.
 
+**A test that hung.** Its handler returned while gRPC was aborting the call. gRPC then sends a second status and its server never stops, with or without the plug-in. The handler now waits for the call's end.
+
 **Cost.** Exporters also get the span for a request that could not be decoded.

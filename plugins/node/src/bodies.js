@@ -10,6 +10,7 @@ const LEFT_TO_PROXY = /\r\nx-[\w-]*(send-?file|accel-redirect|litespeed-location
  * @property {boolean} [hasBegun] Some of the response was written while its socket was open.
  * @property {boolean} [isShort] It was ended before its `Content-Length`.
  * @property {boolean} [isLate] It was ended after its socket had been destroyed.
+ * @property {boolean} [isPending] It has been ended, and its last bytes have not reached the kernel.
  */
 
 /**
@@ -31,6 +32,7 @@ function watchBody({ response, socket }) {
   Object.defineProperty(response, "_send", { value: send, configurable: true, writable: true });
   response.once("prefinish", () => {
     body.isLate = socket.destroyed;
+    body.isPending = socket.writableLength > 0;
     // A handler may end its response because its client has left.
     if (!socket.writable || response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return;
     const head = String(Reflect.get(response, "_header"));
@@ -38,6 +40,8 @@ function watchBody({ response, socket }) {
     // A handler may also write to the socket itself.
     body.isShort = sent < promised && socket.bytesWritten - earlierBytes < head.length + promised && !LEFT_TO_PROXY.test(head);
   });
+  // A response also finishes when its socket is destroyed and drops those bytes.
+  response.prependOnceListener("finish", () => void (body.isPending &&= socket.destroyed));
   return body;
 }
 

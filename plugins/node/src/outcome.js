@@ -51,7 +51,7 @@ function isAnswered({ status, attributes }) {
  */
 function interruption({ socket, response, body }) {
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
-  if ((response.writableEnded && !body?.isLate) || !(response.destroyed || socket.destroyed)) return {};
+  if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return {};
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
   // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.

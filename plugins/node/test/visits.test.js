@@ -363,6 +363,28 @@ test("a response that is broken off with its callee's reset has failed", async (
   assert.equal(spooled().at(-1).status?.code, 2);
 });
 
+function leaveMidway(socket, own) {
+  // Closing the server would otherwise cut the response off, before it has seen the client leave.
+  own.closeIdleConnections = () => {};
+  socket.once("data", () => socket.destroy());
+}
+
+for (const [name, size, afterEnd, onSocket, code] of [
+  ["that the server cuts off after its end has failed", 64 << 20, (socket) => socket.destroy(), undefined, 2],
+  ["that is sent before the server destroys its socket has not failed", 3, (socket) => socket.destroy(), undefined, 0],
+  ["whose client leaves after its end has not failed", 64 << 20, () => {}, leaveMidway, 0],
+  ["that takes a while to send has not failed", 16 << 20, () => {}, undefined, 0],
+]) {
+  test(`a response ${name}`, async () => {
+    const answer = (request, response) => {
+      response.end(Buffer.alloc(size));
+      afterEnd(request.socket);
+    };
+    await exchange(answer, {}, onSocket);
+    assert.equal(spooled().at(-1).status.code, code);
+  });
+}
+
 test("a call that is answered by an upgrade has its reply", async () => {
   const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
   const other = require("node:net").createServer((socket) => socket.resume().end(head)).listen(0, "127.0.0.1");

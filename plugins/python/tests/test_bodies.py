@@ -19,6 +19,9 @@ import falcon
 import falcon.testing
 import flask
 import grpc
+import gunicorn.config
+import gunicorn.http
+import gunicorn.workers.sync
 import pytest
 import tornado.httpserver
 import tornado.testing
@@ -33,7 +36,7 @@ from opentelemetry import trace
 from opentelemetry.instrumentation.django import _DjangoMiddleware
 from opentelemetry.instrumentation.grpc import aio_server_interceptor, server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
-from test_servers import django_response, flask_client, start_django, traced
+from test_servers import django_response, flask_client, serve_aiohttp, start_django, traced
 from werkzeug.test import Client
 
 from backtrail_opentelemetry import clients
@@ -255,6 +258,80 @@ def test_an_asgi_body_that_is_never_ended_has_failed_unless_its_client_has_left(
 
     asyncio.run(traced(sdk, app)(SCOPE, AsyncMock(return_value={"type": received}), AsyncMock()))
     assert failures(sdk) == failed
+
+
+@pytest.mark.parametrize("hints", [[], [{"type": "http.response.early_hint", "links": []}]])
+@pytest.mark.parametrize(("received", "failed"), [("http.request", 1), ("http.disconnect", 0)])
+def test_an_asgi_application_that_answers_nothing_has_failed_unless_its_client_has_left(sdk, received, failed, hints):
+    async def app(_, receive, send):
+        for hint in hints:
+            await send(hint)
+        await receive()
+
+    asyncio.run(traced(sdk, app)(SCOPE, AsyncMock(return_value={"type": received}), AsyncMock()))
+    assert failures(sdk) == failed
+
+
+@pytest.mark.parametrize("make", [lambda: b"row", lambda: iter([b"row"]), lambda: flask.send_file(__file__)])
+@pytest.mark.parametrize(("error", "failed"), [(SystemExit, 1), (BrokenPipeError, 0)])
+def test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends(sdk, make, error, failed):
+    config = gunicorn.config.Config()
+    worker = gunicorn.workers.sync.SyncWorker(0, 0, [], None, 1, config, Mock())
+    worker.wsgi = flask_client(sdk, lambda: make()).application
+    request = next(gunicorn.http.RequestParser(config, [b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"], ("127.0.0.1", 1)))
+    listener, client = Mock(getsockname=lambda: ("127.0.0.1", 80)), Mock(sendall=Mock(side_effect=error))
+    with contextlib.closing(worker.tmp), pytest.raises(error):
+        worker.handle_request(listener, request, client, ("127.0.0.1", 1))
+    assert (failures(sdk), open_visits(sdk)) == (failed, 0)
+
+
+def test_an_aiohttp_body_is_made_under_its_requests_span(sdk):
+    async def rows():
+        yield b"%032x" % trace.get_current_span().get_span_context().trace_id
+
+    async def handle(_):
+        return aiohttp.web.Response(body=rows())
+
+    async def ask(client):
+        assert await (await client.get("/")).text() == sdk.spooled()[0]["traceId"]
+
+    serve_aiohttp(sdk, handle, ask)
+
+
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_tornado_handler_stays_in_its_trace_once_its_span_has_ended(sdk, raises):
+    seen, stack = [], contextlib.ExitStack()
+
+    class Handler(tornado.web.RequestHandler):
+        # The first three do as its instrumentation does.
+        def prepare(self):
+            seen.append(stack.enter_context(sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER)))
+            get_global_response_propagator().inject(self, setter=FuncSetter(Handler.add_header))
+
+        def on_finish(self):
+            stack.close()
+
+        def log_exception(self, *_):
+            stack.close()
+
+        def write_error(self, *_, **__):
+            seen.append(trace.get_current_span())
+
+        def get(self):
+            if raises:
+                raise KeyError
+            self.finish()
+            seen.append(trace.get_current_span())
+
+    async def run():
+        listener, port = tornado.testing.bind_unused_port()
+        server = tornado.httpserver.HTTPServer(tornado.web.Application([("/", Handler)]))
+        server.add_socket(listener)
+        await asyncio.to_thread(hang_up, port, Mock(), None)
+        server.stop()
+
+    asyncio.run(run())
+    assert seen == [seen[0]] * 2
 
 
 @pytest.mark.parametrize(("received", "role"), [("http.request", "entry"), ("http.disconnect", "cancelled")])

@@ -3,8 +3,9 @@
 import contextvars
 import multiprocessing.pool
 import queue
+import random
 import threading
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor
 
 import gevent
 import gevent.queue
@@ -12,6 +13,8 @@ import pytest
 from conftest import INBOUND, KnownIssue, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.trace import SpanKind, StatusCode, get_current_span
+
+from backtrail_opentelemetry import pools
 
 
 def current_trace(*_):
@@ -34,6 +37,72 @@ def test_a_pools_work_is_in_the_trace_of_the_request_that_gave_it(sdk, make, run
             with sdk.tracer.start_as_current_span("request"):
                 assert run(pool) == current_trace()
         assert run(pool) == 0
+
+
+def current_span(*_):
+    return get_current_span().get_span_context().span_id
+
+
+def test_a_pools_work_is_under_the_span_that_gave_it_and_not_the_one_that_forked_its_worker(sdk):
+    with sdk.tracer.start_as_current_span("request"), ProcessPoolExecutor(1) as pool:
+        for name in ("price", "print"):
+            with sdk.tracer.start_as_current_span(name):
+                assert pool.submit(current_span).result() == current_span()
+
+
+@pytest.mark.parametrize("make", [multiprocessing.pool.Pool, multiprocessing.pool.ThreadPool])
+@pytest.mark.parametrize(
+    "run",
+    [
+        lambda pool, note: pool.apply_async(abs, (1,), {}, note).wait(),
+        lambda pool, note: pool.apply_async(abs, ("",), error_callback=note).wait(),
+        lambda pool, note: pool.map_async(abs, [1], callback=note).wait(),
+        lambda pool, note: pool.starmap_async(abs, [("",)], None, None, note).wait(),
+        lambda pool, note: list(pool.imap(repr, map(note, [1]))),
+        lambda pool, note: list(pool.imap_unordered(repr, iterable=map(note, [1]), chunksize=2)),
+    ],
+)
+def test_what_a_pools_own_threads_run_is_in_the_trace_of_the_request_that_gave_it(sdk, make, run):
+    seen = []
+    with make(1) as pool, sdk.tracer.start_as_current_span("request"):
+        run(pool, lambda _: seen.append(current_span()))
+        assert seen == [current_span()]
+
+
+def test_a_futures_callback_is_in_the_trace_of_the_request_that_added_it(sdk):
+    future, seen = Future(), []
+    with sdk.tracer.start_as_current_span("request"):
+        own = current_span()
+        future.add_done_callback(lambda done: seen.append((done.result(), current_span())))
+    with sdk.tracer.start_as_current_span("other request"):
+        future.set_result("done")
+    assert seen == [("done", own)]
+
+
+def send_span(results):
+    results.put(current_span())
+
+
+def test_a_spawned_process_is_under_the_span_that_started_it(sdk):
+    spawning = multiprocessing.get_context("spawn")
+    results = spawning.SimpleQueue()
+    # Unpickling this installs the plug-in's hooks in the child, as `opentelemetry-instrument` would.
+    child = spawning.Process(target=send_span, args=[results])
+    child.hooks = type("Hooks", (), {"__reduce__": lambda _: (pools.install, ())})()
+    with sdk.tracer.start_as_current_span("request"):
+        child.start()
+        child.join()
+        assert (child.exitcode, results.empty() or results.get()) == (0, current_span())
+
+
+def test_ids_do_not_follow_the_applications_random_seed(sdk):
+    state, contexts = random.getstate(), []
+    for _ in range(2):
+        random.seed(0)
+        with sdk.tracer.start_as_current_span("request") as span:
+            contexts.append(span.get_span_context())
+    random.setstate(state)
+    assert contexts[0].trace_id != contexts[1].trace_id and contexts[0].span_id != contexts[1].span_id
 
 
 def call():

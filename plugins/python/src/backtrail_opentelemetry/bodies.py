@@ -14,7 +14,7 @@ from typing import Any
 
 from opentelemetry import context as contexts
 from opentelemetry.sdk.trace import Span as RecordedSpan
-from opentelemetry.trace import Span
+from opentelemetry.trace import Span, get_current_span
 
 from . import clients, outcome
 from .guard import suppress
@@ -25,6 +25,7 @@ from .steps import Steps
 _BODILESS_STATUSES = ("1", "204", "304")
 # With such a header, a proxy sends the file.
 _LEFT_TO_PROXY = re.compile(r"x-[\w-]*(send-?file|accel-redirect|litespeed-location|reproxy)")
+_ASGI_BEFORE_BODY = tuple(f"http.response.{name}" for name in ("start", "early_hint", "push", "debug"))
 _END: Any = object()
 
 _Wsgi = Callable[..., Iterable[bytes]]
@@ -42,6 +43,8 @@ def install(processor: Processor) -> None:
     on_import("django.core.handlers.wsgi", watcher.patch_django_wsgi)
     on_import("django.core.handlers.asgi", watcher.patch_django_asgi)
     on_import("aiohttp.web_response", watcher.patch_aiohttp)
+    on_import("gunicorn.workers.sync", lambda module: watcher.patch_gunicorn(module.SyncWorker))
+    on_import("gunicorn.workers.base_async", lambda module: watcher.patch_gunicorn(module.AsyncWorker))
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
     on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
 
@@ -88,7 +91,7 @@ def _is_made(body: object) -> bool:
 
 
 class _Reply:
-    #: An ASGI response has begun, and lacks its last message.
+    #: An ASGI response lacks its last message, and perhaps its first.
     is_unfinished = False
 
 
@@ -205,7 +208,7 @@ class _Watcher:
             # If `send` raises, the client may have left.
             reply.is_unfinished = False
             result = await send(message)
-            reply.is_unfinished = kind == "http.response.start" or bool(message.get("more_body"))
+            reply.is_unfinished = kind in _ASGI_BEFORE_BODY or bool(message.get("more_body"))
             return result
 
         return counting_send
@@ -267,6 +270,7 @@ class _Watcher:
             spans.set(own)
             reply = _Reply()
             if scope.get("type") == "http":
+                reply.is_unfinished = True
                 send = self._count_asgi(scope.get("method"), send, own, reply)
             try:
                 result = await stock_call(middleware, scope, clients.watch_asgi(receive), send)
@@ -275,7 +279,7 @@ class _Watcher:
                     self._processor.fail_late(span, error)
                 raise
             if own and reply.is_unfinished and not clients.has_left():
-                self._processor.fail_late(own[0], EOFError("the application returned before the end of its body"))
+                self._processor.fail_late(own[0], EOFError("the application returned before the end of its response"))
             return result
 
         kind.__call__, kind._get_otel_send = call, wrap
@@ -287,14 +291,18 @@ class _Watcher:
         def failing(stock: Callable[..., Any]) -> Callable[..., Any]:
             @functools.wraps(stock)
             async def send(response: Any, *args: Any, **kwargs: Any) -> Any:
-                try:
+                span = LAST_REQUEST.get()
+                if span is None or span.is_recording():
                     return await stock(response, *args, **kwargs)
+                is_outside = get_current_span().get_span_context().trace_id != span.get_span_context().trace_id
+                try:
+                    with Steps(span).step() if is_outside else contextlib.nullcontext():
+                        return await stock(response, *args, **kwargs)
                 except Exception as error:
-                    if (span := LAST_REQUEST.get()) and not span.is_recording():
-                        if is_awaited(response):
-                            self._processor.fail_late(span, error)
-                        elif getattr(getattr(response, "_req", None), "method", None) != "CONNECT":
-                            clients.if_dismissed(lambda: self._processor.fail_late(span, clients.HangUpError()))
+                    if is_awaited(response):
+                        self._processor.fail_late(span, error)
+                    elif getattr(getattr(response, "_req", None), "method", None) != "CONNECT":
+                        clients.if_dismissed(lambda: self._processor.fail_late(span, clients.HangUpError()))
                     raise
 
             return send
@@ -312,6 +320,22 @@ class _Watcher:
         module.StreamResponse.write_eof = failing(end)
         module.StreamResponse.prepare = failing(module.StreamResponse.prepare)
         module.Response.write_eof = failing(module.Response.write_eof)
+
+    def patch_gunicorn(self, kind: Any) -> None:
+        """Its timeout raises `SystemExit`, even in a write. A body is then closed as if its client had left."""
+        stock_handle = kind.handle_request
+
+        @functools.wraps(stock_handle)
+        def handle_request(*args: Any, **kwargs: Any) -> Any:
+            earlier = LAST_REQUEST.get()
+            try:
+                return stock_handle(*args, **kwargs)
+            except SystemExit as error:
+                if (span := LAST_REQUEST.get()) and span is not earlier:
+                    self._processor.fail(span, error)
+                raise
+
+        kind.handle_request = handle_request
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY

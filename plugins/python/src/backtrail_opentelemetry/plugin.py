@@ -50,18 +50,24 @@ def _record_all(provider: TracerProvider) -> None:
         tracer.sampler = provider.sampler
 
 
+def _random_id() -> int:
+    """The SDK draws from `random`, which an application may seed. Its replicas would then make the same IDs."""
+    return int.from_bytes(os.urandom(16), "big")
+
+
 def _mark_span_ids(provider: TracerProvider) -> None:
     """Patches the generator that the provider's tracers share."""
-    stock_generate, mark = provider.id_generator.generate_span_id, trail.SPAN_ID_MARK << 48
-    provider.id_generator.generate_span_id = lambda: mark | stock_generate() % 2**48  # type: ignore[method-assign]
+    generator, mark = provider.id_generator, trail.SPAN_ID_MARK << 48
+    generate = _random_id if type(generator) is RandomIdGenerator else generator.generate_span_id
+    generator.generate_span_id = lambda: mark | generate() % 2**48  # type: ignore[method-assign]
 
 
 def _mark_trace_ids(provider: TracerProvider) -> None:
     """Likewise, unless the application has a generator of its own, whose trace IDs may mean something."""
     generator, mark = provider.id_generator, trail.TRACE_ID_MARK << 64
     if type(generator) is RandomIdGenerator:
-        stock_generate, rest = generator.generate_trace_id, ~(0xFFFFFFFF << 64)
-        generator.generate_trace_id = lambda: mark | stock_generate() & rest  # type: ignore[method-assign]
+        rest = ~(0xFFFFFFFF << 64)
+        generator.generate_trace_id = lambda: mark | _random_id() & rest  # type: ignore[method-assign]
 
 
 def _skip_copies(provider: TracerProvider, address: str) -> None:

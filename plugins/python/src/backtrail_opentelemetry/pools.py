@@ -1,9 +1,9 @@
-"""Work that a request hands to a greenlet or to a pool, where no stock instrumentation passes its context on."""
+"""Work that a request hands to a greenlet, pool or process, where no stock instrumentation passes its context on."""
 
 import contextvars
 import functools
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
@@ -24,13 +24,16 @@ from .processor import Place, place_of, set_place
 from .visit import Begin, Visit
 
 _Work = Callable[..., Any]
-_POOL_METHODS = ("apply_async", "_map_async", "imap", "imap_unordered")
+_Bind = Callable[[Any], Any]
+_PARENT = "_backtrail_parent"
 
 
 def install() -> None:
     on_import("gevent", lambda gevent: gevent.Greenlet.add_spawn_callback(_inherit))
     on_import("multiprocessing.pool", _patch_pools)
-    on_import("concurrent.futures.process", lambda module: _patch(module.ProcessPoolExecutor, "submit", _for_process))
+    on_import("concurrent.futures.process", _patch_executor)
+    on_import("concurrent.futures", lambda module: _patch(module.Future, "add_done_callback", {(0, "fn"): _for_thread}))
+    on_import("multiprocessing.process", _patch_processes)
 
 
 class _Lent(NonRecordingSpan):
@@ -52,40 +55,86 @@ def _inherit(greenlet: Any) -> None:
 
 
 def _patch_pools(module: ModuleType) -> None:
-    for name in _POOL_METHODS:
+    """A pool's own threads run callbacks and read an `imap`'s items. They may have an earlier request's context."""
+    callbacks: dict[tuple[int, str], _Bind] = {(3, "callback"): _for_thread, (4, "error_callback"): _for_thread}
+    later = {(position + 1, name): bind for (position, name), bind in callbacks.items()}
+    items: dict[tuple[int, str], _Bind] = {(1, "iterable"): _for_reader}
+    for name, others in (("apply_async", callbacks), ("_map_async", later), ("imap", items), ("imap_unordered", items)):
         # The subclass goes first, while it still inherits the stock method.
-        _patch(module.ThreadPool, name, _for_thread)
-        _patch(module.Pool, name, _for_process)
+        _patch(module.ThreadPool, name, others | {(0, "func"): _for_thread})
+        _patch(module.Pool, name, others | {(0, "func"): _for_process})
 
 
-def _patch(kind: type, name: str, bind: Callable[[_Work], _Work]) -> None:
+def _patch_executor(module: ModuleType) -> None:
+    _patch(module.ProcessPoolExecutor, "submit", {(0, "fn"): _for_process})
+
+
+def _patch(kind: type, name: str, binds: dict[tuple[int, str], _Bind]) -> None:
+    """Each key of `binds` is a parameter's position and name."""
     stock = getattr(kind, name)
 
     @functools.wraps(stock)
     def submit(pool: object, /, *args: Any, **kwargs: Any) -> Any:
-        if args and callable(args[0]):
-            args = (bind(args[0]), *args[1:])
-        elif not args and callable(kwargs.get("func")):
-            kwargs["func"] = bind(kwargs["func"])
-        return stock(pool, *args, **kwargs)
+        bound = list(args)
+        for (position, keyword), bind in binds.items():
+            if position < len(bound):
+                bound[position] = bind(bound[position])
+            elif keyword in kwargs:
+                kwargs[keyword] = bind(kwargs[keyword])
+        return stock(pool, *bound, **kwargs)
 
     setattr(kind, name, submit)
 
 
-def _for_thread(work: _Work) -> _Work:
-    return functools.partial(_run_in, contexts.get_current(), work)
+def _patch_processes(module: ModuleType) -> None:
+    """A child that is not forked from its parent gets a copy of its `Process` object, and no context."""
+    kind = module.BaseProcess
+    stock_start, stock_bootstrap = kind.start, kind._bootstrap
+
+    @functools.wraps(stock_start)
+    def start(process: object) -> Any:
+        vars(process)[_PARENT] = _parent()
+        try:
+            return stock_start(process)
+        finally:
+            vars(process).pop(_PARENT, None)
+
+    @functools.wraps(stock_bootstrap)
+    def bootstrap(process: object, *args: Any, **kwargs: Any) -> Any:
+        if parent := vars(process).pop(_PARENT, None):
+            return _run_under(*parent, stock_bootstrap, process, *args, **kwargs)
+        return stock_bootstrap(process, *args, **kwargs)
+
+    kind.start, kind._bootstrap = start, bootstrap
 
 
-def _for_process(work: _Work) -> _Work:
-    """A pool pickles its work again for each item of an `imap`. Text is quick for that, and cannot fail."""
+def _for_thread(work: Any) -> Any:
+    return functools.partial(_run_in, contexts.get_current(), work) if callable(work) else work
+
+
+def _for_process(work: Any) -> Any:
+    return functools.partial(_run_under, *_parent(), work) if callable(work) else work
+
+
+def _for_reader(items: Any) -> Any:
+    def read(context: Context) -> Iterator[object]:
+        rest, end = _run_in(context, iter, items), object()
+        while (item := _run_in(context, next, rest, end)) is not end:
+            yield item
+
+    is_lazy = isinstance(items, Iterable) and type(items) not in (list, tuple, range)
+    return read(contexts.get_current()) if is_lazy else items
+
+
+def _parent() -> tuple[int, int, str]:
+    """The current span's IDs, and the rest as text, which is quick to pickle for each item and cannot fail."""
     own = get_current_span().get_span_context()
     visit = None
     if (place := place_of(own)) and place.visit:
         begin = place.visit.begin
         # A span's name may be any object.
         visit = place.visit.id, begin.source, begin.down.passed, str(begin.operation)[:255]
-    parent = json.dumps((own.span_id, own.trace_flags, visit))
-    return functools.partial(_run_under, int(own.trace_id), parent, work)
+    return int(own.trace_id), int(own.span_id), json.dumps((own.trace_flags, visit))
 
 
 def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
@@ -96,16 +145,17 @@ def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
         contexts.detach(token)
 
 
-def _run_under(trace_id: int, parent: str, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
-    """A worker keeps the context of the request in which it was forked, which is right for that request alone."""
-    if get_current_span().get_span_context().trace_id == trace_id:
+def _run_under(trace_id: int, span_id: int, rest: str, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
+    """A worker keeps the context in which it was forked, which is right for that span's work alone."""
+    own = get_current_span().get_span_context()
+    if (own.trace_id, own.span_id) == (trace_id, span_id):
         return work(*args, **kwargs)
-    return _run_in(_context_under(trace_id, parent), work, *args, **kwargs)
+    return _run_in(_context_under(trace_id, span_id, rest), work, *args, **kwargs)
 
 
 @functools.lru_cache(maxsize=1)
-def _context_under(trace_id: int, parent: str) -> Context:
-    span_id, flags, visit = json.loads(parent)
+def _context_under(trace_id: int, span_id: int, rest: str) -> Context:
+    flags, visit = json.loads(rest)
     own = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
     if visit:
         visit_id, source, passed, operation = visit

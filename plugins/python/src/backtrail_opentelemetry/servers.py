@@ -1,7 +1,9 @@
 """The hooks into the stock instrumentation of servers: a request's parent, and how its response ends."""
 
 import asyncio
+import functools
 import sys
+from collections.abc import Mapping
 from types import ModuleType
 from typing import Any
 
@@ -28,6 +30,7 @@ def install(processor: Processor) -> None:
     websockets.install(processor, tornado_contexts)
     hangups.install(processor, tornado_contexts)
     _read_every_requests_headers()
+    on_import("tornado.web", lambda web: _keep_tornado_contexts(tornado_contexts, web))
     on_import(f"{STOCK}.django.middleware.otel_middleware", _end_interrupted_django_spans)
     on_import(f"{STOCK}.django.middleware.otel_middleware", _excuse_django_refusals)
 
@@ -67,6 +70,34 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
     return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
+
+
+def _keep_tornado_contexts(handlers: Mapping[object, Context], web: ModuleType) -> None:
+    """The stock instrumentation detaches its span at `finish` or an exception, though the handler's code goes on."""
+    kind = web.RequestHandler
+    stock_finish, stock_send_error = kind.finish, kind.send_error
+
+    @functools.wraps(stock_finish)
+    def finish(*args: Any, **kwargs: Any) -> Any:
+        before = contexts.get_current()
+        try:
+            return stock_finish(*args, **kwargs)
+        finally:
+            # Only the handler's own task can be detached from, and the context ends with that task.
+            if contexts.get_current() is not before:
+                contexts.attach(before)
+
+    @functools.wraps(stock_send_error)
+    def send_error(handler: object, *args: Any, **kwargs: Any) -> Any:
+        own = handlers.get(handler)
+        token = contexts.attach(own) if own and not get_current_span(own).is_recording() else None
+        try:
+            return stock_send_error(handler, *args, **kwargs)
+        finally:
+            if token:
+                contexts.detach(token)
+
+    kind.finish, kind.send_error = finish, send_error
 
 
 def _excuse_django_refusals(module: ModuleType) -> None:

@@ -1,0 +1,13 @@
+# Python work after its request's span was detached was in no trace
+
+**Found by** a tester of the clients.
+
+**How it showed.** A failed request's trace was `complete` without some work and its callee.
+
+| work | cause | fix | test |
+| --- | --- | --- | --- |
+| An aiohttp response's generator | it is read after the span's end | the span is current while the response is sent | `test_an_aiohttp_body_is_made_under_its_requests_span` |
+| A Tornado handler after `finish()`, and `write_error` | the stock instrumentation detaches its span there | the context is put back | `test_a_tornado_handler_stays_in_its_trace_once_its_span_has_ended` |
+| A `multiprocessing.Process` that is not forked | the child begins with no context | the `Process` object carries the span and its visit, as plain data | `test_a_spawned_process_is_under_the_span_that_started_it` |
+
+**Cost.** A spawned process that outlives its request keeps that request's span as its parent, as a forked one does.

@@ -1,0 +1,15 @@
+# Responses that their server cut off or made up fired nothing
+
+**Found by** a tester of the clients.
+
+**How it showed.** The client got a 500 or a short body, and nothing was stored or counted.
+
+| case | cause | fix | test |
+| --- | --- | --- | --- |
+| An ASGI application returns with no response | a response counted as unfinished only once it had begun | it does from the request's start | `test_an_asgi_application_that_answers_nothing_has_failed_unless_its_client_has_left` |
+| gunicorn's timeout comes while it writes a body | `SystemExit` is raised in the server's code, which closes the body as for a client that left | a `SystemExit` that leaves the worker's `handle_request` fails the request | `test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends` |
+| A Node server destroys the socket after `end()` | an ended response counted as sent | it counts so only if its bytes had reached the kernel before the socket was destroyed | "a response that the server cuts off after its end has failed" |
+
+**Rejected.** Looking for the exception when a WSGI body is closed: a list or a file is not wrapped. Node's write callback: it gets no error when its socket is destroyed.
+
+**Wrong guess.** That the Node fix took a client that left for a failure. The test's own `server.close()` had cut the response off first, as it does to any that has ended and is still being sent.
