@@ -41,4 +41,4 @@ Without that it would be listed for a stall that it has already got past. If its
 **A host that left just before a request can cast doubt on it.** Found by the simulator (seed 100052112). The store dates a departure by when a coordinator passes it on, and a restarted coordinator has only that date. The doubt is needless, and hides nothing. No fix was tried.
 
 **A request that ended in time can have the gap for a first export.** Found by the simulator, in about one seed of 3,500. In three of the six that were read (100070879 among them) a host stalled as the wait ended, and [the seal gave the wait up](new-stock-sdk-that-nothing-points-to.md).
-In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. Why it wanted to was not found.
+In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. It dates a trigger by the offer's arrival, so after its own pause it waits afresh (harsh seed 304592 with the wait).
