@@ -42,3 +42,9 @@ Without that it would be listed for a stall that it has already got past. If its
 
 **A request that ended in time can have the gap for a first export.** Found by the simulator, in about one seed of 3,500. In three of the six that were read (100070879 among them) a host stalled as the wait ended, and [the seal gave the wait up](new-stock-sdk-that-nothing-points-to.md).
 In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. It dates a trigger by the offer's arrival, so after its own pause it waits afresh (harsh seed 304592 with the wait).
+
+**A visit that began while its agent hung is `crashed`, if the next agent has a new pool.** Found by a tester of the fixes. Its record waited in a ring, and is yet older than the end of the lost pool's link, so it
+[passes for one in a copy](reasons-after-a-return-or-a-restore.md). Its end corrects the gap. Counting from when the pool was last heard was weighed: an idle agent is heard only every 10 s, and a visit in a real copy would then stay `running` for good.
+
+**A hung visit stays `running` after a reboot, if the coordinators restarted long after its last revision.** Found by a tester of histories. Only the sealer's memory lists such traces, and an heir reads back five minutes of seals.
+A fix would have a host offer its running stored visits to each new coordinator, or the store find them by host. Neither was tried.

@@ -72,6 +72,8 @@ pub(crate) struct Fleet {
     listening_since: Time,
     /// The same for trouble that is known to be this coordinator's own. Only that moves a first revision's deadline.
     troubled_until: Time,
+    /// Until then a host may hold a trigger for a peer that is starting too, and that the store cannot ask yet.
+    denies_from: Time,
     /// When the store last answered a sync.
     pub store_heard_at: Time,
     /// The store fell silent while no host was prompt, and none has been since.
@@ -120,7 +122,7 @@ impl Fleet {
 
     /// Whether the hosts have had their time to dial this coordinator, and so to offer what they have.
     pub(crate) fn is_listening(&self, now: Time) -> bool {
-        self.roster_version != 0 && self.listening_since <= now
+        self.roster_version != 0 && self.listening_since.max(self.denies_from) <= now
     }
 
     pub(crate) fn len(&self) -> usize {

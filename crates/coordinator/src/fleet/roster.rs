@@ -14,6 +14,8 @@ use crate::time::{HORIZON, NEVER, SILENCE, Time, millis};
 const REDIAL: Time = millis(3000);
 /// How long an agent that has no link may take to dial: twice its longest pause between tries.
 const FIRST_DIAL: Time = millis(2000);
+/// How long an agent may keep a trigger for a coordinator that does not answer, before it offers it to one that does.
+const FIRST_OFFER: Time = millis(1300);
 /// A host that first appears this long after all the others is a newcomer.
 const FOUNDING_PAUSE: Time = millis(2000);
 
@@ -103,7 +105,7 @@ impl Fleet {
         }
         // The store may have been restored, and then lacks the hosts that joined after its backup until they dial.
         if is_first && roster.iter().any(|entry| entry.status_sequence > 0) {
-            self.stalled_at = Some(now + FIRST_DIAL);
+            (self.stalled_at, self.denies_from) = (Some(now + FIRST_DIAL), now + FIRST_OFFER);
         }
         roster.into_iter().for_each(|entry| self.take_entry(entry, now));
         self.has_changed = true;

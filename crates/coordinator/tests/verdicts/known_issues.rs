@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
-use backtrail_model::Class;
 use backtrail_model::tier::{Identity, Tier};
+use backtrail_model::{Class, Epoch};
 
 use crate::rig::{Rig, Via};
 
@@ -222,4 +222,40 @@ fn known_issue_a_host_that_forgets_a_request_during_the_wait_for_a_first_export_
     let verdict = rig.verdicts().pop().unwrap();
     assert!(verdict != "2 spans, host-3 unverified", "KNOWN ISSUE: a host that has said no is in doubt again");
     assert_eq!(verdict, "2 spans");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: no coordinator remembers")]
+fn known_issue_a_visit_that_has_hung_for_long_stops_running_with_its_pool_though_the_coordinators_have_restarted() {
+    let mut rig = Rig::new(4);
+    rig.begin(1, 0, "");
+    rig.collect(1, 430_000);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(10_000);
+    rig.lose_pool(1);
+    rig.run(75_000);
+    let last = rig.verdicts().pop().unwrap();
+    assert!(!last.contains("running"), "KNOWN ISSUE: no coordinator remembers the running visit");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a record that waited")]
+fn known_issue_a_visit_that_began_while_its_agent_hung_is_not_crashed_with_that_pool() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.hosts[1].is_paused = true;
+    rig.run(200);
+    rig.begin(1, entry, &trail);
+    rig.run(500);
+    rig.kill(1);
+    rig.run(500);
+    (rig.hosts[1].pool_born_ms, rig.hosts[1].info.epoch, rig.hosts[1].is_paused) = (rig.now_ms, Epoch(2), false);
+    rig.start(1);
+    rig.run(33_000);
+    let first = rig.collect(0, 7100).remove(0);
+    assert!(!first.contains("host-1 crashed"), "KNOWN ISSUE: a record that waited in a ring passes for one in a copy");
+    assert!(first.contains("host-1 running"), "{first}");
 }

@@ -260,6 +260,12 @@ impl Rig {
     }
 
     pub fn replace_coordinator_with(&mut self, settings: Settings) {
+        self.start_coordinator(settings);
+        self.run(1500);
+    }
+
+    /// Has the hosts dial a new coordinator, and lets no time pass.
+    pub fn start_coordinator(&mut self, settings: Settings) {
         self.core = Coordinator::new(Settings { sealer: self.now_ms, export_delay: self.export_delay, ..settings });
         for host in 0..self.hosts.len() {
             if self.hosts[host].link.is_some() {
@@ -267,7 +273,6 @@ impl Rig {
                 self.start(host);
             }
         }
-        self.run(1500);
     }
 
     /// Takes the chosen records of a visit out of its host's pool, and returns them.

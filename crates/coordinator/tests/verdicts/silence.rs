@@ -167,6 +167,21 @@ fn a_new_coordinator_denies_no_trace_until_the_hosts_have_had_time_to_dial() {
 }
 
 #[test]
+fn a_new_coordinator_denies_no_trace_while_its_hosts_may_still_offer_it_to_a_peer_that_has_yet_to_start() {
+    let mut rig = Rig::new(4);
+    rig.begin(0, 0, "");
+    rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 1);
+    rig.start_coordinator(Default::default());
+    rig.run(200);
+    rig.pending = Some(vec!["no answer yet".into()]);
+    rig.core.handle_store(rig.now(), StoreReply::IsPending { query: 1, trace: TRACE });
+    rig.run(700);
+    assert!(rig.pending.is_some());
+    rig.run(900);
+    assert_eq!(rig.pending, None);
+}
+
+#[test]
 fn a_dialled_host_that_had_left_is_no_longer_unreachable_once_it_is_back() {
     for (has_left, is_forgotten) in [(false, false), (true, false), (true, true)] {
         let mut rig = Rig::new(4);
