@@ -36,3 +36,5 @@ The same review showed that stall of three nodes with an unreadable segment, whe
 (`nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_file`).
 
 **Cost.** One more call in the store's protocol. If both nodes of a pair have just started and one cannot open its segments, that one waits until its folder is mended or removed, since nothing shows that the other has the last commits (`known_issue_a_pair_that_restarts_goes_on_although_one_cannot_read_its_log`).
+
+A tester of the operator's tools reached that stall with three nodes, by stopping them 4 s apart: the first to stop loses its vote, and so cannot stand in. Nothing was tried for it.

@@ -70,7 +70,7 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
             return Some(());
         }
         let read = dir.clone();
-        let mark = blocking(move || Log::mark(&read)).await.ok()?;
+        let mark = blocking(move || Log::mark(&read)).await.ok().flatten()?;
         is_awaited_by_two(context, group, mark).then_some(())?;
     }
     blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;
@@ -80,13 +80,13 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
 
 /// Whether all of at least two other voters have logs, and one has reached the mark. They can elect no leader until they
 /// have heard this replica, and they survive the loss of its disk.
-fn is_awaited_by_two(context: &Context, group: Group, mark: Option<LogId>) -> bool {
+fn is_awaited_by_two(context: &Context, group: Group, mark: LogId) -> bool {
     let live = context.view.live();
     let testimony = |status: &Status| Some((node_id(&status.address), status.replica(group)?.testimony.clone()));
     let heard: BTreeMap<_, _> = live.iter().filter_map(|(_, status)| testimony(status)).collect();
     let Some(newest) = heard.values().map(|one| &one.membership).max_by_key(|it| *it.log_id()) else { return false };
     let lasts = newest.voter_ids().filter(|&id| id != context.id).map(|id| heard.get(&id)?.last);
-    lasts.collect::<Option<Vec<_>>>().is_some_and(|lasts| lasts.len() >= 2 && lasts.into_iter().max() >= mark)
+    lasts.collect::<Option<Vec<_>>>().is_some_and(|lasts| lasts.len() >= 2 && lasts.into_iter().max() >= Some(mark))
 }
 
 async fn replace_base(context: &Context, group: Group) -> Option<()> {

@@ -292,6 +292,33 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_
     cluster.check(&[0], &writer.stored).await;
 }
 
+/// The two others have disks from before the last traces, as one that was restored and one that lagged would.
+#[tokio::test]
+async fn a_replica_that_can_read_neither_its_log_nor_its_mark_keeps_them_beside_two_voters() {
+    let (mut cluster, mut writer) = six_packs(3).await;
+    let old = [1, 2].map(|node| (cluster.data(node), cluster.dir.path().join(format!("old-{node}"))));
+    cluster.crash_together(&[0, 1, 2]).await;
+    old.iter().for_each(|(data, old)| copy(data, old));
+    (0..3).for_each(|node| cluster.run(node));
+    writer.store(3).await;
+    cluster.settle().await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    old.iter().for_each(|(data, old)| copy(old, data));
+    let (folder, intact) = (cluster.data(0).join("group-0"), cluster.dir.path().join("intact"));
+    copy(&folder, &intact);
+    ruin(&cluster, 0);
+    std::fs::remove_file(folder.join("committed")).unwrap();
+    (0..3).for_each(|node| cluster.run(node));
+    // It gives damaged files up after 10 s.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.metric(0, "repairs_total").await, 0);
+    cluster.crash(0).await;
+    copy(&intact, &folder);
+    cluster.run(0);
+    cluster.settle().await;
+    cluster.check(&[0, 1, 2], &writer.stored).await;
+}
+
 #[tokio::test]
 async fn a_sole_survivor_mends_a_damaged_base_as_a_lone_node_does() {
     let (mut cluster, mut writer) = six_packs(2).await;
