@@ -226,7 +226,7 @@ impl Context {
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             declared,
             given_up,
-            rumoured: self.rumoured(),
+            rumoured: self.awaited_strangers(),
             sightings,
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),

@@ -74,14 +74,20 @@ impl Context {
 
     /// The other members of a newer layout that this node has only heard of, and the silent nodes that may be such.
     pub fn rumoured(&self) -> Vec<String> {
+        // A node that it has polled is awaited for a minute, so it polls none while a peer may yet tell it more.
+        let heeds_names = self.is_lone_copy() && !self.has_peer_that_may_know_more();
         let (hearsay, version) = (self.members.hearsay.lock(), self.view.layout().map_or(0, |layout| layout.version));
         let members = hearsay.members.iter().filter(|_| hearsay.version > version);
-        // A node that it has polled is awaited for a minute, so it polls none while its settings may lead to another.
-        let has_no_peers = || self.view.seeds().all(|seed| seed.advertised() == self.address);
-        let is_awaited = |node: &&String| self.is_lone_copy() && has_no_peers() && self.has_never_answered(node);
-        let named = hearsay.named.iter().filter(is_awaited);
+        let named = hearsay.named.iter().filter(|node| heeds_names && self.has_never_answered(node));
         let others = members.chain(named).filter(|node| **node != self.address && !hearsay.dismissed.contains(*node));
         others.cloned().collect()
+    }
+
+    /// The nodes outside its layout that it waits for, and that an operator may therefore abandon.
+    pub fn awaited_strangers(&self) -> Vec<String> {
+        let is_alone = self.view.layout().is_some_and(|layout| layout.active().count() == 1);
+        let silent_peers = self.view.seeds().filter(|seed| is_alone && seed.fresh().is_none());
+        silent_peers.map(|seed| seed.advertised()).chain(self.rumoured()).collect()
     }
 
     fn has_never_answered(&self, address: &str) -> bool {
@@ -89,17 +95,27 @@ impl Context {
         seen.status.or(seen.foreign).is_none()
     }
 
-    /// Whether this is a copy of a node that was always alone. One whose settings lead to another node has heard from
-    /// that one of any growth.
+    /// Whether this is a copy of a node that was always alone, as far as it has heard.
     fn is_lone_copy(&self) -> bool {
-        self.members.is_restored.load(Relaxed)
-            && self.view.layout().is_some_and(|layout| layout.was_always_alone())
-            && self.view.seeds().all(|seed| seed.seen().status.is_none_or(|status| status.address == self.address))
+        self.members.is_restored.load(Relaxed) && self.view.layout().is_some_and(|layout| layout.was_always_alone())
     }
 
-    /// Whether this folder may be a copy from before the store grew. Only a coordinator's settings can tell.
+    /// Whether a node in its settings has a newer layout, or has not answered and is not abandoned. An emptied one knows nothing.
+    fn has_peer_that_may_know_more(&self) -> bool {
+        let version = self.view.layout().map_or(0, |layout| layout.version);
+        let is_awaited = |node| node != self.address && !self.members.declared.lock().contains_key(&node);
+        self.view.seeds().filter(|seed| is_awaited(seed.advertised())).any(|seed| {
+            let seen = seed.seen();
+            seen.status.map_or(seen.foreign.is_none(), |status| status.saved_version > version)
+        })
+    }
+
+    /// Whether this folder may be a copy from before the store grew. Its peers or a coordinator's settings can tell.
     pub fn may_have_grown(&self) -> bool {
-        self.is_lone_copy() && (self.notes.coordinator_count() == 0 || !self.rumoured().is_empty())
+        self.is_lone_copy()
+            && (self.notes.coordinator_count() == 0
+                || self.has_peer_that_may_know_more()
+                || !self.rumoured().is_empty())
     }
 
     /// The active members that a restored node still waits for. Copies are of different times, so a node that the

@@ -113,6 +113,58 @@ async fn a_copy_with_its_old_settings_denies_nothing_and_waits_for_the_nodes_tha
     assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
 }
 
+/// Its settings are from when the store had two nodes, so only a coordinator names the third.
+async fn copy_that_knows_one_peer() -> (Cluster, TraceId, String) {
+    let (mut cluster, writer) = restored_with_its_old_settings(copy).await;
+    cluster.stores[0].config.peers = cluster.addresses()[..2].to_vec();
+    cluster.stores[1].config.peers = cluster.addresses()[..2].to_vec();
+    let (&trace, name) = writer.stored.last_key_value().unwrap();
+    (cluster, trace, name.clone())
+}
+
+#[tokio::test]
+async fn a_copy_whose_only_peer_is_emptied_waits_for_the_node_that_a_coordinator_names() {
+    let (mut cluster, trace, name) = copy_that_knows_one_peer().await;
+    let _coordinator = cluster.writer();
+    cluster.run(0);
+    until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][0].is_object()).await;
+    cluster.wipe(1);
+    cluster.run(1);
+    for _ in 0..10 {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+    }
+    assert_eq!(cluster.metric(0, "led_groups").await, 0);
+    cluster.run(2);
+    assert_eq!(cluster.read(0, trace, "1").await, Ok(vec![name]));
+}
+
+#[tokio::test]
+async fn a_copy_goes_on_once_its_silent_peer_and_the_node_that_a_coordinator_names_are_abandoned() {
+    let (mut cluster, trace, _) = copy_that_knows_one_peer().await;
+    let _coordinator = cluster.writer();
+    cluster.run(0);
+    until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][0].is_object()).await;
+    cluster.abandon(1).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+    assert_eq!(cluster.metric(0, "led_groups").await, 0);
+    cluster.abandon(2).await;
+    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
+}
+
+/// A rightful restore of a lone node, with the later nodes empty, looks the same.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a lone copy grows again")]
+async fn known_issue_a_copy_whose_only_peer_is_emptied_while_no_coordinator_runs_denies_no_later_trace() {
+    let (mut cluster, trace, _) = copy_that_knows_one_peer().await;
+    cluster.wipe(1);
+    (0..2).for_each(|node| cluster.run(node));
+    cluster.await_voters(2).await;
+    let read = cluster.read(0, trace, "1").await;
+    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a lone copy grows again");
+}
+
 /// The tests of a copy that nobody calls rest on this.
 #[tokio::test]
 async fn a_coordinator_that_has_stopped_calls_no_node() {

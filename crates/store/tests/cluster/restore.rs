@@ -251,10 +251,13 @@ async fn restore_across_an_era(first: usize) -> (Cluster, Writer, usize) {
     cluster.set_clocks(10);
     (0..3).for_each(|node| cluster.wipe(node));
     (0..first).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
-    let mut writer = writer.restarted(&cluster);
+    // A lone copy waits for each node that a coordinator names, so it grows before one runs, as in the manual.
+    let (next, early) = (writer.next, (first > 1).then(|| cluster.writer()));
+    drop(writer);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    writer.stored = before;
+    let mut writer = early.unwrap_or_else(|| cluster.writer());
+    (writer.next, writer.stored) = (next, before);
     writer.store(20).await;
     (cluster, writer, added)
 }

@@ -82,7 +82,7 @@ pub struct Writer {
     /// What both say when they are asked whether they are collecting a trace. With `None` they do not answer.
     pub collecting: watch::Sender<Option<bool>>,
     _listeners: [AbortOnDropHandle<()>; 2],
-    next: u64,
+    pub next: u64,
     /// Each acknowledged trace, and the name of the span that won.
     pub stored: BTreeMap<TraceId, String>,
 }
