@@ -259,7 +259,7 @@ pub struct RollAnswer {
     pub watch_ms: u64,
     /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).
     pub has_kept_watches: bool,
-    /// Over half its room for pins is taken, so no trace should keep one only to wait.
+    /// Over half its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
     pub is_short_of_pins: bool,
     /// Given only for a round that is [inherited](RollCall::INHERITED).
     pub cursors: Vec<Cursor>,

@@ -148,6 +148,8 @@ pub struct Agent {
     examined_ms: u64,
     /// When the carried records were last read for their templates.
     carried_read_ms: u64,
+    /// The host is leaving and has little time left, so no trace should keep a pin here only to wait.
+    pub is_in_a_hurry: bool,
 }
 
 impl Agent {
@@ -189,6 +191,7 @@ impl Agent {
             cursors: Vec::new(),
             sweep_ms: now.ms,
             examined_ms: 0,
+            is_in_a_hurry: false,
             carried_read_ms: 0,
             pool,
             settings,

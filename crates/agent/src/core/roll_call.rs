@@ -42,7 +42,7 @@ impl Agent {
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
-        let (losses, is_short_of_pins) = (self.losses(), !self.pins.has_spare_room());
+        let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_spare_room());
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES

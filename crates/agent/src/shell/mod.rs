@@ -293,6 +293,7 @@ impl Turns<'_> {
         let give_up_ms = now().ms + LEAVING_MS;
         self.until(|host, now| {
             host.drain.run(&mut host.agent, now);
+            host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
             let may_leave = stop.may_leave(host);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
             stays || host.is_rewound || may_leave && host.agent.counts().pins == 0 || now.ms >= give_up_ms

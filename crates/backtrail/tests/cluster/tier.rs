@@ -177,3 +177,24 @@ fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_do
         holds(hosts.contains("1 host, 1 silent") && !hosts.contains("host-0 ") && unknown.contains("host-0 "), &status)
     });
 }
+
+#[test]
+fn a_host_leaves_although_its_service_fails_more_often_than_a_trace_waits() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
+    let (agent, recorder) = (up.named("host-0"), recorder(up.named("host-0")));
+    store_through(&up, &recorder, up.named("coordinator-0"));
+    let fail = || _ = recorder.visit("pay", Inbound::default()).fail("declined");
+    fail();
+    eventually(|| holds(metric(agent, "agent_pins")? > 0, "nothing is pinned"));
+    http().post(format!("{}/api/v1/leave", text(&agent["http"]))).send().unwrap();
+    while get(&format!("{}/metrics", text(&agent["http"])), 200).is_ok() {
+        fail();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+    eventually(|| {
+        let hosts = json(&get(&up.api("fleet"), 200)?);
+        let has_left = |host: &Value| host["name"] == "host-0" && host["state"] == "departed";
+        holds(hosts["hosts"].as_array().unwrap().iter().any(has_left), &hosts)
+    });
+}
