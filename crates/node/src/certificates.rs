@@ -3,9 +3,9 @@
 //! A node's certificate has the DNS name `<role>.backtrail`, which dialers check in place of the address, and the URI
 //! `backtrail://<role>/<name>`, which listeners read. The name `*` is a certificate that a role's nodes share.
 
-use std::fs::{DirBuilder, OpenOptions};
+use std::fs::DirBuilder;
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -76,13 +76,14 @@ pub fn check_host(host: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Writes a file that only its owner can read, in folders that only its owner can enter.
+/// Writes a file that only its owner can read, in folders that only its owner can enter. A failure leaves the old file.
 pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     let write = || {
-        if let Some(dir) = path.parent() {
-            DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        }
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?.write_all(text.as_bytes())
+        let dir = path.parent().unwrap_or(path);
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+        draft.write_all(text.as_bytes())?;
+        draft.into_temp_path().persist(path).map_err(std::io::Error::from)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

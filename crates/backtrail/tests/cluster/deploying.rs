@@ -5,6 +5,7 @@ use std::time::Duration;
 use backtrail_sdk::{Inbound, Recorder, TraceId};
 use rustix::process::Signal;
 
+use crate::local::files;
 use crate::support::*;
 
 #[test]
@@ -219,4 +220,18 @@ fn new_folders_and_a_new_authority_keep_the_operators_settings_and_a_missing_aut
     std::fs::rename(dir.path().join("authority"), dir.path().join("safe")).unwrap();
     assert!(init(&["--stores", "a,b,d"]).unwrap_err().contains("but not their authority/"));
     assert_eq!(read("store-0/ca.pem"), after[0]);
+}
+
+#[test]
+fn an_init_that_cannot_write_leaves_the_settings_as_they_were() {
+    let dir = tempfile::tempdir().unwrap();
+    let init = ["init", "--coordinators", "c", "--stores", "a", "--dir"];
+    output(backtrail(&init).arg(dir.path())).unwrap();
+    let contents = || files(dir.path()).into_iter().map(|file| (std::fs::read(&file).unwrap(), file));
+    let before: std::collections::BTreeSet<_> = contents().collect();
+    let mut with_no_room = std::process::Command::new("sh");
+    with_no_room.args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$@""#, "sh", env!("CARGO_BIN_EXE_backtrail")]);
+    assert!(output(with_no_room.args(init).arg(dir.path())).unwrap_err().contains("cannot write"));
+    let changed: Vec<_> = contents().filter(|file| !before.contains(file)).map(|(_, path)| path).collect();
+    assert!(changed.is_empty(), "{changed:?}");
 }

@@ -80,6 +80,6 @@ fn other_users_can_open_no_pool_ring_or_stored_trace() {
     }
 }
 
-fn files(path: &Path) -> Vec<PathBuf> {
+pub fn files(path: &Path) -> Vec<PathBuf> {
     path.read_dir().map_or(vec![path.into()], |folder| folder.flat_map(|entry| files(&entry.unwrap().path())).collect())
 }
