@@ -57,6 +57,8 @@ Tests: `a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_
 
 A tester of that fix found the street of a hidden address in a label. The label was searched, and it had already lost the words with digits, so the value was not whole there. The message that it was made from is now searched too:
 `a_label_keeps_no_word_of_another_spans_redacted_value`.
+The next tester got a name out of it with a Cyrillic value of 223 bytes, which JSON's escapes stretched past the 512 bytes that are kept of the message. Keeping 8 KiB could have cost 512 MiB while SDKs' triggers are awaited.
+So a message that is cut there, and has a `%` or a backslash, now gives no label if the trace has any hidden value. The same test has that case, and failed on it.
 
 **Values that are cut short,** as by pydantic or Node's `inspect`, are now found in their own span, where the text shows the cut or keeps 64 bytes. Any common start of 8 bytes was ruled out, since a hidden statement would
 hide the name `SELECT orders`, and a hidden path every other. A trace's other values are kept as hashes, which cannot show a part. Test: `a_hidden_value_that_is_cut_short_does_not_leave_in_its_own_span`.

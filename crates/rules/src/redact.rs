@@ -12,6 +12,7 @@ use serde::Deserialize;
 
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
+use crate::escapes::SYNTAXES;
 use crate::failure::{STATUS_ERROR, failure_label, has_failed, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
@@ -35,7 +36,7 @@ const STATUS_KEYS: [&str; 2] = ["otel.status_description", "exception.message"];
 const PATH_KEYS: [&str; 3] = ["url.path", "http.target", ROUTE];
 const ROUTE: &str = "http.route";
 /// What ASGI's instrumentation adds to a request's name for its inner spans.
-const ASGI_ENDINGS: [&str; 4] = [" http send", " http receive", " websocket send", " websocket receive"];
+pub(crate) const ASGI_ENDINGS: [&str; 4] = [" http send", " http receive", " websocket send", " websocket receive"];
 const SERVICE_NAME: &str = "service.name";
 
 /// Hides attributes by key, in any letter case, wherever they occur. A member of a map is also known by its dotted
@@ -161,8 +162,11 @@ impl Redactor {
         }
         let repeats = |text| self.others_in(text).next().is_some();
         let is_from_message = failure_label(message) == cause.error;
-        if !is_protocol_status(&cause.error) && (repeats(cause.error.as_bytes()) || is_from_message && repeats(message))
-        {
+        // Escapes can stretch a value past the end of what was kept of the message.
+        let is_cut_in_escapes =
+            message.len() == LABELS_MESSAGE_LEN && SYNTAXES.iter().any(|it| message.contains(&it.0));
+        let may_repeat = repeats(message) || is_cut_in_escapes && self.others.is_some();
+        if !is_protocol_status(&cause.error) && (repeats(cause.error.as_bytes()) || is_from_message && may_repeat) {
             cause.error = Text::default();
         }
     }

@@ -4,6 +4,7 @@ use backtrail_model::proto::SpanHead;
 
 use crate::attribute::{self, field};
 use crate::failure::has_http_status;
+use crate::redact::ASGI_ENDINGS;
 
 /// A probe does no work, so its tail is scheduling noise. Under a tenth of Kubernetes' default timeout it is not slow.
 const SLOW_PROBE_NS: u64 = 100_000_000;
@@ -34,9 +35,12 @@ fn is_probe_path(path: &str) -> bool {
 }
 
 /// Whether the span shows that its visit has begun to respond, so that a request that stays open is a stream and has
-/// not hung. It is an internal span with the response's status, like the `http send` of OpenTelemetry's ASGI layer.
+/// not hung. It is an internal span with the response's status, named like the `http send` of OpenTelemetry's ASGI layer.
+/// An application's own span may have the status of a call that it made.
 pub fn begins_response(span: &[u8]) -> bool {
-    SpanHead::scan(span).kind == KIND_INTERNAL && has_http_status(span)
+    let head = SpanHead::scan(span);
+    let is_named_so = |ending: &&str| head.name.ends_with(ending.trim_start().as_bytes());
+    head.kind == KIND_INTERNAL && ASGI_ENDINGS.iter().any(is_named_so) && has_http_status(span)
 }
 
 /// The name that this span gives to its visit's open request. A plug-in adds it if the route was not known at the Begin.

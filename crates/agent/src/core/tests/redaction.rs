@@ -395,9 +395,12 @@ fn a_redacted_value_of_another_span_does_not_leave_in_a_trigger() {
 #[test]
 fn a_label_keeps_no_word_of_another_spans_redacted_value() {
     let long = format!("xqzmarker{}", " and more".repeat(20));
-    for value in ["xqzmarker, 12 Main Road", "xqzmarker:hunter", &long] {
-        let (message, user) =
-            (format!("cannot ship to {value}"), pair(&[9], "user.name", &wrap(&[1], value.as_bytes())));
+    let foreign = format!("xqzmarker 42 Elm Street {}", "ж".repeat(100));
+    for value in ["xqzmarker, 12 Main Road", "xqzmarker:hunter", &long, &foreign] {
+        let (message, user) = (
+            format!("cannot ship to {}", value.replace('ж', "\\u0436")),
+            pair(&[9], "user.name", &wrap(&[1], value.as_bytes())),
+        );
         let span = failed_span(&[], message.as_bytes());
         // The agent fires, the Rust SDK fires for the span, or the application gives the message itself.
         for (flags, rule) in [(REQUEST, ""), (REQUEST | flag::FIRED, "failed"), (0, "explicit")] {

@@ -48,19 +48,21 @@ fn an_automatic_entry_fires_once_at_half_the_horizon() {
 
 #[test]
 fn a_request_that_has_begun_its_response_is_a_stream_and_has_not_hung() {
-    // A span of this kind with the attribute `http.status_code` = 200.
-    let with_status = |trace, kind| {
-        let span = [&[0x30, kind][..], b"\x4a\x17\x0a\x10http.status_code\x12\x03\x18\xc8\x01"].concat();
+    // A span of this name and kind with the attribute `http.status_code` = 200.
+    let with_status = |trace, name: &[u8; 9], kind| {
+        let span =
+            [b"\x2a\x09", &name[..], &[0x30, kind], b"\x4a\x17\x0a\x10http.status_code\x12\x03\x18\xc8\x01"].concat();
         record(trace, 1, 0, Body::Span(&span))
     };
     let (internal, client) = (1, 3);
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.record(&[begin(1, 1, AUTOMATIC_ENTRY), begin(2, 1, AUTOMATIC_ENTRY)]);
+    rig.record(&[1, 2, 3].map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)));
     rig.wait(1_500);
-    rig.record(&[with_status(1, internal), with_status(2, client)]);
+    rig.record(&[with_status(1, b"http send", internal), with_status(2, b"http send", client)]);
+    rig.record(&[with_status(3, b"ask rates", internal)]);
     rig = rig.restart();
     rig.wait(HORIZON_MS / 2 + 2_000);
-    assert_eq!([1, 2].map(|trace| rig.is_pinned(trace)), [false, true]);
+    assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, true]);
 }
 
 #[test]
