@@ -368,6 +368,19 @@ async fn a_task_in_a_span_that_is_not_recorded_keeps_its_spans() {
     assert_eq!(tree_of(&mut host, 2).await, "request\n  quote\n    under a recorded span\n  under the request\n");
 }
 
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the server layer's span")]
+async fn known_issue_a_task_in_tracings_current_span_directly_under_the_server_layer_is_in_its_trace() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let handler = get(async || tokio::spawn(async { drop(info_span!("work")) }.in_current_span()).await.unwrap());
+    let router = Router::new().route("/", handler).layer(ServerLayer::new(host.recorder.clone()));
+    drop(router.oneshot(Request::get("/").body(Body::empty()).unwrap()).await.unwrap());
+    let tree = host.drain().tree();
+    assert!(tree.starts_with("GET /"), "{tree}");
+    assert!(tree.contains("work"), "KNOWN ISSUE: the server layer's span is not one of `tracing`");
+}
+
 #[test]
 fn a_recorded_value_may_log_as_it_is_formatted() {
     let (sender, tree) = std::sync::mpsc::channel();
