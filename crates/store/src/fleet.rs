@@ -558,7 +558,7 @@ mod tests {
     fn known_issue_a_manual_trigger_keeps_its_age_when_the_fleets_leader_dies_with_its_coordinator() {
         let mut fleet = Fleet::default();
         fleet.trigger(1.into(), &[], 7, 0);
-        (0..=4).for_each(|second| _ = fleet.sync(&Sync::default(), second * 1000));
+        (0..=4).for_each(|second| fleet.sync(&Sync::default(), second * 1000));
         let given = Dispatcher::default().answer(&fleet, &Sync::default(), 0).manual;
         assert_eq!(given.len(), 1);
         assert!(given[0].waited_ms >= 4000, "KNOWN ISSUE: a new leader does not know how long it has waited");
