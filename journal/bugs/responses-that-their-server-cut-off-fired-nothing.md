@@ -7,9 +7,11 @@
 | case | cause | fix | test |
 | --- | --- | --- | --- |
 | An ASGI application returns with no response | a response counted as unfinished only once it had begun | it does from the request's start | `test_an_asgi_application_that_answers_nothing_has_failed_unless_its_client_has_left` |
-| gunicorn's timeout comes while it writes a body | `SystemExit` is raised in the server's code, which closes the body as for a client that left | a `SystemExit` that leaves the worker's `handle_request` fails the request | `test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends` |
+| gunicorn's timeout comes while it writes a body | `SystemExit` is raised in the server's code, which closes the body as for a client that left | a `SystemExit` in one of gunicorn's writes fails the request | `test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends` |
+| A Tornado handler raises after `finish()` | its span has ended | the exception fails the request, as under ASGI | `test_a_tornado_handler_that_raises_after_its_response_has_failed` |
 | A Node server destroys the socket after `end()` | an ended response counted as sent | it counts so only if its bytes had reached the kernel before the socket was destroyed | "a response that the server cuts off after its end has failed" |
 
 **Rejected.** Looking for the exception when a WSGI body is closed: a list or a file is not wrapped. Node's write callback: it gets no error when its socket is destroyed.
 
-**Wrong guess.** That the Node fix took a client that left for a failure. The test's own `server.close()` had cut the response off first, as it does to any that has ended and is still being sent.
+**Wrong guesses.** That the worker's `handle_request` is the place to catch the abort. Once the head is sent, gunicorn raises `StopIteration` instead, and first lingers on the socket for long enough to be killed. Two tests passed while the tester's script failed.
+That the Node fix took a client that left for a failure. The test's own `server.close()` had cut the response off first, as it does to any that has ended and is still being sent.

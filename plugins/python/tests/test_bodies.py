@@ -37,6 +37,7 @@ from opentelemetry.instrumentation.django import _DjangoMiddleware
 from opentelemetry.instrumentation.grpc import aio_server_interceptor, server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
 from test_servers import django_response, flask_client, serve_aiohttp, start_django, traced
+from tornado.iostream import StreamClosedError
 from werkzeug.test import Client
 
 from backtrail_opentelemetry import clients
@@ -274,15 +275,50 @@ def test_an_asgi_application_that_answers_nothing_has_failed_unless_its_client_h
 
 @pytest.mark.parametrize("make", [lambda: b"row", lambda: iter([b"row"]), lambda: flask.send_file(__file__)])
 @pytest.mark.parametrize(("error", "failed"), [(SystemExit, 1), (BrokenPipeError, 0)])
-def test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends(sdk, make, error, failed):
+@pytest.mark.parametrize("writes", [0, 1])
+def test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends(sdk, make, error, failed, writes):
     config = gunicorn.config.Config()
     worker = gunicorn.workers.sync.SyncWorker(0, 0, [], None, 1, config, Mock())
     worker.wsgi = flask_client(sdk, lambda: make()).application
     request = next(gunicorn.http.RequestParser(config, [b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"], ("127.0.0.1", 1)))
-    listener, client = Mock(getsockname=lambda: ("127.0.0.1", 80)), Mock(sendall=Mock(side_effect=error))
-    with contextlib.closing(worker.tmp), pytest.raises(error):
+    send = Mock(side_effect=[None] * writes + [error])
+    listener, client = (
+        Mock(getsockname=lambda: ("127.0.0.1", 80)),
+        Mock(sendall=send, sendfile=send, recv=lambda _: b""),
+    )
+    # The worker goes on to log and to linger on the socket, and may be killed meanwhile.
+    early = []
+    worker.log.access = lambda *_: early.append(failures(sdk))
+    with contextlib.closing(worker.tmp), pytest.raises((error, StopIteration)):
         worker.handle_request(listener, request, client, ("127.0.0.1", 1))
-    assert (failures(sdk), open_visits(sdk)) == (failed, 0)
+    assert (early, failures(sdk), open_visits(sdk)) == ([failed], failed, 0)
+
+
+@pytest.mark.parametrize(
+    ("error", "failed"),
+    [(KeyError, 1), (tornado.web.Finish, 0), (tornado.web.HTTPError(404), 0), (StreamClosedError, 0)],
+)
+def test_a_tornado_handler_that_raises_after_its_response_has_failed(sdk, error, failed):
+    class Handler(tornado.web.RequestHandler):
+        def get(self):
+            with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+                get_global_response_propagator().inject(self, setter=FuncSetter(Handler.add_header))
+                self.finish()
+            raise error
+
+    ask_tornado(Handler)
+    assert failures(sdk) == failed
+
+
+def ask_tornado(handler):
+    async def run():
+        listener, port = tornado.testing.bind_unused_port()
+        server = tornado.httpserver.HTTPServer(tornado.web.Application([("/", handler)]))
+        server.add_socket(listener)
+        await asyncio.to_thread(hang_up, port, Mock(), None)
+        server.stop()
+
+    asyncio.run(run())
 
 
 def test_an_aiohttp_body_is_made_under_its_requests_span(sdk):
@@ -323,14 +359,7 @@ def test_a_tornado_handler_stays_in_its_trace_once_its_span_has_ended(sdk, raise
             self.finish()
             seen.append(trace.get_current_span())
 
-    async def run():
-        listener, port = tornado.testing.bind_unused_port()
-        server = tornado.httpserver.HTTPServer(tornado.web.Application([("/", Handler)]))
-        server.add_socket(listener)
-        await asyncio.to_thread(hang_up, port, Mock(), None)
-        server.stop()
-
-    asyncio.run(run())
+    ask_tornado(Handler)
     assert seen == [seen[0]] * 2
 
 

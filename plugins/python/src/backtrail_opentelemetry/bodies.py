@@ -43,8 +43,7 @@ def install(processor: Processor) -> None:
     on_import("django.core.handlers.wsgi", watcher.patch_django_wsgi)
     on_import("django.core.handlers.asgi", watcher.patch_django_asgi)
     on_import("aiohttp.web_response", watcher.patch_aiohttp)
-    on_import("gunicorn.workers.sync", lambda module: watcher.patch_gunicorn(module.SyncWorker))
-    on_import("gunicorn.workers.base_async", lambda module: watcher.patch_gunicorn(module.AsyncWorker))
+    on_import("gunicorn.http.wsgi", watcher.patch_gunicorn)
     on_import("falcon.app", lambda module: watcher.patch_app(module.App, "opentelemetry-falcon.span_key"))
     on_import("pyramid.router", lambda module: watcher.patch_app(module.Router, "opentelemetry-pyramid.span_key"))
 
@@ -321,21 +320,30 @@ class _Watcher:
         module.StreamResponse.prepare = failing(module.StreamResponse.prepare)
         module.Response.write_eof = failing(module.Response.write_eof)
 
-    def patch_gunicorn(self, kind: Any) -> None:
-        """Its timeout raises `SystemExit`, even in a write. A body is then closed as if its client had left."""
-        stock_handle = kind.handle_request
+    def patch_gunicorn(self, module: ModuleType) -> None:
+        """Its timeout raises `SystemExit`, even in a write. It then closes the body as if the client had left."""
+        kind, earlier = module.Response, "_backtrail_earlier_request"
+        stock_init = kind.__init__
 
-        @functools.wraps(stock_handle)
-        def handle_request(*args: Any, **kwargs: Any) -> Any:
-            earlier = LAST_REQUEST.get()
-            try:
-                return stock_handle(*args, **kwargs)
-            except SystemExit as error:
-                if (span := LAST_REQUEST.get()) and span is not earlier:
-                    self._processor.fail(span, error)
-                raise
+        @functools.wraps(stock_init)
+        def init(response: object, *args: Any, **kwargs: Any) -> None:
+            stock_init(response, *args, **kwargs)
+            vars(response)[earlier] = LAST_REQUEST.get()
 
-        kind.handle_request = handle_request
+        def failing(stock: Callable[..., Any]) -> Callable[..., Any]:
+            @functools.wraps(stock)
+            def send(response: object, *args: Any, **kwargs: Any) -> Any:
+                try:
+                    return stock(response, *args, **kwargs)
+                except SystemExit as error:
+                    if (span := LAST_REQUEST.get()) and span is not vars(response).get(earlier):
+                        self._processor.fail(span, error)
+                    raise
+
+            return send
+
+        kind.__init__ = init
+        kind.write, kind.write_file, kind.close = map(failing, (kind.write, kind.write_file, kind.close))
 
     def patch_flask(self, flask: Any) -> None:
         stock_wrap, span_key = flask._rewrapped_app, flask._ENVIRON_SPAN_KEY

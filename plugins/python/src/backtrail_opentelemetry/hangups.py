@@ -1,4 +1,4 @@
-"""Tornado connections that the application closes while their client waits. The stock span then has the status 200."""
+"""Tornado handlers that hang up on their client, or raise after `finish`. The stock span then has the status 200."""
 
 import functools
 import sys
@@ -22,6 +22,20 @@ _TORNADOS_OWN = ("tornado.iostream", "tornado.http1connection")
 
 def install(processor: Processor, contexts: Mapping[object, Context]) -> None:
     on_import("tornado.web", functools.partial(_watch_tornado, processor, contexts))
+    on_import("tornado.web", functools.partial(_watch_late_errors, processor, contexts))
+
+
+def _watch_late_errors(processor: Processor, contexts: Mapping[object, Context], web: ModuleType) -> None:
+    stock_handle, harmless = web.RequestHandler._handle_request_exception, (web.Finish, web.iostream.StreamClosedError)
+
+    @functools.wraps(stock_handle)
+    def handle(handler: Any, error: BaseException) -> object:
+        is_refusal = isinstance(error, web.HTTPError) and error.status_code < 500
+        if handler._finished and not (is_refusal or isinstance(error, harmless)) and (own := contexts.get(handler)):
+            processor.fail(get_current_span(own), error)
+        return stock_handle(handler, error)
+
+    web.RequestHandler._handle_request_exception = handle
 
 
 def _watch_tornado(processor: Processor, contexts: Mapping[object, Context], web: ModuleType) -> None:
