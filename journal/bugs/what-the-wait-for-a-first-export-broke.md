@@ -8,6 +8,10 @@
 | A host whose relay was paused was `unreachable` in 3 to 19 of 720 first revisions. | A tester who reran the earlier finds | Its new link opened in the last 300 ms before the deadline. It then no longer passed for stalled, and its claim on that link was cut off before the piece came. | A new link counts as a stall, and the piece gets until 7.2 s. | `a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed` |
 | Links that were all reset for 1.8 s at the end of the wait put every host in a gap. | A review of the changed tests | Only a host with an open link passed for stalled. | So does one that lost its link together with most others. | `links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts` |
 | Work that ended 3.5 to 4.8 s after its trigger was `complete` only after 10.2 to 11.7 s. | The same, with the lab's `queues` on the defaults | The trace was judged again 6 s after its last record, though the export is due after 5. | It is judged again when the export is due, if that keeps the 10 s. | `a_request_that_runs_on_is_complete_within_ten_seconds_if_its_first_export_is_due_by_then` |
+| The lab's `queues` still missed 2 of 600, at 11.7 s. | Rerunning it | Where the roll call after the wait found a consumer, the next wait counted from that roll call. | It counts from the consumer's records. | `work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_end` |
+
+After the first fix the tester's script lost no span for good in 720 traces. Revision 1 lacked it in 23, with a gap, since the new coordinator sealed first.
+After the second, the relay's script blamed the host in 2 of 1,440 first revisions, at a load average near 100. Those also lacked its span, and were not traced.
 
 **Cost.** A trace that is moved after its walk is sealed by both coordinators, so the store has a conflict and a read for it. A busy coordinator sheds only the traces that it has not yet walked.
 

@@ -132,7 +132,12 @@ impl Collection {
 
     /// When the facts last changed. The end of the wait is no such change, or the next revision would wait from there again.
     pub(super) fn facts_changed_at(&self) -> Time {
-        self.unchanged_since_wait().map_or(self.changed_at, |before| before.changed_at)
+        let Some(before) = self.before_export.filter(|_| self.changed_at == self.search_until) else {
+            return self.changed_at;
+        };
+        // The roll call after the wait may have found records from before its end.
+        let found_at = self.last_records.filter(|_| self.weight > before.weight).map_or(LONG_AGO, |(at, _)| at);
+        before.changed_at.max(found_at)
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room or met a stall leaves time for that to pass.

@@ -168,6 +168,20 @@ fn a_request_that_runs_on_is_complete_within_ten_seconds_if_its_first_export_is_
     }
 }
 
+#[test]
+fn work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_end() {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 2, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.collect(0, 4300);
+    rig.visit(2, entry, &trail);
+    rig.run(4900);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
+    rig.run(800);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "2 spans"]);
+}
+
 pub fn verdict_after_ten_seconds(ends_at_ms: u64) -> String {
     let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
