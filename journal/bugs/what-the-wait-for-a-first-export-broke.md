@@ -9,9 +9,10 @@
 | Links that were all reset for 1.8 s at the end of the wait put every host in a gap. | A review of the changed tests | Only a host with an open link passed for stalled. | So does one that lost its link together with most others. | `links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts` |
 | Work that ended 3.5 to 4.8 s after its trigger was `complete` only after 10.2 to 11.7 s. | The same, with the lab's `queues` on the defaults | The trace was judged again 6 s after its last record, though the export is due after 5. | It is judged again when the export is due, if that keeps the 10 s. | `a_request_that_runs_on_is_complete_within_ten_seconds_if_its_first_export_is_due_by_then` |
 | The lab's `queues` still missed 2 of 600, at 11.7 s. | Rerunning it | Where the roll call after the wait found a consumer, the next wait counted from that roll call. | It counts from the consumer's records. | `work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_end` |
+| The relay's script still blamed the host in about one trace of 1,000, also with `0s`. | The tester who reran it, from logged seals | A new link had answered its first ping, and its roll call was still queued, so it seemed to owe nothing. | A queued roll call counts as owed. | `a_host_that_has_just_changed_its_link_gets_the_rest_of_a_stall_to_answer_on_it` |
+| The same, for a trace that was taken over 6.3 s after its trigger. | The same | Only a seal after the last call gave a trace that was taken over its own deadline. | One before it does too. | `a_trace_that_is_taken_over_just_before_its_deadline_outlasts_a_stall_that_began_earlier` |
 
 After the first fix the tester's script lost no span for good in 720 traces. Revision 1 lacked it in 23, with a gap, since the new coordinator sealed first.
-After the second, the relay's script blamed the host in 2 of 1,440 first revisions, at a load average near 100. Those also lacked its span, and were not traced.
 
 **Cost.** A trace that is moved after its walk is sealed by both coordinators, so the store has a conflict and a read for it. A busy coordinator sheds only the traces that it has not yet walked.
 

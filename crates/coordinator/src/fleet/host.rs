@@ -160,9 +160,10 @@ impl Host {
         self.link.as_ref().map_or(self.down_since, |link| link.opened_at)
     }
 
-    /// Until when the answer that it owes on an open link may only be stalled.
+    /// Until when the answer that it owes on an open link may only be stalled. A round that is still queued for it has no ping yet.
     pub(crate) fn stalled_until(&self) -> Option<Time> {
-        Some(self.link.as_ref()?.pings.front()? + STALL)
+        let link = self.link.as_ref()?;
+        Some(link.pings.front().or(link.rounds.front().map(|sent| &sent.at))? + STALL)
     }
 
     /// Whether it may only be stalled, and was heard shortly before it was asked.

@@ -181,6 +181,10 @@ impl Collection {
         let expiry = expiries.fold(exported_at, Time::max).min(last_call);
         let running = running_visit(&findings);
         let covers = |time| tally.is_some_and(|tally| tally.asked_at() >= time);
+        let stall_ends = |tally| {
+            let after_takeover = self.stall_after_takeover_ends(tally, deadline, common);
+            self.stall_ends(tally, common).max(after_takeover.filter(|_| exported_at > LONG_AGO))
+        };
         if self.closing.is_none() {
             // Once no visit is running, only a roll call can find what is still missing.
             if now < expiry && (running.is_some() || covers(self.changed_at)) {
@@ -193,7 +197,7 @@ impl Collection {
                 self.call_roll(shared);
                 return Next::Wait(look_at);
             }
-            if let Some(until) = tally.and_then(|tally| self.stall_ends(tally, common)) {
+            if let Some(until) = tally.and_then(stall_ends) {
                 // A late answer wakes no trace, so it is looked for on a beat.
                 return Next::Wait(look_at.min(until).min(next_beat(now, LONGEST_ROUND_INTERVAL)));
             }
@@ -221,8 +225,6 @@ impl Collection {
             return Next::Wait(look_at);
         }
         // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
-        let stall_ends =
-            |tally| self.stall_ends(tally, common).max(self.stall_after_takeover_ends(tally, deadline, common));
         if let Some(until) = tally.filter(|_| exported_at > LONG_AGO).and_then(stall_ends) {
             return Next::Wait(until.min(next_beat(now, LONGEST_ROUND_INTERVAL)));
         }

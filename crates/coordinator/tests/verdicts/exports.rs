@@ -9,6 +9,13 @@ use crate::rig::{Rig, Via};
 /// An unmarked span that no host has.
 const OUTSIDE: u64 = 70;
 
+/// Has the host asked for another trace, so that it owes an answer from now on.
+fn make_owe(rig: &mut Rig, host: usize) {
+    let trace = std::mem::replace(&mut rig.trace, 1.into());
+    rig.fire(host, Class::Manual);
+    rig.trace = trace;
+}
+
 fn export_first(rig: &mut Rig, host: usize, parent: u64) {
     rig.describe(host, |info| info.uncounted = true);
     rig.loose_span(host, parent, 10);
@@ -116,10 +123,7 @@ fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
         rig.pair(Via::Proxy);
         rig.collect(0, 3850);
         rig.hosts[1].stalled_until_ms = rig.now_ms + lasts_ms;
-        // Another trace makes the host owe an answer from now on.
-        let trace = std::mem::replace(&mut rig.trace, 1.into());
-        rig.fire(1, Class::Manual);
-        rig.trace = trace;
+        make_owe(&mut rig, 1);
         rig.run(3160);
         assert_eq!(rig.verdicts(), [verdict]);
     }
@@ -215,6 +219,19 @@ fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
         rig.run(2000);
         assert_eq!(rig.verdicts(), ["2 spans"], "host {stalled}");
     }
+}
+
+#[test]
+fn a_trace_that_is_taken_over_just_before_its_deadline_outlasts_a_stall_that_began_earlier() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Proxy);
+    rig.run(5900);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 1600;
+    make_owe(&mut rig, 2);
+    rig.run(600);
+    rig.fire_late(0, Class::Error, 6500);
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
 }
 
 #[test]

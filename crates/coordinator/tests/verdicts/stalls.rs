@@ -433,3 +433,18 @@ fn hosts_that_are_all_silent_past_the_deadline_are_named_and_collected_when_they
         assert_eq!(rig.verdicts().pop().unwrap(), "2 spans");
     }
 }
+
+#[test]
+fn a_host_that_has_just_changed_its_link_gets_the_rest_of_a_stall_to_answer_on_it() {
+    for linked_at_ms in (1100..1700).step_by(10) {
+        let mut rig = Rig::new(4);
+        rig.pair(Via::Proxy);
+        (rig.hosts[2].delay_ms, rig.hosts[2].is_paused) = (30, true);
+        rig.collect(0, linked_at_ms);
+        rig.hosts[2].is_paused = false;
+        rig.kill(2);
+        rig.start(2);
+        rig.run(1000);
+        assert_eq!(rig.verdicts(), ["2 spans"], "at {linked_at_ms} ms");
+    }
+}
