@@ -19,6 +19,7 @@ After the first fix the tester's script lost no span for good in 720 traces. Rev
 ## Still open
 
 **Work that ends over about 4.8 s after its trigger** cannot be `complete` within 10 s, since the export is not due by then. Its spans are stored in time if it ends by the last call.
+A record can be dated up to 1 s late, which lowers that limit. With both fixes, on the defaults, `late-redelivery` passed, and `queues` and `outliving-callees` missed 3 of 1,200 traces, whose work ended 4.66 to 4.93 s after the trigger.
 
 **A host that joins during the wait is in doubt.** Its first pool is younger than the request, and it is in the roster at `as_of`, so it may have lost an earlier pool with a visit. Clearing it because the first roll call
 did not have it would be a guess, and could make a false `complete`.
