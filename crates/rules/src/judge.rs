@@ -8,8 +8,9 @@ use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
 use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
 
+use crate::early::{self, Early};
 use crate::file::BuiltIn;
-use crate::operations::{self, Map, Operations};
+use crate::operations::{self, Map, OTHER_OPERATIONS, Operations};
 use crate::plain_names::PlainNames;
 use crate::source_redactors::SourceRedactors;
 use crate::{Redactor, Rules, bucket, failure, failure_label, has_failed, routine};
@@ -31,6 +32,7 @@ const RECENT_TRACES: usize = 256;
 /// More labels than a ring has room for triggers. Those past it are of triggers that a full ring refused.
 const MOST_LABELS: usize = 1 << 16;
 const FAILED_RULE: &str = "failed";
+const SLOW_RULE: &str = "slow";
 const REQUEST: u8 = flag::ENTRY | flag::TOP;
 
 /// Judges the spans of one host.
@@ -42,7 +44,8 @@ pub struct Judge {
     may_fire: [bool; 256],
     operations: Operations<Operation>,
     has_samples: bool,
-    /// How many requests found no room for their operation.
+    early: Early,
+    /// How many requests found no room for their operation, or to wait for its threshold.
     pub unjudged: u64,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
@@ -66,16 +69,26 @@ struct Operation {
     informed_ms: u64,
 }
 
+/// A request that is not known to be quick.
+#[derive(Clone, Copy)]
+enum Suspect {
+    Over { threshold_ns: u64 },
+    Early { duration_ns: u64 },
+}
+
 impl Operation {
-    /// Counts a duration, and returns the threshold if it is over it.
+    /// Counts a duration.
     #[inline]
-    fn time(&mut self, duration_ns: u64, now_ms: u64) -> Option<u64> {
+    fn time(&mut self, duration_ns: u64, now_ms: u64) -> Option<Suspect> {
         self.latest.push(bucket::reported(duration_ns, self.slow_ns));
         if self.latest.len() == COUNTED_TOGETHER {
             self.count_latest();
         }
         self.seen_ms = now_ms;
-        self.slow_ns.filter(|&slow_ns| duration_ns > slow_ns)
+        match self.slow_ns {
+            Some(threshold_ns) => (duration_ns > threshold_ns).then_some(Suspect::Over { threshold_ns }),
+            None => Some(Suspect::Early { duration_ns }),
+        }
     }
 
     fn count_latest(&mut self) {
@@ -94,6 +107,7 @@ impl Default for Judge {
             may_fire: [false; 256],
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
             has_samples: false,
+            early: Early::default(),
             unjudged: 0,
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
@@ -114,7 +128,7 @@ impl Judge {
             self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
         }
         if rules.redact != self.rules.redact {
-            (self.plain_names, self.source_redactors) = Default::default();
+            (self.plain_names, self.source_redactors, self.early) = Default::default();
             for (_, _, operation) in self.operations.iter_mut() {
                 operation.latest.clear();
                 operation.unreported.clear();
@@ -200,7 +214,7 @@ impl Judge {
             return None;
         }
         let is_request = header.flags & REQUEST == REQUEST;
-        let passed_ns = is_request.then(|| self.time_request(span, source, now_ms)).flatten();
+        let suspect = is_request.then(|| self.time_request(span, source, now_ms)).flatten();
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
@@ -215,24 +229,29 @@ impl Judge {
             );
             return None;
         }
-        let (class, rule, threshold_ns) =
-            if is_request && *failed && fires(BuiltIn::Failed) {
-                (Class::Error, FAILED_RULE, None)
-            } else {
-                let rule = self.rules.iter().find(|rule| {
-                    rule.may_match(header, source)
-                        && rule.failed.is_none_or(|wanted| wanted == *failed)
-                        && rule.matches(span, &head, source)
-                });
-                let slow =
-                    || {
-                        (passed_ns.is_some() && fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))
-                            .then_some((Class::Slow, "slow", passed_ns))
-                    };
-                let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
-                let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
-                rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled).or_else(slow)?
-            };
+        let (class, rule, threshold_ns) = if is_request && *failed && fires(BuiltIn::Failed) {
+            (Class::Error, FAILED_RULE, None)
+        } else {
+            let rule = self.rules.iter().find(|rule| {
+                rule.may_match(header, source)
+                    && rule.failed.is_none_or(|wanted| wanted == *failed)
+                    && rule.matches(span, &head, source)
+            });
+            let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
+            let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
+            match rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled) {
+                Some(fired) => fired,
+                None => match suspect.filter(|_| fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))? {
+                    Suspect::Over { threshold_ns } => (Class::Slow, SLOW_RULE, Some(threshold_ns)),
+                    Suspect::Early { duration_ns } => {
+                        let Cause { service, operation, .. } = self.cause(SLOW_RULE, span, source);
+                        let request = early::Request { trace: header.trace, duration_ns, service, operation };
+                        self.unjudged += u64::from(self.early.hold(request));
+                        return None;
+                    }
+                },
+            }
+        };
         if header.flags & flag::TOP == 0 {
             let recent = &mut self.recent[usize::from(header.trace.shed_rank()) % RECENT_TRACES];
             if recent.is_some_and(|(trace, fired)| trace == header.trace && fired >= class) {
@@ -256,8 +275,8 @@ impl Judge {
         }
     }
 
-    /// Counts a request's duration, and returns the threshold if it is over it.
-    fn time_request(&mut self, span: &[u8], source: &Source, now_ms: u64) -> Option<u64> {
+    /// Counts a request's duration.
+    fn time_request(&mut self, span: &[u8], source: &Source, now_ms: u64) -> Option<Suspect> {
         let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
@@ -285,6 +304,7 @@ impl Judge {
     pub fn take_sketches(&mut self, now_ms: u64) -> Vec<Sketch> {
         let mut sketches = Vec::new();
         self.has_samples = false;
+        self.early.note_report(now_ms);
         for (service, name, operation) in self.operations.iter_mut() {
             operation.count_latest();
             if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
@@ -310,14 +330,31 @@ impl Judge {
 
     /// Takes one coordinator's answer. A threshold with less than half the samples of the one in use is passed
     /// over, so a coordinator that restarts in an incident does not make the incident look normal.
-    pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) {
+    /// Returns the requests that have turned out to be slow.
+    pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) -> Vec<(TraceId, Cause)> {
+        let mut has_first = false;
         for threshold in thresholds {
             let Some(operation) = self.operations.get_mut(&threshold.service, &threshold.operation) else { continue };
             let halvings = 1 + now_ms.saturating_sub(operation.informed_ms) / THRESHOLD_HALF_LIFE_MS;
             if threshold.samples >= operation.samples >> halvings.min(63) {
-                operation.slow_ns = Some(threshold.slow_ns);
+                has_first |= operation.slow_ns.replace(threshold.slow_ns).is_none();
                 (operation.samples, operation.informed_ms) = (threshold.samples, now_ms);
             }
         }
+        if has_first { self.judge_early(now_ms) } else { Vec::new() }
+    }
+
+    fn judge_early(&mut self, now_ms: u64) -> Vec<(TraceId, Cause)> {
+        let mut slow = Vec::new();
+        self.early.settle(now_ms, |early::Request { trace, duration_ns, service, operation }| {
+            let mut known = |name: &str| self.operations.get_mut(service, name).map(|entry| entry.slow_ns);
+            let threshold_ns = known(operation).or_else(|| known(OTHER_OPERATIONS)).flatten();
+            if threshold_ns.is_some_and(|threshold_ns| *duration_ns > threshold_ns) {
+                let (rule, service, operation) = (SLOW_RULE.into(), service.clone(), operation.clone());
+                slow.push((*trace, Cause { rule, service, operation, threshold_ns, ..Cause::default() }));
+            }
+            threshold_ns.is_some()
+        });
+        slow
     }
 }

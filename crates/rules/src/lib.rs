@@ -7,6 +7,7 @@ mod attribute;
 mod bucket;
 mod callee;
 mod cuts;
+mod early;
 mod escapes;
 mod failure;
 mod file;

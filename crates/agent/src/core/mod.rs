@@ -247,7 +247,11 @@ impl Agent {
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),
             ToAgent::HadExporters { delay_ms } => drop(self.ingest(now, &Batch::new(Feed::Exporter { delay_ms }))),
             ToAgent::Welcome => self.send_pong(link),
-            ToAgent::Thresholds(thresholds) => self.judge.set_thresholds(thresholds, now.ms),
+            ToAgent::Thresholds(thresholds) => {
+                for (trace, cause) in self.judge.set_thresholds(thresholds, now.ms) {
+                    self.fire(trace, Class::Slow, now.unix_us, cause, b"");
+                }
+            }
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
             ToAgent::Draining => {
                 self.links[link].draining = true;

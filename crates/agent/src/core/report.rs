@@ -217,7 +217,9 @@ impl Agent {
         }
         if self.judge.has_samples() && now_ms >= self.reports.sketches_ms + SKETCHES_MS {
             self.reports.sketches_ms = now_ms;
-            let sketches = self.judge.take_sketches(now_ms);
+            // Requests may be waiting for the thresholds that answer these.
+            let is_heard = self.links.iter().any(|link| link.is_live());
+            let sketches = if is_heard { self.judge.take_sketches(now_ms) } else { Vec::new() };
             for link in self.links.iter_mut().filter(|link| link.is_live() && !sketches.is_empty()) {
                 link.out.push(ToCoordinator::Sketches(sketches.clone()));
             }

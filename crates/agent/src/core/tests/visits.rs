@@ -525,3 +525,29 @@ fn known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted(
     let crashes = crashes_of_evicted_visits(1_100);
     assert_eq!(crashes, 1_099, "KNOWN ISSUE: a visit that is in neither the table nor the pool is forgotten");
 }
+
+#[test]
+fn a_slow_request_that_ends_before_its_host_has_the_fleets_threshold_fires_when_that_comes() {
+    let request = |trace, duration_ns: u64| {
+        let span =
+            [&b"\x2a\x05quote\x39"[..], &1_u64.to_le_bytes(), &[0x41], &(1 + duration_ns).to_le_bytes()].concat();
+        record(trace, 1, AUTOMATIC_ENTRY | flag::TOP, Body::Span(&span))
+    };
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    // The fleet has no threshold for the first.
+    rig.record(&[request(1, 9_000)]);
+    rig.wait(20_000);
+    (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    rig.record(&[request(2, 9_000), request(3, 900)]);
+    rig.wait(20_000);
+    rig.sent.clear();
+    (0..LINKS).for_each(|link| rig.agent.link_up(rig.now, link));
+    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Welcome));
+    rig.wait(1_500);
+    assert!(rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Sketches(_))));
+    let threshold =
+        backtrail_model::Threshold { service: "rates".into(), operation: "quote".into(), slow_ns: 1_000, samples: 500 };
+    (0..2).for_each(|link| rig.receive(link, ToAgent::Thresholds(vec![threshold.clone()])));
+    assert_eq!(causes(&mut rig), [(id(2), Class::Slow, "slow rates quote".into())]);
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
+}
