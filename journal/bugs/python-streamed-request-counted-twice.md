@@ -15,4 +15,4 @@ failed is recorded at once. A body that is neither read nor closed within a seco
 
 **Tests.** `test_a_streamed_request_is_judged_once_by_its_whole_time_and_outcome`, and the four after it in `plugins/python/tests/test_bodies.py`.
 
-**Cost.** A process that dies in mid-body loses the request's span, as it does any open span, with a `crashed` gap and a `crash` trigger. A request that fails only after its span was recorded, as by a background task, still gives a second duration.
+**Cost.** A process that dies in mid-body loses the request's span, as it does any open span, with a `crashed` gap and a `crash` trigger. A request that fails only after its span was recorded, as by a background task, still gives a second duration: `test_known_issue_a_request_that_fails_after_its_response_gives_its_threshold_one_duration`.

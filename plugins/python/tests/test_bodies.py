@@ -310,6 +310,16 @@ def test_a_tornado_handler_that_raises_after_its_response_has_failed(sdk, error,
     assert failures(sdk) == failed
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the span that carries the failure is timed too")
+def test_known_issue_a_request_that_fails_after_its_response_gives_its_threshold_one_duration(sdk):
+    with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER) as request:
+        pass
+    sdk.processor.fail_late(request, KeyError())
+    assert failures(sdk) == 1
+    if len(judged(sdk)) > 1:
+        raise KnownIssue
+
+
 def ask_tornado(handler):
     async def run():
         listener, port = tornado.testing.bind_unused_port()
