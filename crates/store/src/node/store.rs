@@ -1,7 +1,7 @@
 //! A node as the HTTP API sees it: any shard can be read through any node.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use backtrail_api::{Absence, Commit, Fleet, Glance, Losses, Replica, Revision, Store, Unavailable};
@@ -14,7 +14,7 @@ use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Context;
 use crate::placement::Body;
@@ -31,6 +31,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(400);
 const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
+const OVERDUE_PAUSE: Duration = Duration::from_millis(100);
 
 impl Context {
     pub async fn at_leader<T: DeserializeOwned>(&self, group: Group, request: Inner) -> Result<T, Unavailable> {
@@ -114,11 +115,29 @@ impl Context {
         Err(problem)
     }
 
+    /// A part of a pack from another replica. A node whose status is only overdue may have it, and is waited for.
+    async fn part_elsewhere(
+        &self,
+        shard: Group,
+        request: Message,
+        mut problem: Unavailable,
+    ) -> Result<Bytes, Unavailable> {
+        let (began, is_overdue) = (Instant::now(), || self.view.peers().iter().any(|peer| peer.is_overdue()));
+        loop {
+            let was_overdue = is_overdue();
+            problem = match self.elsewhere(shard, request.clone(), PATIENCE, problem).await {
+                Err(problem) if (was_overdue || is_overdue()) && began.elapsed() < PATIENCE => problem,
+                answer => return answer,
+            };
+            sleep(OVERDUE_PAUSE).await;
+        }
+    }
+
     /// A checked part of a pack that another shard keeps.
     pub async fn read_body(&self, body: Body, extent: Extent) -> Result<Bytes, Unavailable> {
         let request = Message::new(&Request::from(Inner::BodyExtent(body, extent)), []);
         let here = async { self.replica(body.shard)?.body_extent(body, extent).await };
-        here.or_else(|problem| self.elsewhere(body.shard, request, PATIENCE, problem)).await
+        here.or_else(|problem| self.part_elsewhere(body.shard, request, problem)).await
     }
 
     /// Any replica may give revisions that it has, but only a leader with a quorum may say that there are none.
@@ -253,7 +272,7 @@ impl Store for Context {
             Err(problem) => problem,
         };
         let request = Message::new(&Request::from(Inner::Extent { shard, position, extent }), []);
-        self.elsewhere(shard, request, PATIENCE, problem).await
+        self.part_elsewhere(shard, request, problem).await
     }
 
     fn disk_bytes(&self) -> (u64, u64) {

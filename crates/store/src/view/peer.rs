@@ -128,6 +128,12 @@ impl Peer {
         self.seen.lock().asked.elapsed() > LATE
     }
 
+    /// Its last status no longer counts, but no poll has failed since.
+    pub fn is_overdue(&self) -> bool {
+        let seen = self.seen.lock();
+        seen.status.is_some() && !seen.is_down && seen.fresh().is_none()
+    }
+
     pub fn is_slow(&self) -> bool {
         self.slowness.lock().is_present()
     }

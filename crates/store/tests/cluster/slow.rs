@@ -51,6 +51,26 @@ async fn a_slow_node_loses_the_lead_and_gets_it_back_when_it_has_recovered() {
     cluster.check_at_once(&cluster.up(), &writer.stored).await;
 }
 
+/// A poll that takes a second leaves the node with no status that counts for a part of each round.
+#[tokio::test]
+async fn a_node_whose_polls_are_slow_still_reads_what_only_others_have() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let shard = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
+    let mut writer = cluster.writer();
+    let seal = std::iter::repeat_with(|| writer.seal()).find(|seal| seal.trace.shard(4) as usize == shard).unwrap();
+    let (trace, name) = (seal.trace, seal.attempt.ticket.0.to_string());
+    assert_eq!(writer.commit(seal).await, backtrail_wire::store::SealResult::Committed);
+    cluster.settle().await;
+    for store in &cluster.stores[1..] {
+        store.faults.delays_pieces_with.set(cluster.address(0).to_string().into()).unwrap();
+    }
+    for _ in 0..40 {
+        assert_eq!(cluster.try_read(0, trace).await, Ok(vec![name.clone()]));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// An abandon could otherwise take a seal's chunks from another shard before the seal is acknowledged.
 #[tokio::test]
 async fn chunks_stay_in_their_own_shard_beside_a_slow_node() {
