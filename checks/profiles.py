@@ -28,6 +28,7 @@ class Profile:
     errors_overload: bool = False
     p99_seconds: float = 0
     all_calls_direct: bool = False
+    calm_seconds: float = 0  # the lanes begin after this, and so does the measuring of usual rates
 
 
 EXPORT_WAIT_SECONDS = 5.4
@@ -82,7 +83,8 @@ _STOCK = Profile("every host has only stock SDKs", seconds=20, rps=0, otlp_rps=1
 _MIXED = replace(_STOCK, about="a quarter of the hosts have only stock SDKs", rps=300, otlp_rps=25, stock_hosts=4)
 _NATIVE = replace(_MIXED, about="every host has only the Rust SDK", otlp_rps=0, stock_hosts=0)
 _FLEETS = {"native": _NATIVE, "mixed": _MIXED, "stock": _STOCK}
-_SLOW = Profile("", coordinators=3, stores=4, rps=300, relayed=True)
+# A node has its usual rates only once traces are being stored.
+_SLOW = Profile("", coordinators=3, stores=4, seconds=46, rps=300, relayed=True, calm_seconds=6)
 
 
 def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:
@@ -94,7 +96,12 @@ def _slow_profiles(role: str, *kinds: str) -> dict[str, Profile]:
     return {
         f"{role}-slow": slow,
         f"{role}-slow-no-wait": replace(
-            slow, about="the same with no wait for a first export", flags=(NO_EXPORT_WAIT,), p99_seconds=2
+            slow,
+            about="the same with no wait for a first export",
+            seconds=40,
+            calm_seconds=0,
+            flags=(NO_EXPORT_WAIT,),
+            p99_seconds=2,
         ),
         f"{role}-slow-late": profile(f"one {role} is slow from the middle of the load", "-late"),
         f"{role}-flapping": profile("the same for up to 12 s at a time, on any of them", ""),

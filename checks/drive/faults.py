@@ -51,6 +51,9 @@ class Injector:
             with self._lock:
                 self._busy -= set(nodes)
 
+    def measure_from_now(self) -> None:
+        self._brakes.measure_from_now(self._cluster.nodes)
+
     def note_exit(self, node: Node) -> bool:
         exited = node.exits_within(0)
         if exited:

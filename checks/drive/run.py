@@ -87,13 +87,17 @@ class Run:
             self._fork([partial(read_back, share) for share in range(_CLIENTS)])()
 
     def _inject(self, injector: Injector) -> None:
+        calm = min(self._profile.calm_seconds, self._profile.seconds)
+        if calm:
+            time.sleep(calm)
+            injector.measure_from_now()
         with ThreadPoolExecutor(len(self._profile.lanes) + 1) as pool:
             lanes = [
                 pool.submit(injector.run_lane, faults, random.Random(f"{self._seed} lane {number}"))
                 for number, faults in enumerate(self._profile.lanes)
             ]
             try:
-                time.sleep(self._profile.seconds)
+                time.sleep(self._profile.seconds - calm)
             finally:
                 injector.over.set()
             for lane in lanes:

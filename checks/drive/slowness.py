@@ -1,4 +1,4 @@
-"""Makes a node slow, and quick again. Its usual rates are those from the start of the load until it is first slowed."""
+"""Makes a node slow, and quick again. Its usual rates are those from the lanes' start until it is first slowed."""
 
 import signal
 import threading
@@ -34,7 +34,13 @@ class Brakes:
     def __init__(self, network: Network) -> None:
         self._network, self._since = network, time.time()
         self._thirds: dict[tuple[Node, str], float] = {}
+        self._before: dict[tuple[Node, str], float] = {}
         self._releases: dict[Node, Callable[[], object]] = {}
+
+    def measure_from_now(self, nodes: list[Node]) -> None:
+        self._since = time.time()
+        for node in nodes:
+            self._before |= {(node, "drag"): _written(node), (node, "narrow"): self._network.traffic(node)}
 
     def apply(self, node: Node, kind: str) -> None:
         if kind == "starve":
@@ -51,6 +57,7 @@ class Brakes:
         self._releases.pop(node)()
 
     def _third(self, node: Node, kind: str, count: float) -> float:
+        count -= self._before.get((node, kind), 0)
         third = max(count / (time.time() - self._since) / 3, _LEAST_BYTES_PER_SECOND)
         return self._thirds.setdefault((node, kind), third)
 

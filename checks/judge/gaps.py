@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from checks.events import Body, Gap
 from checks.judge.facts import Case, Facts, Finding
+from checks.profiles import EXPORT_WAIT_SECONDS
 
 # With no fault in the way, the news that a visit has ended reaches the store within this time.
 NEWS_SECONDS = 2.0
@@ -62,10 +63,12 @@ def _is_true(facts: Facts, case: Case, body: Body, gap: Gap) -> bool:
 
 
 def _could_not_wait_for_export(facts: Facts, case: Case, body: Body) -> bool:
-    """The request ended too late, a fault held up its records or a roll call, or room was short."""
+    """The request ended too late, a fault held up its records or the roll call after the wait, or room was short."""
     ends = (case.ran.get(place, (math.inf, math.inf))[1] for place in range(len(case.request.visits)))
-    faults = (facts.timeline.of(who, case.began, body.stored_at) for who in ("coordinator", "host"))
-    is_disturbed = any(faults) or facts.timeline.slowed(case.began, body.stored_at)
+    faults = (facts.timeline.of(who, case.began, body.stored_at) for who in ("coordinator", *case.hosts))
+    waited = case.fired + EXPORT_WAIT_SECONDS
+    is_held_up = waited <= body.stored_at and bool(facts.timeline.of("host", waited, body.stored_at))
+    is_disturbed = any(faults) or is_held_up or facts.timeline.slowed(case.began, body.stored_at)
     return max(ends) > case.fired + RAN_ON_SECONDS or is_disturbed or facts.setup.overloads or facts.setup.evicts
 
 

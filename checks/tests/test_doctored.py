@@ -124,6 +124,19 @@ class Doctored(unittest.TestCase):
         self.assertEqual([is_untrue("crashed", spans) for spans in (SPANS, SPANS[:4], SPANS[2:])], [True, True, False])
         self.assertTrue(is_untrue("unreachable", SPANS[2:], "otlp"))
 
+    def test_a_gap_for_a_first_export_needs_a_fault_that_could_cut_the_wait_short(self) -> None:
+        def is_untrue(*faults: Fault, stored_at: float = 108) -> bool:
+            gap = Gap(None, "unverified", "a stock SDK that has never exported", "no_counts")
+            sample = Sample().holding(SPANS, (None, "unverified")).change(Body, gaps=[gap], stored_at=stored_at)
+            return "untrue gap: unverified" in sample.add(*faults).findings()
+
+        self.assertTrue(is_untrue())
+        self.assertFalse(is_untrue(Fault("host-1", "pause", 101, 102)))
+        self.assertFalse(is_untrue(Fault("coordinator-0", "pause", 101, 102)))
+        self.assertFalse(is_untrue(Fault("host-9", "pause", 106, 110)))
+        self.assertTrue(is_untrue(Fault("host-9", "pause", 101, 102)))
+        self.assertTrue(is_untrue(Fault("host-9", "pause", 101, 110), stored_at=103))
+
     def test_a_trace_whose_edges_are_closed_owes_nothing_to_another_host(self) -> None:
         sample = Sample().add(Fault("host-9", "kill", 100, 130)).holding(SPANS, ("host-9", "unverified:unreachable"))
         self.shows(sample, "needless gap", "never complete")

@@ -12,3 +12,4 @@
 | `a_shard_without_a_quorum_keeps_its_places_…` | Two nodes were crashed in turn, so the shard could still have a leader when the first was given up. | They crash together. |
 | `a_node_that_was_emptied_before_its_abandon_committed_joins` | It counted voters while a settled group was handing over its lead. | It takes the first count in which every group has a leader. |
 | `a_backup_during_which_a_replica_moved_…` | Copies from before the move went on before a later copy listened, which then exited. It failed in 2 of about 20 runs. | That was [a bug of the restore](backup-with-moves.md#a-later-copy-that-started-last). The test is as it was. |
+| `every_scenario_keeps_the_promises` | In `coordinator-paused` an agent vanished with nothing in its log. It did not recur in 40 runs. An agent logs every orderly stop, and an error or a panic is printed, so a signal ended it. Later, on the same shared machine, an agent and a store node of two other clusters vanished within seconds of each other. The likely cause is another job's signals to reused process IDs, but no status was kept, so a crash is not ruled out. | None in the product. The lab now reports the signal that ended a node. |
