@@ -35,6 +35,11 @@ impl Gap {
         self.hosts().any(|own| own == host)
     }
 
+    /// The seal could not wait for the first export of a new stock SDK.
+    pub fn awaits_export(&self) -> bool {
+        self.cause.as_deref() == Some("no_counts") && self.detail.contains("has never exported")
+    }
+
     /// Nothing is known to be missing there, and the host could not confirm that.
     pub fn is_doubt(&self) -> bool {
         self.reason == "unverified"

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use backtrail_node::Role;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::{Deserialize, Serialize};
 
 use crate::usage::Meter;
@@ -161,6 +161,24 @@ impl Site {
             name,
         };
         ended.into_iter().map(death).collect()
+    }
+
+    /// How a node ended, since a signal leaves nothing in its own log.
+    pub fn ending(&self, name: &str) -> String {
+        let Some((_, child)) = self.children.iter().rfind(|(own, _)| own == name) else {
+            let log = std::fs::read_to_string(self.logs.join("up.log")).unwrap_or_default();
+            let status = log.rsplit_once(&format!("{name} ended with ")).and_then(|(_, rest)| rest.split_once(". "));
+            return status.map_or("no status", |(status, _)| status).into();
+        };
+        let status = waitid(
+            WaitId::Pid(Pid::from_child(child)),
+            WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT,
+        );
+        match status.ok().flatten().map(|status| (status.terminating_signal(), status.exit_status())) {
+            Some((Some(signal), _)) => format!("signal: {signal}"),
+            Some((_, Some(code))) => format!("exit status: {code}"),
+            _ => "no status".into(),
+        }
     }
 
     pub fn last_words(&self, name: &str) -> String {

@@ -6,7 +6,7 @@ mod verdicts;
 use std::process::Stdio;
 use std::sync::Mutex;
 
-use backtrail_lab::scenario;
+use backtrail_lab::scenario::{self, Scenario};
 use common::starvation::output_and_longest_wait;
 use common::{Running, lab};
 
@@ -40,12 +40,50 @@ fn short(scenario: &str) -> &'static str {
     }
 }
 
-fn run_short(name: &str) -> Result<(), String> {
+/// These are played with the wait for a first export as well as without. Some need a longer load for their faults to
+/// strike after the first traces' wait.
+const BOTH_WAYS: [(&str, Option<&str>); 21] = [
+    ("host-killed", None),
+    ("host-killed-direct", None),
+    ("host-chain", None),
+    ("host-paused", None),
+    ("host-back-empty", None),
+    ("application-killed", None),
+    ("ring-corrupted", None),
+    ("agent-restart", Some(LONGER)),
+    ("coordinator-killed", Some(LONGER)),
+    ("coordinator-cut-off", None),
+    ("coordinator-paused", Some(LONGER)),
+    ("coordinator-rolling", Some(LONGER)),
+    ("coordinator-added", None),
+    ("store-killed", Some(LONGER)),
+    ("stores-killed", Some(LONGER)),
+    ("fleet-losses", None),
+    ("queues", None),
+    ("outliving-callees", None),
+    ("late-redelivery", None),
+    ("message-hosts-lost", None),
+    ("origin-reboots", None),
+];
+const LONGER: &str = "--hosts 6 --rps 20 --seconds 13";
+
+/// Most short loads are over before any trace's wait is. So faults strike seals, and late work follows them, only
+/// without the wait.
+fn plays(scenario: &Scenario) -> Vec<(&'static str, String)> {
+    let name = scenario.name;
+    let is_late = |expect: &_| matches!(expect, scenario::Expect::LaterRevisions);
+    let waits = scenario.export_wait && scenario.steps.is_empty() && !scenario.expects.iter().any(is_late);
+    let again = BOTH_WAYS.iter().find(|(own, _)| *own == name).map(|(_, size)| (size.unwrap_or(short(name)), true));
+    let sizes = again.into_iter().chain([(short(name), waits)]);
+    sizes.map(|(size, waits)| (name, format!("{size} --export-wait {waits}"))).collect()
+}
+
+fn run_short((name, flags): (&str, String)) -> Result<(), String> {
     let dir = tempfile::tempdir().unwrap();
     // An agent reserves its whole pool, and a short run fills little of the usual one.
     let is_large = scenario::all().any(|own| own.name == name && ["256MiB", "448MiB"].contains(&own.pool_size));
     let pool = if is_large { "--pool-size 64MiB" } else { "" };
-    let arguments = format!("run {name} {} {pool} --untimed --seed 1", short(name));
+    let arguments = format!("run {name} {flags} {pool} --untimed --seed 1");
     let report = dir.path().join("report.json");
     let (output, waited) =
         output_and_longest_wait(lab(&arguments).arg("--dir").arg(dir.path()).arg("--report").arg(&report));
@@ -63,10 +101,11 @@ fn run_short(name: &str) -> Result<(), String> {
 
 #[test]
 fn every_scenario_keeps_the_promises() {
-    let waiting = Mutex::new(scenario::all().map(|scenario| scenario.name));
+    assert!(BOTH_WAYS.iter().all(|(name, _)| scenario::all().any(|own| own.name == *name && own.export_wait)));
+    let waiting = Mutex::new(scenario::all().flat_map(plays));
     let next = || waiting.lock().unwrap().next();
     let failures: Vec<String> = std::thread::scope(|scope| {
-        let work = || std::iter::from_fn(next).filter_map(|name| run_short(name).err()).collect::<Vec<_>>();
+        let work = || std::iter::from_fn(next).filter_map(|play| run_short(play).err()).collect::<Vec<_>>();
         let workers: Vec<_> = (0..at_once()).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });

@@ -207,8 +207,12 @@ impl Audit {
             }
             audited.findings.extend(lasting.into_iter().chain(passing));
             self.count(&mut audited, key, case, fate, [first, latest.as_ref().unwrap_or(first)]);
-            let reasons: std::collections::BTreeSet<_> = first.head.gaps.iter().map(|gap| &gap.reason).collect();
-            reasons.into_iter().for_each(|reason| *audited.gaps.entry(reason.clone()).or_default() += 1);
+            // The gap for a first export is counted apart, so that it cannot pass for the sign of a fault.
+            let reasons =
+                first.head.gaps.iter().map(|gap| if gap.awaits_export() { "first_export" } else { &gap.reason });
+            for reason in std::collections::BTreeSet::from_iter(reasons) {
+                *audited.gaps.entry(reason.into()).or_default() += 1;
+            }
             audited.compared_on_every_store += u64::from(compare && fate == Fate::Stored);
         }
         Ok((audited, unsettled))

@@ -78,7 +78,8 @@ impl Evidence<'_> {
             }
             Expect::WaitAtMostDoubled(base, other) => {
                 let [base, other] = [base, other].map(|name| self.stream(name).1.figures.stored_p99_ms);
-                let holds = base.zip(other).is_some_and(|(base, other)| other <= 2 * base + POLLING_ERROR_MS);
+                let holds =
+                    base.zip(other).is_some_and(|(base, other)| other <= doubled(base, report.setting.export_wait_ms));
                 unless(holds, format!("{other:?} ms against {base:?} ms"))
             }
             Expect::KeepsUp(name) => {
@@ -164,6 +165,11 @@ impl Evidence<'_> {
     }
 }
 
+/// Only what passes the wait for a first export is doubled, or the limit would be beyond the 10 s.
+fn doubled(wait_ms: u32, export_wait_ms: u32) -> u32 {
+    wait_ms + wait_ms.saturating_sub(export_wait_ms) + POLLING_ERROR_MS
+}
+
 /// Such an expectation holds only on a machine that keeps up with the load, and at the scenario's own length.
 fn is_about_speed(expect: &Expect) -> bool {
     use Expect::*;
@@ -179,4 +185,12 @@ fn is_about_speed(expect: &Expect) -> bool {
             | SharesAgain(_)
             | PoolsEvict
     )
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_wait_for_a_first_export_is_not_doubled() {
+        assert_eq!([super::doubled(600, 0), super::doubled(6000, 5400)], [1240, 6640]);
+    }
 }

@@ -108,9 +108,7 @@ impl Case<'_> {
     fn is_doubt_of_the_fleet(&self, revision: &Revision<'_>, gap: &Gap, cause: &str) -> bool {
         let has_plain_reply = self.request.visits.iter().any(|plan| plan.calls_outside || plan.stripped);
         match cause {
-            "no_counts" if gap.detail.contains("has never exported") => {
-                self.could_not_wait_for_export() && gap.hosts().next().is_none()
-            }
+            "no_counts" if gap.awaits_export() => self.could_not_wait_for_export() && gap.hosts().next().is_none(),
             "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
             "crashed" => {
                 // The entry's spans can outlast the record of its beginning.

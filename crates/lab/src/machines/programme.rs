@@ -11,13 +11,8 @@ use crate::scenario::{self, Act, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHAR
 const TAIL_S: f64 = 12.0;
 /// For the pools of one machine, where unflagged requests are thinned and would not fill them.
 const THINNED_POOLS_BUDGET: u64 = 8 << 30;
-const PHASES: Scenario = Scenario {
-    name: "machines",
-    rps_per_host: REAL_RPS_PER_HOST,
-    pool_size: "384MiB",
-    export_wait: true,
-    ..scenario::STORM
-};
+const PHASES: Scenario =
+    Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "384MiB", ..scenario::STORM };
 
 /// A machine can take a step by itself only if that is a signal to a coordinator or a store node.
 pub fn signal(&Step(_, act, who): &Step) -> Option<Signal> {

@@ -317,8 +317,8 @@ impl Run<'_> {
     fn unexpected_deaths(&self, saboteur: &Saboteur<'_>) -> Vec<(&'static str, String)> {
         let dead =
             saboteur.nodes.iter().flatten().filter(|node| !node.is_running() && !saboteur.ended.contains(&node.pid));
-        dead.map(|node| ("node died by itself", format!("{}: {}", node.name, saboteur.site.last_words(&node.name))))
-            .collect()
+        let words = |name| format!("{name}: {}: {}", saboteur.site.ending(name), saboteur.site.last_words(name));
+        dead.map(|node| ("node died by itself", words(&node.name))).collect()
     }
 
     /// Waits for the store nodes to free the disk of their traces, and says so if they do not.

@@ -41,13 +41,14 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: |size| amid_storm(size, Mix { proxies: 0.2, copies: 0.5, delivery_us: 2_000_000, ..Mix::USUAL }),
         tail_s: |_| 30.0,
         expects: &[LaterRevisions],
+        // The copies must come after the seal.
+        export_wait: false,
         ..HIDDEN
     },
     Scenario {
         name: "stripped",
         about: "Trails are stripped from a third of the calls",
         streams: |size| amid_storm(size, Mix { stripped: 0.33, ..Mix::USUAL }),
-        export_wait: true,
         ..HIDDEN
     },
     Scenario {

@@ -66,17 +66,15 @@ pub const SCENARIOS: &[Scenario] = &[
         seconds: 20.0,
         flagged: PEAK_SHARE,
         pool_size: "64MiB",
-        export_wait: true,
         ..STORM
     },
-    Scenario { gate: Gate::Healthy, export_wait: true, ..STORM },
+    Scenario { gate: Gate::Healthy, ..STORM },
     Scenario {
         name: "storm-unthinned",
         about: "The storm amid all of a real host's unflagged requests, with pools that evict them",
         rps_per_host: REAL_RPS_PER_HOST,
         flagged: STORM_SHARE,
         pool_size: "128MiB",
-        export_wait: true,
         ..STORM
     },
     Scenario {
@@ -84,28 +82,24 @@ pub const SCENARIOS: &[Scenario] = &[
         about: "The storm, through the five hosts of one failing service",
         streams: |size| size.traffic("hot", Mix { hot: true, errors: 1.0, ..Mix::USUAL }, WHOLE, 1.0),
         expects: &[MemoryBelow(Role::Agent, 128 * MIB)],
-        export_wait: true,
         ..STORM
     },
     Scenario {
         name: "storm-proxied",
         about: "The storm with every call through a proxy, so that every trace needs a roll call",
         streams: |size| size.traffic("proxied", Mix { proxies: 1.0, copies: 0.01, ..Mix::USUAL }, WHOLE, 1.0),
-        export_wait: true,
         ..STORM
     },
     Scenario {
         name: "storm-timeouts",
         about: "The storm as a timeout incident, in which one call in five is given up",
         streams: |size| size.traffic("timeouts", Mix { timeouts: 0.2, ..Mix::USUAL }, WHOLE, 1.0),
-        export_wait: true,
         ..STORM
     },
     Scenario {
         name: "storm-large",
         about: "A storm of a quarter as many traces, each four times as large",
         streams: |size| size.traffic("large", Mix { size: 4.0, ..Mix::USUAL }, WHOLE, 0.25),
-        export_wait: true,
         ..STORM
     },
     Scenario {

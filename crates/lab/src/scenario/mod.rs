@@ -94,7 +94,7 @@ pub enum Expect {
     ErrorsFavoured,
     /// Every request of the stream is complete this many milliseconds after its first trigger.
     CompleteWithin(&'static str, u32),
-    /// The second stream's p99 wait is at most twice the first's.
+    /// The second stream's p99 wait is at most twice the first's, beyond the wait for a first export.
     WaitAtMostDoubled(&'static str, &'static str),
     /// While this stream runs, traces are stored within a tenth of the best rate that the run held for five seconds.
     KeepsUp(&'static str),
@@ -181,8 +181,8 @@ pub struct Scenario {
     pub fires_on_crash: bool,
     /// Its `flags` tell the coordinators that every call is traced and direct.
     pub all_calls_direct: bool,
-    /// Each trace waits for a new stock SDK, as by default. Otherwise the coordinators are told that there is none, so that
-    /// faults strike while traces are being sealed and stored, and late work comes after a seal.
+    /// Each trace waits for a new stock SDK, as by default. Otherwise the coordinators are told that there is none, for
+    /// scenarios that need traces to be stored within their first seconds.
     pub export_wait: bool,
 }
 
@@ -277,7 +277,7 @@ pub(crate) const STORM: Scenario = Scenario {
     delays: false,
     fires_on_crash: false,
     all_calls_direct: false,
-    export_wait: false,
+    export_wait: true,
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {

@@ -59,7 +59,8 @@ const fn beside_dead(role: Role) -> [Step; 4] {
     [first, second, slow, Step(0.5, Kill, One(role, 1))]
 }
 
-const SLOW: Scenario = Scenario { seconds: 40.0, streams: storm_after_calm, ..STORM };
+/// With the wait for a first export, nothing would be stored while the usual rates are measured.
+const SLOW: Scenario = Scenario { seconds: 40.0, streams: storm_after_calm, export_wait: false, ..STORM };
 const COORDINATOR: Scenario = Scenario { coordinators: 3, gate: Gate::OneNode, ..SLOW };
 const STORE: Scenario = Scenario { stores: 6, gate: Gate::SlowStore, ..SLOW };
 const BOTH: Scenario = SLOW.with_gate(Gate::SlowAndDead);
@@ -177,6 +178,7 @@ pub const SCENARIOS: &[Scenario] = &[
         about: "Three times what the store nodes' links can carry for 15 s, then a normal peak; unthinned",
         streams: |size| burst(size, Mix { errors: 0.1, ..Mix::USUAL }, 3.0),
         steps: &measured::<1, 3>(Every(Store), [(MEASURED[1], Limit)]),
+        export_wait: false,
         ..BURST
     },
     Scenario {

@@ -11,6 +11,8 @@ use super::{STORM, Scenario, Size, Step};
 use crate::load::{Hop, Mix, Shape, Stream, Topology, Visit};
 
 const AIMED: Scenario = Scenario { seconds: 15.0, victims: |_| 1, tail_s: |_| 7.0, ..STORM };
+/// Its late work and its faults come seconds after the trigger, and must come after the seal.
+const AFTER_SEAL: Scenario = Scenario { export_wait: false, ..AIMED };
 const AIMED_PER_S: f64 = 20.0;
 const WHOLE: (f64, f64) = (0.0, 1.0);
 const MESSAGE: Hop = Hop::Message { service_known: false };
@@ -91,7 +93,7 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: |size| vec![aimed(size, (0.0, 0.5), delivered_twice(size, Hop::Proxied, twin(size), 0.0))],
         steps: &[Step(-1.0, Leave, Agents), Step(0.6, Start, Agents)],
         expects: &[LaterRevisions],
-        ..AIMED
+        ..AFTER_SEAL
     },
     Scenario {
         name: "storm-late-mirrors",
@@ -104,7 +106,7 @@ pub const SCENARIOS: &[Scenario] = &[
             vec![flood(size, Hop::Routed), late]
         },
         expects: &[LaterRevisions],
-        ..AIMED
+        ..AFTER_SEAL
     },
     Scenario {
         name: "late-redelivery",
@@ -126,7 +128,7 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: redelivered_after_faults,
         steps: REBOOT,
         expects: &[LaterRevisions],
-        ..AIMED
+        ..AFTER_SEAL
     },
     Scenario {
         name: "redelivery-after-two-deaths",
@@ -142,7 +144,7 @@ pub const SCENARIOS: &[Scenario] = &[
             Step(0.3, Start, One(Coordinator, 0)),
         ],
         expects: &[LaterRevisions],
-        ..AIMED
+        ..AFTER_SEAL
     },
     Scenario {
         name: "redelivery-after-eviction",
@@ -175,7 +177,7 @@ pub const SCENARIOS: &[Scenario] = &[
         refuses: true,
         delays: true,
         expects: &[LaterRevisions],
-        ..AIMED
+        ..AFTER_SEAL
     },
     Scenario {
         name: "message-hosts-lost",
@@ -210,7 +212,6 @@ pub const SCENARIOS: &[Scenario] = &[
             vec![aimed(size, WHOLE, vec![entry(0.0), Visit { calls_outside: true, ..visit(size.victims[0], 0) }])]
         },
         expects: &[CompleteWithin("aimed", 2000)],
-        export_wait: true,
         ..AIMED
     },
     Scenario {
