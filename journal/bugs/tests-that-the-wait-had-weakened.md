@@ -5,8 +5,8 @@ Faults, slow nodes, wide and giant requests and late work then had almost no cov
 
 | what was weak | now |
 | --- | --- |
-| Only nine of the lab's scenarios waited. | All do, but for those below. `cargo test` plays 21 with faults or late work both ways, since a short load is over before any trace's wait is. |
-| The lab accepted the gap for a first export on any trace. | The scenario must have faults or lack room, or the request must run on. |
+| Only nine of the lab's scenarios waited. | All do, but for those below. `cargo test` plays 20 with faults or late work both ways, since a short load is over before any trace's wait is. |
+| The lab accepted the gap for a first export on any trace. | The scenario must have faults or lack room, or the request must run on, or have 10,000 spans, whose last are read late. |
 | That gap could pass for the `unverified` gap by which a scenario shows that its fault struck. | The report counts it apart, as `first_export`. |
 | The lab's limits for giants grew to 15.4 and 11.4 s. | They stop at 10 s. |
 | "At most twice the wait of other traces" allowed about 12 s. | Only what passes the 5.4 s is doubled. |

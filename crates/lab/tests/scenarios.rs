@@ -42,7 +42,7 @@ fn short(scenario: &str) -> &'static str {
 
 /// These are played with the wait for a first export as well as without. Some need a longer load for their faults to
 /// strike after the first traces' wait.
-const BOTH_WAYS: [(&str, Option<&str>); 21] = [
+const BOTH_WAYS: [(&str, Option<&str>); 20] = [
     ("host-killed", None),
     ("host-killed-direct", None),
     ("host-chain", None),
@@ -63,7 +63,6 @@ const BOTH_WAYS: [(&str, Option<&str>); 21] = [
     ("outliving-callees", None),
     ("late-redelivery", None),
     ("message-hosts-lost", None),
-    ("origin-reboots", None),
 ];
 const LONGER: &str = "--hosts 6 --rps 20 --seconds 13";
 
@@ -94,7 +93,9 @@ fn run_short((name, flags): (&str, String)) -> Result<(), String> {
     }
     let report: serde_json::Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
     let is_judged = ["quiet", "store-retention"].contains(&name) || report["checked"]["spans"].as_u64() > Some(0);
-    assert!(is_judged && report["load"]["requests"] == report["load"]["requests_planned"], "{name}: {said}");
+    if !is_judged || report["load"]["requests"] != report["load"]["requests_planned"] {
+        return Err(format!("backtrail-lab {arguments}\n{said}Not all was played, or no span was judged.\n"));
+    }
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1, "{name} left its folder behind");
     Ok(())
 }

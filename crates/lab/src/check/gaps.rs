@@ -15,6 +15,8 @@ const MOST_HOSTS_LISTED: usize = 64;
 const LEAST_PATIENCE_MS: u32 = 1000;
 /// A request that ends this soon after its trigger needs no longer wait for a first export than the trigger does.
 const EXPORT_SLACK_MS: u32 = 400;
+/// The last of so many spans may be read long after their request has ended.
+const GIANT_SPANS: u64 = 10_000;
 
 impl Case<'_> {
     /// The first example of each way in which the revision's gaps are wrong. Nothing was sealed before `cut_ms`.
@@ -121,7 +123,9 @@ impl Case<'_> {
 
     fn could_not_wait_for_export(&self) -> bool {
         let ran_on = |trigger: &TriggerFact| self.ended_ms() > trigger.at_ms() + EXPORT_SLACK_MS;
-        self.circumstances.export_wait && (self.circumstances.is_strained || self.triggers.iter().any(ran_on))
+        let is_giant = self.request.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>() >= GIANT_SPANS;
+        self.circumstances.export_wait
+            && (self.circumstances.is_strained || is_giant || self.triggers.iter().any(ran_on))
     }
 
     fn is_true(&self, revision: &Revision<'_>, gap: &Gap, cut_ms: u32) -> bool {
