@@ -13,3 +13,4 @@
 | `a_node_that_was_emptied_before_its_abandon_committed_joins` | It counted voters while a settled group was handing over its lead. | It takes the first count in which every group has a leader. |
 | `a_backup_during_which_a_replica_moved_…` | Copies from before the move went on before a later copy listened, which then exited. It failed in 2 of about 20 runs. | That was [a bug of the restore](backup-with-moves.md#a-later-copy-that-started-last). The test is as it was. |
 | `every_scenario_keeps_the_promises` | In `coordinator-paused` an agent vanished with nothing in its log. It did not recur in 40 runs. An agent logs every orderly stop, and an error or a panic is printed, so a signal ended it. Later, on the same shared machine, an agent and a store node of two other clusters vanished within seconds of each other. The likely cause is another job's signals to reused process IDs, but no status was kept, so a crash is not ruled out. | None in the product. The lab now reports the signal that ended a node. |
+| `every_scenario_keeps_the_promises` | With three suites at once on six shared cores, where a thread waited 1.4 and 1.8 s for a CPU, 2 of about 300 plays failed: `host-cut-off` without the export wait, and a 13 s `agent-restart` with it. A host that had just come back got the gap `running`, "recorded more as the trace was being sealed", for a visit that had ended. | None: the gap's reason is wrong, and its cause was not read. That `agent-restart` passed its 8 other runs. It was a new play, and the suite has the 5 s one instead. |

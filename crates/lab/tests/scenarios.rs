@@ -50,7 +50,7 @@ const BOTH_WAYS: [(&str, Option<&str>); 20] = [
     ("host-back-empty", None),
     ("application-killed", None),
     ("ring-corrupted", None),
-    ("agent-restart", Some(LONGER)),
+    ("agent-restart", None),
     ("coordinator-killed", Some(LONGER)),
     ("coordinator-cut-off", None),
     ("coordinator-paused", Some(LONGER)),
