@@ -11,4 +11,7 @@
 **What the fix broke.** A tester of the fixes fired late from a busy host with no part in the request. The search then called that host `evicted`, which is worth a revision, and a `complete` trace became partial.
 A host that a stored revision did not blame, and that only its trigger names, is now only in doubt. That leaves the verdict and its `as_of` as they were: `a_bystanders_trigger_after_the_watch_leaves_a_complete_trace_as_it_was`.
 
-**Cost.** One roll call for each such revision.
+**What the fix missed.** A tester of histories killed or rebooted the consumer's host before the late trigger. The search found only a doubt, which was no news, so the trigger's revision was `complete` as of the old time.
+Silence or a lost pool is now news: `a_trigger_after_the_watch_lists_a_host_that_is_silent_or_has_lost_its_pool_since`. A host that has only forgotten the time since the watch still leaves the verdict and its `as_of` as they were.
+
+**Cost.** One roll call for each such revision. A trigger after the watch makes the latest revision `unverified` if any host has joined, rebooted or fallen silent since.

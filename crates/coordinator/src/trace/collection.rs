@@ -93,6 +93,8 @@ pub(crate) struct Collection {
     pub next_revisit: Option<Revisit>,
     /// The search must be extended past this time, even if no record is that new.
     pub(super) search_until: Time,
+    /// It is extended for a trigger that came after the watch.
+    pub(super) is_sought_after_watch: bool,
     /// There was no room or no time to wait for a new stock SDK, so the trace takes a gap instead.
     pub(super) skips_export_wait: bool,
     pub(super) before_export: Option<BeforeExport>,
@@ -161,6 +163,7 @@ impl Collection {
             revisit: None,
             next_revisit: None,
             search_until: LONG_AGO,
+            is_sought_after_watch: false,
             skips_export_wait: false,
             before_export: None,
             lost_late_work: Vec::new(),

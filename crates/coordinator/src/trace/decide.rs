@@ -135,7 +135,8 @@ impl Collection {
             return Next::Wait(self.pin_in_time(shared).min(until));
         }
         self.check_stored_evictions();
-        if self.search_until == LONG_AGO && self.is_flagged_after_watch(common) {
+        self.is_sought_after_watch |= self.is_flagged_after_watch(common);
+        if self.search_until == LONG_AGO && self.is_sought_after_watch {
             (self.is_recheck, self.search_until) = (true, now);
         }
         self.weigh();

@@ -76,6 +76,12 @@ fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
     gaps.iter().filter_map(loss).any(|loss| !known.contains(&loss))
 }
 
+/// The same for a lost pool or silence alone. After a watch every busy host has forgotten that time, which is no news.
+fn has_new_fault(gaps: &[Gap], stored: &[Gap]) -> bool {
+    let faults = gaps.iter().filter(|gap| gap.cause != Some(Doubt::Evicted));
+    has_new_doubt(&Vec::from_iter(faults.cloned()), stored)
+}
+
 /// Whether a host has claimed records and is lost or silent before they were read, and no stored gap says so. Only a
 /// revision keeps that claim.
 fn has_new_unread(open: &[Obligation], gaps: &[Gap], stored: &[Gap]) -> bool {
@@ -142,6 +148,7 @@ impl Collection {
             is_news(&gaps, &base.gaps)
                 || has_new_unread(&verdict.open, &gaps, &base.gaps)
                 || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
+                || (self.is_sought_after_watch && has_new_fault(&gaps, &base.gaps))
                 || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
         };
         let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));

@@ -483,3 +483,22 @@ fn a_bystanders_trigger_after_the_watch_leaves_a_complete_trace_as_it_was() {
     rig.hosts[..2].iter_mut().for_each(|host| (host.records, host.oldest_ms) = (Vec::new(), None));
     assert_eq!(rig.collect(2, 7100), ["2 spans", "2 spans"]);
 }
+
+#[test]
+fn a_trigger_after_the_watch_lists_a_host_that_is_silent_or_has_lost_its_pool_since() {
+    for has_rebooted in [false, true] {
+        let mut rig = Rig::on_defaults(4);
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.collect(0, 80_000);
+        rig.visit(2, entry, &trail);
+        if has_rebooted {
+            rig.lose_pool(2);
+        } else {
+            rig.kill(2);
+        }
+        rig.run(3000);
+        rig.fire(0, Class::Manual);
+        rig.run(10_000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-2 unverified"], "rebooted: {has_rebooted}");
+    }
+}
