@@ -13,7 +13,7 @@ use super::walk::Stream;
 use super::{Common, Shared};
 use crate::fleet::Host;
 use crate::ids::PARTS;
-use crate::time::{DEADLINE, DELIVERY, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis};
+use crate::time::{DEADLINE, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
 const MARGIN: Time = millis(400);
@@ -66,9 +66,7 @@ impl Collection {
     /// Until when the seal waits before the roll call that is to rule such an SDK out.
     pub(super) fn export_wait_ends(&self, verdict: &Verdict, last_call: Time, common: &Common) -> Time {
         let export = self.first_export(verdict, common).filter(|_| !self.skips_export_wait);
-        // A trace that is only judged again has had what time there was to spare.
-        let no_sooner = if self.is_only_judged_again() { LONG_AGO } else { last_call - MARGIN };
-        export.map_or(LONG_AGO, |export| export.overdue_at.min(export.due_at.clamp(no_sooner, last_call)))
+        export.map_or(LONG_AGO, |export| export.overdue_at.min(export.due_at.clamp(last_call - MARGIN, last_call)))
     }
 
     /// The wait has ended, so only a roll call from then on counts.
@@ -141,13 +139,9 @@ impl Collection {
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room or met a stall leaves time for that to pass.
-    /// Any other waits until the export is overdue, unless a verdict from when it is due can still be readable in time.
     pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Time {
-        let (delay, delivered_at) = (settings.export_delay.as_micros() as Time, self.fired_at + DELIVERY);
-        let (due_at, overdue_at) = (self.facts_changed_at() + delay * 5 / 6, self.facts_changed_at() + delay);
-        let can_be_in_time = self.base.is_none() && due_at < delivered_at;
-        let at = if can_be_in_time { (delivered_at - SILENCE).clamp(due_at, overdue_at) } else { overdue_at };
-        if self.skips_export_wait { now + DEADLINE } else { at.clamp(*now, now + DEADLINE) }
+        let overdue_at = self.facts_changed_at() + settings.export_delay.as_micros() as Time;
+        if self.skips_export_wait { now + DEADLINE } else { overdue_at.clamp(*now, now + DEADLINE) }
     }
 
     /// What the trace owes if its search ended too soon for that.

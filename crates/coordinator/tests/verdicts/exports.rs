@@ -166,10 +166,23 @@ fn links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts() {
 }
 
 #[test]
-fn a_request_that_runs_on_is_complete_within_ten_seconds_if_its_first_export_is_due_by_then() {
+fn a_request_that_runs_on_is_not_complete_without_a_first_export_that_comes_within_the_delay() {
     for ends_at_ms in [3000, 4000, 4800] {
-        assert_eq!(verdict_after_ten_seconds(ends_at_ms), "1 spans", "it ends at {ends_at_ms} ms");
+        let verdicts = with_a_span_that_outlasts_its_request(ends_at_ms);
+        assert!(!verdicts.contains(&"1 spans".into()), "it ends at {ends_at_ms} ms: {verdicts:?}");
     }
+}
+
+/// A new stock SDK's span ends 250 ms after the request, and is exported 5 s later.
+pub fn with_a_span_that_outlasts_its_request(ends_at_ms: u64) -> Vec<String> {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, ends_at_ms);
+    rig.end(&[entry], 0);
+    rig.run(5250);
+    export_first(&mut rig, 2, entry);
+    rig.run(15_000);
+    rig.verdicts()
 }
 
 #[test]
@@ -180,7 +193,7 @@ fn work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_
     rig.end(&[entry], 0);
     rig.collect(0, 4300);
     rig.visit(2, entry, &trail);
-    rig.run(4900);
+    rig.run(5900);
     assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
     rig.run(800);
     assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "2 spans"]);

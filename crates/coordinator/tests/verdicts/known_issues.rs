@@ -187,8 +187,8 @@ fn known_issue_a_host_that_is_down_across_a_restore_of_the_store_is_not_missed()
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: the wait")]
-fn known_issue_a_request_that_ends_five_seconds_after_its_trigger_is_complete_within_ten() {
-    let verdict = crate::exports::verdict_after_ten_seconds(5300);
+fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
+    let verdict = crate::exports::verdict_after_ten_seconds(4200);
     assert!(verdict != "1 spans, ? unverified", "KNOWN ISSUE: the wait for a first export passes the 10 s");
     assert_eq!(verdict, "1 spans");
 }
@@ -281,4 +281,11 @@ fn known_issue_a_removed_host_that_returns_gives_its_piece_though_the_coordinato
     };
     assert!(last_verdict(false).starts_with("2 spans"));
     assert!(last_verdict(true).starts_with("2 spans"), "KNOWN ISSUE: no heir reads back a removed host's traces");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a first export")]
+fn known_issue_a_new_stock_sdks_span_that_outlasts_its_request_is_not_missed() {
+    let verdicts = crate::exports::with_a_span_that_outlasts_its_request(600);
+    assert_ne!(verdicts[0], "1 spans", "KNOWN ISSUE: a first export comes just after the last roll call");
 }
