@@ -11,6 +11,8 @@
 | A Tornado handler raises after `finish()` | its span has ended | the exception fails the request, as under ASGI | `test_a_tornado_handler_that_raises_after_its_response_has_failed` |
 | A Node server destroys the socket after `end()` | an ended response counted as sent | it counts so only if its bytes had reached the kernel before the socket was destroyed | "a response that the server cuts off after its end has failed" |
 
+**Still open.** The Node fix was [undone for HTTPS](plug-in-fixes-that-put-work-in-the-wrong-trace.md), where it failed whole responses.
+
 **Rejected.** Looking for the exception when a WSGI body is closed: a list or a file is not wrapped. Node's write callback: it gets no error when its socket is destroyed.
 
 **Wrong guesses.** That the worker's `handle_request` is the place to catch the abort. Once the head is sent, gunicorn raises `StopIteration` instead, and first lingers on the socket for long enough to be killed. Two tests passed while the tester's script failed.

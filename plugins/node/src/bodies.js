@@ -32,7 +32,8 @@ function watchBody({ response, socket }) {
   Object.defineProperty(response, "_send", { value: send, configurable: true, writable: true });
   response.once("prefinish", () => {
     body.isLate = socket.destroyed;
-    body.isPending = socket.writableLength > 0;
+    // TLS counts bytes as unwritten for a while after the kernel has taken them.
+    body.isPending = socket.writableLength > 0 && !Reflect.get(socket, "encrypted");
     // A handler may end its response because its client has left.
     if (!socket.writable || response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return;
     const head = String(Reflect.get(response, "_header"));

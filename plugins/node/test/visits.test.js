@@ -385,6 +385,32 @@ for (const [name, size, afterEnd, onSocket, code] of [
   });
 }
 
+/** The span's status code, and what the client got, for an HTTPS response whose socket is destroyed after its end. */
+async function cutOffTls(body) {
+  const [tls, psk] = [{ ciphers: "PSK-AES128-GCM-SHA256", maxVersion: "TLSv1.2" }, Buffer.alloc(16, 1)];
+  const own = require("node:https").createServer({ ...tls, pskCallback: () => psk }, (request, response) => {
+    response.end(body);
+    request.socket.destroy();
+  });
+  await once(own.listen(0, "127.0.0.1"), "listening");
+  const client = { ...tls, pskCallback: () => ({ psk, identity: "test" }), checkServerIdentity() {} };
+  const socket = require("node:tls").connect(own.address().port, "127.0.0.1", client);
+  await once(socket, "secureConnect");
+  socket.write("GET / HTTP/1.1\r\nhost: x\r\n\r\n");
+  const answer = await socket.toArray().catch(() => []);
+  await once(own.close(), "close");
+  while (!stamps().at(-1)?.includes("\nend ")) await new Promise(setImmediate);
+  return [spooled().at(-1).status.code, answer.join("").split("\r\n\r\n")[1]];
+}
+
+test("an HTTPS response that is sent before the server destroys its socket has not failed", async () => {
+  assert.deepEqual(await cutOffTls("whole"), [0, "whole"]);
+});
+
+knownIssue("an_https_response_that_the_server_cuts_off_after_its_end_has_failed", "TLS hides what was sent", async (_, issue) => {
+  if ((await cutOffTls(Buffer.alloc(64 << 20)))[0] !== 2) throw issue;
+});
+
 test("a call that is answered by an upgrade has its reply", async () => {
   const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
   const other = require("node:net").createServer((socket) => socket.resume().end(head)).listen(0, "127.0.0.1");

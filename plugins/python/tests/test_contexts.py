@@ -11,6 +11,7 @@ import gevent
 import gevent.queue
 import pytest
 from conftest import INBOUND, KnownIssue, outlines, stamps
+from opentelemetry import context as contexts
 from opentelemetry import propagate
 from opentelemetry.trace import SpanKind, StatusCode, get_current_span
 
@@ -58,41 +59,112 @@ def test_a_pools_work_is_under_the_span_that_gave_it_and_not_the_one_that_forked
         lambda pool, note: pool.apply_async(abs, ("",), error_callback=note).wait(),
         lambda pool, note: pool.map_async(abs, [1], callback=note).wait(),
         lambda pool, note: pool.starmap_async(abs, [("",)], None, None, note).wait(),
+    ],
+)
+def test_a_pools_callback_is_in_no_other_requests_trace(sdk, make, run):
+    seen = []
+    with make(1) as pool:
+        # The pool's thread keeps a context, as it does under the stock instrumentation for threads.
+        with sdk.tracer.start_as_current_span("earlier request"):
+            earlier = contexts.get_current()
+        pool._cache["earlier"] = type("Result", (), {"_set": lambda *_: contexts.attach(earlier)})()
+        pool._outqueue.put(("earlier", 0, None))
+        with sdk.tracer.start_as_current_span("request"):
+            run(pool, lambda _: seen.append(current_span()))
+        del pool._cache["earlier"]
+    assert seen == [0]
+
+
+@pytest.mark.parametrize("make", [multiprocessing.pool.Pool, multiprocessing.pool.ThreadPool])
+@pytest.mark.parametrize(
+    "run",
+    [
         lambda pool, note: list(pool.imap(repr, map(note, [1]))),
         lambda pool, note: list(pool.imap_unordered(repr, iterable=map(note, [1]), chunksize=2)),
     ],
 )
-def test_what_a_pools_own_threads_run_is_in_the_trace_of_the_request_that_gave_it(sdk, make, run):
+def test_an_imaps_items_are_read_in_the_trace_of_the_request_that_gave_them(sdk, make, run):
     seen = []
     with make(1) as pool, sdk.tracer.start_as_current_span("request"):
         run(pool, lambda _: seen.append(current_span()))
         assert seen == [current_span()]
 
 
-def test_a_futures_callback_is_in_the_trace_of_the_request_that_added_it(sdk):
-    future, seen = Future(), []
+def test_an_imaps_generator_keeps_its_own_span_between_items(sdk):
+    def pages():
+        with sdk.tracer.start_as_current_span("read") as span:
+            for _ in range(3):
+                yield get_current_span() is span
+
+    with multiprocessing.pool.ThreadPool(1) as pool, sdk.tracer.start_as_current_span("request"):
+        assert list(pool.imap(bool, pages())) == [True] * 3
+
+
+def test_a_futures_callback_is_in_a_trace_only_if_the_request_that_added_it_calls_it(sdk):
+    futures, seen = [Future() for _ in range(3)], []
     with sdk.tracer.start_as_current_span("request"):
         own = current_span()
-        future.add_done_callback(lambda done: seen.append((done.result(), current_span())))
+        for future in futures:
+            future.add_done_callback(lambda _: seen.append(current_span()))
+        futures[0].set_result(None)
+        thread = threading.Thread(target=contextvars.copy_context().run, args=[futures[1].set_result, None])
+        thread.start()
+        thread.join()
     with sdk.tracer.start_as_current_span("other request"):
-        future.set_result("done")
-    assert seen == [("done", own)]
+        futures[2].set_result(None)
+    assert seen == [own, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from one that begins another's job")
+def test_known_issue_a_pools_callback_is_in_its_requests_trace(sdk):
+    seen = []
+    with multiprocessing.pool.ThreadPool(1) as pool, sdk.tracer.start_as_current_span("request"):
+        pool.apply_async(abs, (1,), callback=lambda _: seen.append(current_span())).wait()
+        if seen != [current_span()]:
+            raise KnownIssue
 
 
 def send_span(results):
     results.put(current_span())
 
 
-def test_a_spawned_process_is_under_the_span_that_started_it(sdk):
+def span_of_a_spawned_process():
     spawning = multiprocessing.get_context("spawn")
     results = spawning.SimpleQueue()
     # Unpickling this installs the plug-in's hooks in the child, as `opentelemetry-instrument` would.
     child = spawning.Process(target=send_span, args=[results])
     child.hooks = type("Hooks", (), {"__reduce__": lambda _: (pools.install, ())})()
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    return results.get()
+
+
+def test_a_spawned_process_does_not_keep_the_span_of_a_request_that_it_may_outlive(sdk):
     with sdk.tracer.start_as_current_span("request"):
-        child.start()
-        child.join()
-        assert (child.exitcode, results.empty() or results.get()) == (0, current_span())
+        assert span_of_a_spawned_process() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from a worker")
+def test_known_issue_a_spawned_process_is_in_its_requests_trace(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        if span_of_a_spawned_process() != current_span():
+            raise KnownIssue
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a fork copies the context, and a queue carries none")
+def test_known_issue_a_worker_that_a_request_forks_keeps_later_jobs_out_of_its_trace(sdk):
+    forking = multiprocessing.get_context("fork")
+    jobs, results = forking.SimpleQueue(), forking.SimpleQueue()
+    worker = forking.Process(target=lambda: results.put(jobs.get()()))
+    with sdk.tracer.start_as_current_span("request"):
+        first = current_trace()
+        worker.start()
+    with sdk.tracer.start_as_current_span("later request"):
+        jobs.put(current_trace)
+    worker.join()
+    if results.get() == first:
+        raise KnownIssue
 
 
 def test_ids_do_not_follow_the_applications_random_seed(sdk):

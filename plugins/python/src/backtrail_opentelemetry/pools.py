@@ -1,8 +1,9 @@
-"""Work that a request hands to a greenlet, pool or process, where no stock instrumentation passes its context on."""
+"""Work that a request hands to a greenlet or to a pool, where no stock instrumentation passes its context on."""
 
 import contextvars
 import functools
 import json
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from types import ModuleType
 from typing import Any
@@ -25,15 +26,13 @@ from .visit import Begin, Visit
 
 _Work = Callable[..., Any]
 _Bind = Callable[[Any], Any]
-_PARENT = "_backtrail_parent"
 
 
 def install() -> None:
     on_import("gevent", lambda gevent: gevent.Greenlet.add_spawn_callback(_inherit))
     on_import("multiprocessing.pool", _patch_pools)
     on_import("concurrent.futures.process", _patch_executor)
-    on_import("concurrent.futures", lambda module: _patch(module.Future, "add_done_callback", {(0, "fn"): _for_thread}))
-    on_import("multiprocessing.process", _patch_processes)
+    on_import("concurrent.futures", lambda module: _patch(module.Future, "add_done_callback", {(0, "fn"): _apart}))
 
 
 class _Lent(NonRecordingSpan):
@@ -56,7 +55,7 @@ def _inherit(greenlet: Any) -> None:
 
 def _patch_pools(module: ModuleType) -> None:
     """A pool's own threads run callbacks and read an `imap`'s items. They may have an earlier request's context."""
-    callbacks: dict[tuple[int, str], _Bind] = {(3, "callback"): _for_thread, (4, "error_callback"): _for_thread}
+    callbacks: dict[tuple[int, str], _Bind] = {(3, "callback"): _apart, (4, "error_callback"): _apart}
     later = {(position + 1, name): bind for (position, name), bind in callbacks.items()}
     items: dict[tuple[int, str], _Bind] = {(1, "iterable"): _for_reader}
     for name, others in (("apply_async", callbacks), ("_map_async", later), ("imap", items), ("imap_unordered", items)):
@@ -86,26 +85,16 @@ def _patch(kind: type, name: str, binds: dict[tuple[int, str], _Bind]) -> None:
     setattr(kind, name, submit)
 
 
-def _patch_processes(module: ModuleType) -> None:
-    """A child that is not forked from its parent gets a copy of its `Process` object, and no context."""
-    kind = module.BaseProcess
-    stock_start, stock_bootstrap = kind.start, kind._bootstrap
+def _apart(callback: Any) -> Any:
+    """A callback may begin another request's job, so it is in no trace unless the request that added it calls it."""
 
-    @functools.wraps(stock_start)
-    def start(process: object) -> Any:
-        vars(process)[_PARENT] = _parent()
-        try:
-            return stock_start(process)
-        finally:
-            vars(process).pop(_PARENT, None)
+    def caller() -> tuple[int, int]:
+        return threading.get_ident(), get_current_span().get_span_context().trace_id
 
-    @functools.wraps(stock_bootstrap)
-    def bootstrap(process: object, *args: Any, **kwargs: Any) -> Any:
-        if parent := vars(process).pop(_PARENT, None):
-            return _run_under(*parent, stock_bootstrap, process, *args, **kwargs)
-        return stock_bootstrap(process, *args, **kwargs)
+    def call(owner: tuple[int, int], /, *args: Any) -> Any:
+        return callback(*args) if caller() == owner else _run_in(Context(), callback, *args)
 
-    kind.start, kind._bootstrap = start, bootstrap
+    return functools.partial(call, caller()) if callable(callback) else callback
 
 
 def _for_thread(work: Any) -> Any:
@@ -118,8 +107,11 @@ def _for_process(work: Any) -> Any:
 
 def _for_reader(items: Any) -> Any:
     def read(context: Context) -> Iterator[object]:
-        rest, end = _run_in(context, iter, items), object()
-        while (item := _run_in(context, next, rest, end)) is not end:
+        # A generator may keep a span current from one item to the next.
+        variables = contextvars.Context()
+        variables.run(contexts.attach, context)
+        rest, end = variables.run(iter, items), object()
+        while (item := variables.run(next, rest, end)) is not end:
             yield item
 
     is_lazy = isinstance(items, Iterable) and type(items) not in (list, tuple, range)
