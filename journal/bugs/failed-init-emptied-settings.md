@@ -10,4 +10,6 @@
 
 **Test.** `an_init_that_cannot_write_leaves_the_settings_as_they_were`, which failed without the fix.
 
+**A regression.** A tester of the fix ran `init` again as root, and the new files were root's, so a service user could not read them. They now take the old file's owner and mode: `init_keeps_the_owner_and_mode_of_a_file_that_it_replaces`.
+
 **Cost.** A settings file that was a symbolic link becomes a plain file.

@@ -14,4 +14,7 @@ Reports are now held while no coordinator is linked; they used to be thrown away
 
 **Test.** `a_slow_request_that_ends_before_its_host_has_the_fleets_threshold_fires_when_that_comes`, which failed without the fix.
 
-**Cost.** Up to about 6 MiB for short names, only while thresholds are missing. Such a trigger fires about a second late, or when a coordinator is back, and is lost if the agent stops again first. At a fleet's cold start, the slowest of the last 15 s of requests now fire too.
+**Afterwards.** A tester of the fix lost such a request by cutting or pausing the coordinators just as its report left: silence passed for "no threshold". Each new link now has the agent ask again, and a request is dropped only at a later report
+(`a_threshold_is_asked_for_again_if_its_report_was_lost_with_a_link`). The tester also lost one by stopping the agent within that second. That needs the requests in the pool's journal, and was not tried: `known_issue_a_slow_request_that_waits_for_its_threshold_outlasts_its_agent`.
+
+**Cost.** Up to about 6 MiB for short names, only while thresholds are missing. Such a trigger fires about a second late, or when a coordinator is back. At a fleet's cold start, the slowest of the last 15 s of requests now fire too.

@@ -5,7 +5,7 @@
 
 use std::fs::DirBuilder;
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -76,13 +76,18 @@ pub fn check_host(host: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Writes a file that only its owner can read, in folders that only its owner can enter. A failure leaves the old file.
+/// Writes a file that only its owner can read, in folders that only its owner can enter. An old file keeps its owner
+/// and mode, and is left as it was if the write fails.
 pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     let write = || {
         let dir = path.parent().unwrap_or(path);
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let mut draft = tempfile::NamedTempFile::new_in(dir)?;
         draft.write_all(text.as_bytes())?;
+        if let Ok(old) = path.metadata() {
+            fchown(&draft, Some(old.uid()), Some(old.gid()))?;
+            draft.as_file().set_permissions(old.permissions())?;
+        }
         draft.into_temp_path().persist(path).map_err(std::io::Error::from)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

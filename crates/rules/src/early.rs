@@ -36,18 +36,19 @@ impl Early {
 
     pub fn note_report(&mut self, now_ms: u64) {
         self.0.iter_mut().rev().take_while(|(_, at_ms)| at_ms.is_none()).for_each(|(_, at_ms)| *at_ms = Some(now_ms));
-        self.expire(now_ms);
+        let is_old = |(_, at_ms): &(_, Option<u64>)| at_ms.is_some_and(|at_ms| at_ms + PATIENCE_MS < now_ms);
+        self.0.drain(..self.0.partition_point(is_old));
+    }
+
+    /// Takes back the reports, which may not have arrived. Returns whether any request waits.
+    pub fn forget_reports(&mut self) -> bool {
+        self.0.iter_mut().for_each(|(_, at_ms)| *at_ms = None);
+        !self.0.is_empty()
     }
 
     /// Keeps those for which `judge` returns false.
-    pub fn settle(&mut self, now_ms: u64, mut judge: impl FnMut(&Request) -> bool) {
-        self.expire(now_ms);
+    pub fn settle(&mut self, mut judge: impl FnMut(&Request) -> bool) {
         self.0.retain(|(request, _)| !judge(request));
         self.0.shrink_to(2 * self.0.len());
-    }
-
-    fn expire(&mut self, now_ms: u64) {
-        let is_old = |(_, at_ms): &(_, Option<u64>)| at_ms.is_some_and(|at_ms| at_ms + PATIENCE_MS < now_ms);
-        self.0.drain(..self.0.partition_point(is_old));
     }
 }

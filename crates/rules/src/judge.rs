@@ -45,6 +45,8 @@ pub struct Judge {
     operations: Operations<Operation>,
     has_samples: bool,
     early: Early,
+    /// The next report names each operation that has no threshold, also with no new durations.
+    asks_again: bool,
     /// How many requests found no room for their operation, or to wait for its threshold.
     pub unjudged: u64,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
@@ -108,6 +110,7 @@ impl Default for Judge {
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
             has_samples: false,
             early: Early::default(),
+            asks_again: false,
             unjudged: 0,
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
@@ -300,14 +303,22 @@ impl Judge {
         self.has_samples
     }
 
+    /// Call it for each new link, since a report or its answer may have been lost with the old one.
+    pub fn ask_again(&mut self) {
+        self.asks_again = self.early.forget_reports();
+        self.has_samples |= self.asks_again;
+    }
+
     /// The sketches that are due, for every coordinator. Call it about once a second while [`Self::has_samples`].
     pub fn take_sketches(&mut self, now_ms: u64) -> Vec<Sketch> {
         let mut sketches = Vec::new();
         self.has_samples = false;
         self.early.note_report(now_ms);
+        let asks_again = std::mem::take(&mut self.asks_again);
         for (service, name, operation) in self.operations.iter_mut() {
             operation.count_latest();
-            if !operation.unreported.is_empty() && now_ms >= operation.report_ms {
+            let is_due = !operation.unreported.is_empty() && now_ms >= operation.report_ms;
+            if is_due || asks_again && operation.slow_ns.is_none() {
                 let mut buckets: Vec<_> = std::mem::take(&mut operation.unreported).into_iter().collect();
                 buckets.sort_unstable();
                 sketches.push(Sketch { service: service.clone(), operation: name.clone(), buckets });
@@ -341,12 +352,12 @@ impl Judge {
                 (operation.samples, operation.informed_ms) = (threshold.samples, now_ms);
             }
         }
-        if has_first { self.judge_early(now_ms) } else { Vec::new() }
+        if has_first { self.judge_early() } else { Vec::new() }
     }
 
-    fn judge_early(&mut self, now_ms: u64) -> Vec<(TraceId, Cause)> {
+    fn judge_early(&mut self) -> Vec<(TraceId, Cause)> {
         let mut slow = Vec::new();
-        self.early.settle(now_ms, |early::Request { trace, duration_ns, service, operation }| {
+        self.early.settle(|early::Request { trace, duration_ns, service, operation }| {
             let mut known = |name: &str| self.operations.get_mut(service, name).map(|entry| entry.slow_ns);
             let threshold_ns = known(operation).or_else(|| known(OTHER_OPERATIONS)).flatten();
             if threshold_ns.is_some_and(|threshold_ns| *duration_ns > threshold_ns) {

@@ -235,3 +235,20 @@ fn an_init_that_cannot_write_leaves_the_settings_as_they_were() {
     let changed: Vec<_> = contents().filter(|file| !before.contains(file)).map(|(_, path)| path).collect();
     assert!(changed.is_empty(), "{changed:?}");
 }
+
+#[test]
+fn init_keeps_the_owner_and_mode_of_a_file_that_it_replaces() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+    let dir = tempfile::tempdir().unwrap();
+    let init =
+        || output(backtrail(&["init", "--coordinators", "c", "--stores", "a", "--dir"]).arg(dir.path())).unwrap();
+    init();
+    let file = dir.path().join("agent/agent.toml");
+    std::fs::set_permissions(&file, std::fs::Permissions::from_mode(0o640)).unwrap();
+    // Only root can give a file away.
+    chown(&file, Some(65534), Some(65534)).ok();
+    let access = || file.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    init();
+    assert_eq!(access(), before);
+}

@@ -526,28 +526,60 @@ fn known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted(
     assert_eq!(crashes, 1_099, "KNOWN ISSUE: a visit that is in neither the table nor the pool is forgotten");
 }
 
-#[test]
-fn a_slow_request_that_ends_before_its_host_has_the_fleets_threshold_fires_when_that_comes() {
-    let request = |trace, duration_ns: u64| {
-        let span =
-            [&b"\x2a\x05quote\x39"[..], &1_u64.to_le_bytes(), &[0x41], &(1 + duration_ns).to_le_bytes()].concat();
-        record(trace, 1, AUTOMATIC_ENTRY | flag::TOP, Body::Span(&span))
-    };
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    // The fleet has no threshold for the first.
-    rig.record(&[request(1, 9_000)]);
-    rig.wait(20_000);
+fn quote(trace: u64, duration_ns: u64) -> Vec<u8> {
+    let span = [&b"\x2a\x05quote\x39"[..], &1_u64.to_le_bytes(), &[0x41], &(1 + duration_ns).to_le_bytes()].concat();
+    record(trace, 1, AUTOMATIC_ENTRY | flag::TOP, Body::Span(&span))
+}
+
+/// The triggers that fire when the next reports, if any come, are answered with a threshold of 1,000 ns.
+fn answer_reports(rig: &mut Rig) -> Vec<(TraceId, Class, String)> {
+    rig.wait(1_500);
+    let threshold =
+        backtrail_model::Threshold { service: "rates".into(), operation: "quote".into(), slow_ns: 1_000, samples: 500 };
+    for link in rig.take(|link, message| matches!(message, ToCoordinator::Sketches(_)).then_some(link)) {
+        rig.receive(link, ToAgent::Thresholds(vec![threshold.clone()]));
+    }
+    causes(rig)
+}
+
+fn lose_links_for_twenty_seconds(rig: &mut Rig, meanwhile: &[Vec<u8>]) {
     (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
-    rig.record(&[request(2, 9_000), request(3, 900)]);
+    rig.record(meanwhile);
     rig.wait(20_000);
     rig.sent.clear();
     (0..LINKS).for_each(|link| rig.agent.link_up(rig.now, link));
-    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Welcome));
-    rig.wait(1_500);
-    assert!(rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Sketches(_))));
-    let threshold =
-        backtrail_model::Threshold { service: "rates".into(), operation: "quote".into(), slow_ns: 1_000, samples: 500 };
-    (0..2).for_each(|link| rig.receive(link, ToAgent::Thresholds(vec![threshold.clone()])));
-    assert_eq!(causes(&mut rig), [(id(2), Class::Slow, "slow rates quote".into())]);
+}
+
+#[test]
+fn a_slow_request_that_ends_before_its_host_has_the_fleets_threshold_fires_when_that_comes() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    // The fleet has no threshold for the first.
+    rig.record(&[quote(1, 9_000)]);
+    rig.wait(20_000);
+    rig.record(&[quote(4, 900)]);
+    rig.wait(2_000);
+    lose_links_for_twenty_seconds(&mut rig, &[quote(2, 9_000), quote(3, 900)]);
+    assert_eq!(answer_reports(&mut rig), [(id(2), Class::Slow, "slow rates quote".into())]);
     assert_eq!(rig.counts(Class::Slow).fired, 1);
+}
+
+#[test]
+fn a_threshold_is_asked_for_again_if_its_report_was_lost_with_a_link() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[quote(1, 9_000)]);
+    rig.wait(1_500);
+    lose_links_for_twenty_seconds(&mut rig, &[]);
+    assert_eq!(answer_reports(&mut rig).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: requests wait")]
+fn known_issue_a_slow_request_that_waits_for_its_threshold_outlasts_its_agent() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[quote(1, 9_000)]);
+    rig = rig.restart();
+    rig.record(&[quote(2, 9_000)]);
+    let fired = answer_reports(&mut rig);
+    assert!(fired.iter().any(|(trace, ..)| *trace == id(2)));
+    assert_eq!(fired.len(), 2, "KNOWN ISSUE: requests wait for a threshold only in memory");
 }
