@@ -289,7 +289,9 @@ def test_a_response_has_failed_if_gunicorn_is_aborted_while_it_sends(sdk, make, 
     # The worker goes on to log and to linger on the socket, and may be killed meanwhile.
     early = []
     worker.log.access = lambda *_: early.append(failures(sdk))
-    with contextlib.closing(worker.tmp), pytest.raises((error, StopIteration)):
+    # gunicorn turns an abort into `StopIteration` once the headers are out.
+    raised = (error, StopIteration) if writes and failed else error
+    with contextlib.closing(worker.tmp), pytest.raises(raised):
         worker.handle_request(listener, request, client, ("127.0.0.1", 1))
     assert (early, failures(sdk), open_visits(sdk)) == ([failed], failed, 0)
 
@@ -456,7 +458,8 @@ def serve_grpc(sdk, is_async, handle, streams=False, **options):
 def test_a_grpc_request_that_cannot_be_decoded_has_failed(sdk, is_async, streams):
     code = serve_grpc(sdk, is_async, lambda _: None, streams, request_deserializer=Mock(side_effect=ValueError))
     (span,) = judged(sdk)
-    assert (code in ("INTERNAL", "UNKNOWN"), failures(sdk), open_visits(sdk)) == (True, 1, 0)
+    assert (failures(sdk), open_visits(sdk)) == (1, 0)
+    assert code in (("INTERNAL", "UNKNOWN") if is_async else ("INTERNAL",))
     assert (span["name"], span["traceId"]) == ("/a.B/C", "ab" * 16)
 
 

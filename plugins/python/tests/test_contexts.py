@@ -13,9 +13,10 @@ import pytest
 from conftest import INBOUND, KnownIssue, outlines, stamps
 from opentelemetry import context as contexts
 from opentelemetry import propagate
+from opentelemetry.propagators.textmap import default_getter
 from opentelemetry.trace import SpanKind, StatusCode, get_current_span
 
-from backtrail_opentelemetry import pools
+from backtrail_opentelemetry import pools, servers
 
 
 def current_trace(*_):
@@ -88,6 +89,16 @@ def test_an_imaps_items_are_read_in_the_trace_of_the_request_that_gave_them(sdk,
     with make(1) as pool, sdk.tracer.start_as_current_span("request"):
         run(pool, lambda _: seen.append(current_span()))
         assert seen == [current_span()]
+
+
+def takes_new_requests():
+    return servers._is_new_request({}, default_getter)
+
+
+def test_a_server_in_a_pools_worker_takes_new_requests_although_its_starter_had_no_visit(sdk, monkeypatch):
+    monkeypatch.setattr(type(sdk.processor), "_open", lambda *_: None)
+    with multiprocessing.pool.Pool(1) as pool, sdk.tracer.start_as_current_span("start workers"):
+        assert pool.apply(takes_new_requests)
 
 
 def test_an_imaps_generator_keeps_its_own_span_between_items(sdk):

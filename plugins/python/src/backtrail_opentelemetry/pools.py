@@ -126,7 +126,7 @@ def _parent() -> tuple[int, int, str]:
         begin = place.visit.begin
         # A span's name may be any object.
         visit = place.visit.id, begin.source, begin.down.passed, str(begin.operation)[:255]
-    return int(own.trace_id), int(own.span_id), json.dumps((own.trace_flags, visit))
+    return int(own.trace_id), int(own.span_id), json.dumps((own.trace_flags, place is not None, visit))
 
 
 def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
@@ -147,10 +147,13 @@ def _run_under(trace_id: int, span_id: int, rest: str, work: _Work, /, *args: An
 
 @functools.lru_cache(maxsize=1)
 def _context_under(trace_id: int, span_id: int, rest: str) -> Context:
-    flags, visit = json.loads(rest)
+    flags, has_place, visit = json.loads(rest)
     own = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
     if visit:
         visit_id, source, passed, operation = visit
         begin = Begin(trace_id, source, False, 0, trail.Down("", passed), False, operation, None)
         set_place(own, Place(Visit.elsewhere(visit_id, begin), "span", None, None))
+    elif has_place:
+        # A server would take a span with no place for its requests' parent.
+        set_place(own, Place(None, "span", None, None))
     return set_span_in_context(NonRecordingSpan(own), Context())
