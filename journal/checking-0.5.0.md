@@ -41,6 +41,7 @@ The machine's load average was between 100 and 1,200 in all but the last, so the
 | 326c713 | From 110000000: 40,000 plain, 3,000 harsh, 2,000 stalling, 1,000 slow | 48, 3, 0, 8 | [An unflagged trace that was stored, and pins that stayed](bugs/crash-for-a-forgotten-end.md). Most of the rest had the gap for a first export. |
 | 69588b7 | From 110100000: 15,000 harsh, 6,000 stalling, 3,000 slow | Not run, 11, 3, 21 | None. Two stalling seeds were sealed after 7.3 and 7.4 s. |
 | 58f93a3 | From 110200000: 40,000 plain, 5,000 harsh, 3,000 stalling, 2,000 slow | 34, 6, 1, 10 | None |
+| c07a143 | The same, with 40,000 plain | 33, 5, 1, 10 | None |
 
 No seed gave a false `complete`, lost late work or lost a trigger. [Giving up the wait only at the deadline](bugs/gap-for-a-short-stall.md) took the seeds with a needless gap from 16 to 5 of the first 15,000.
 The seeds did not show [what else the wait broke](bugs/what-the-wait-for-a-first-export-broke.md): the oracle accepts a true gap for spans that a coordinator had and dropped.
