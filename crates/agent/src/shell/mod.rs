@@ -47,6 +47,8 @@ use crate::{Agent, Config, Now, Renewal, Settings, Unusable};
 const ALL_LINKS_MS: u64 = 2_000;
 /// A leaving agent waits this long for its pins to end. It deregisters only if its triggers have.
 const LEAVING_MS: u64 = 25_000;
+/// In the last of that time it takes any moment at which it may say goodbye, since a busy host always has some pin.
+const LAST_CHANCE_MS: u64 = 7_000;
 const LAST_WRITES: Duration = Duration::from_secs(1);
 
 /// The lock is never contended. It lets HTTP handlers look at the host between turns.
@@ -296,7 +298,9 @@ impl Turns<'_> {
             host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
             let may_leave = stop.may_leave(host);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
-            stays || host.is_rewound || may_leave && host.agent.counts().pins == 0 || now.ms >= give_up_ms
+            let is_last_chance = now.ms + LAST_CHANCE_MS >= give_up_ms && host.agent.may_say_goodbye();
+            let is_done = host.agent.counts().pins == 0 || is_last_chance;
+            stays || host.is_rewound || may_leave && is_done || now.ms >= give_up_ms
         })
         .await;
         let mut host = lock(self.shared);

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 use backtrail_sdk::{Inbound, Recorder, TraceId};
 use rustix::process::{Pid, Signal, kill_process};
@@ -178,23 +179,49 @@ fn a_stopped_agent_leaves_only_if_no_application_uses_it_or_its_machine_shuts_do
     });
 }
 
-#[test]
-fn a_host_leaves_although_its_service_fails_more_often_than_a_trace_waits() {
+/// Tells a host that has a pin to leave, and has `serve` use its recorder, with the time since, until its agent has gone.
+fn check_leaves<T>(pin: impl FnOnce(&Recorder) -> T, serve: impl Fn(&Recorder, Duration)) {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
     let (agent, recorder) = (up.named("host-0"), recorder(up.named("host-0")));
     store_through(&up, &recorder, up.named("coordinator-0"));
-    let fail = || _ = recorder.visit("pay", Inbound::default()).fail("declined");
-    fail();
+    let _pinned = pin(&recorder);
     eventually(|| holds(metric(agent, "agent_pins")? > 0, "nothing is pinned"));
     http().post(format!("{}/api/v1/leave", text(&agent["http"]))).send().unwrap();
+    let told = Instant::now();
     while get(&format!("{}/metrics", text(&agent["http"])), 200).is_ok() {
-        fail();
-        std::thread::sleep(std::time::Duration::from_secs(3));
+        serve(&recorder, told.elapsed());
     }
     eventually(|| {
         let hosts = json(&get(&up.api("fleet"), 200)?);
         let has_left = |host: &Value| host["name"] == "host-0" && host["state"] == "departed";
         holds(hosts["hosts"].as_array().unwrap().iter().any(has_left), &hosts)
+    });
+}
+
+fn fail(recorder: &Recorder) {
+    recorder.visit("pay", Inbound::default()).fail("declined");
+}
+
+#[test]
+fn a_host_leaves_although_its_service_fails_more_often_than_a_trace_waits() {
+    check_leaves(fail, |recorder, _| {
+        fail(recorder);
+        std::thread::sleep(Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn a_host_that_always_has_a_pin_leaves_without_waiting_for_its_last_moment() {
+    let hang = |recorder: &Recorder| {
+        let visit = recorder.visit("export", Inbound::default());
+        visit.trigger(backtrail_sdk::Class::Error, Default::default());
+        visit
+    };
+    check_leaves(hang, |recorder, since| {
+        if since.as_secs() >= 23 {
+            (0..20).for_each(|_| fail(recorder));
+        }
+        std::thread::sleep(Duration::from_millis(10));
     });
 }
