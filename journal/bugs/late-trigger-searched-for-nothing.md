@@ -14,4 +14,8 @@ A host that a stored revision did not blame, and that only its trigger names, is
 **What the fix missed.** A tester of histories killed or rebooted the consumer's host before the late trigger. The search found only a doubt, which was no news, so the trigger's revision was `complete` as of the old time.
 Silence or a lost pool is now news: `a_trigger_after_the_watch_lists_a_host_that_is_silent_or_has_lost_its_pool_since`. A host that has only forgotten the time since the watch still leaves the verdict and its `as_of` as they were.
 
+**What that missed.** A tester of that fix let every pool wrap, as in any busy fleet, and fired an error in place of a manual trigger: 9 of 9 revisions were `complete` again. The firing host had evicted the trace, so its wait for a first export
+ended, and set the search's time, before the store was read. The new search was begun only where that time was unset. It is now begun in either case: `an_error_after_the_watch_lists_a_silent_host_although_every_pool_has_wrapped`, which failed without the fix.
+
 **Cost.** One roll call for each such revision. A trigger after the watch makes the latest revision `unverified` if any host has joined, rebooted or fallen silent since.
+In a busy fleet it then stays so after that host is back, since every host has forgotten the time since the watch.

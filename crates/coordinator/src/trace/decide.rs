@@ -135,9 +135,11 @@ impl Collection {
             return Next::Wait(self.pin_in_time(shared).min(until));
         }
         self.check_stored_evictions();
-        self.is_sought_after_watch |= self.is_flagged_after_watch(common);
-        if self.search_until == LONG_AGO && self.is_sought_after_watch {
-            (self.is_recheck, self.search_until) = (true, now);
+        if !self.is_sought_after_watch && self.is_flagged_after_watch(common) {
+            (self.is_sought_after_watch, self.is_recheck) = (true, true);
+            if self.search_until == LONG_AGO {
+                self.search_until = now;
+            }
         }
         self.weigh();
         if self.base.as_ref().is_some_and(|base| self.weight <= base.weight) && !self.is_recheck {

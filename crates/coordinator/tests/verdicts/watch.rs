@@ -502,3 +502,20 @@ fn a_trigger_after_the_watch_lists_a_host_that_is_silent_or_has_lost_its_pool_si
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-2 unverified"], "rebooted: {has_rebooted}");
     }
 }
+
+#[test]
+fn an_error_after_the_watch_lists_a_silent_host_although_every_pool_has_wrapped() {
+    for origin in [0, 3] {
+        let mut rig = Rig::on_defaults(4);
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.collect(0, 100_000);
+        for host in &mut rig.hosts {
+            (host.records, host.oldest_ms, host.forgot_ms) = (Vec::new(), None, Some(70_000));
+        }
+        rig.visit(2, entry, &trail);
+        rig.kill(2);
+        rig.run(3000);
+        let verdicts = rig.collect(origin, 15_000);
+        assert!(verdicts.last().unwrap().contains("host-2"), "from {origin}: {verdicts:?}");
+    }
+}
