@@ -45,8 +45,17 @@ Testers who wrote none of the fixes recorded what clients sent and got back, and
 | e63b813 | 41,070 | 728 | No false `complete`, unnamed host, lost revision, duplicate or foreign span |
 | 326c713 | 92,661, with stock SDKs and the Python plug-in | 1,934, of up to 330 s | The same, and no late pin or wrong ledger, in 945,350 reads. Its checker rejected six records that were spoiled on purpose. |
 | f3f9d06 and its neighbours | 7,140 | 56 | No false `complete`, lost trigger or wrong ledger |
+| 074e33d | 20,843 | 470 | No false `complete` or lost revision. [A stale `not_found`](bugs/stale-not-found.md). Three traces took 10.2 to 10.4 s when their coordinator was cut off at the deadline, beside a paused host and a dead store node; five staged tries reached only 8.9 s. |
+| f1add2d | 15,410 | 446 | Only the stale `not_found` |
 
 The machine's load average was between 100 and 1,200 in most of these, so these say little about the 2 s and the 10 s.
+
+## The scripts that showed the bugs of 0.4.0
+
+All 165 ran on 326c713 and again on 074e33d, and 164 passed each time. The first failure was [a paused relay](bugs/what-the-wait-for-a-first-export-broke.md), which has passed since its fix.
+
+The second was a full disk that did not free itself, with 26 replicas missing, which is two of its three nodes. It then passed 18 of 18 runs on f1add2d, and 4 of 4 on 326c713. The testers' shared clean-up signalled process IDs that had ended,
+and those are reused within minutes on a busy machine. It was doing so beside that run, and nodes of other tests vanished in the same way. That is the likely cause, and it is not proved.
 
 ## What this taught
 
@@ -64,6 +73,7 @@ The machine's load average was between 100 and 1,200 in most of these, so these 
 | 69588b7 | From 110100000: 15,000 harsh, 6,000 stalling, 3,000 slow | Not run, 11, 3, 21 | None. Two stalling seeds were sealed after 7.3 and 7.4 s. |
 | 58f93a3 | From 110200000: 40,000 plain, 5,000 harsh, 3,000 stalling, 2,000 slow | 34, 6, 1, 10 | None |
 | c07a143 | The same, with 40,000 plain | 33, 5, 1, 10 | None |
+| f1add2d | The same | 33, 5, 1, 10 | None |
 
 No seed gave a false `complete`, lost late work or lost a trigger. [Giving up the wait only at the deadline](bugs/gap-for-a-short-stall.md) took the seeds with a needless gap from 16 to 5 of the first 15,000.
 The seeds did not show [what else the wait broke](bugs/what-the-wait-for-a-first-export-broke.md): the oracle accepts a true gap for spans that a coordinator had and dropped.

@@ -52,9 +52,11 @@ impl Refusals {
         *self.0.entry((row.origin, row.refused)).or_default() += u64::from(row.count);
     }
 
-    /// The one of the highest class, given that all are this trace's.
+    /// The one of the highest class, given that all are this trace's. One that found no trace comes last, since it may
+    /// have been made before the request.
     pub fn highest(&self, trace: TraceId) -> Option<Refusal> {
-        self.0.keys().map(|&(origin, refused)| refused.describe(trace, origin)).max_by_key(|refusal| refusal.class)
+        let refusals = self.0.keys().map(|&(origin, refused)| refused.describe(trace, origin));
+        refusals.max_by_key(|refusal| (refusal.reason != RefusalReason::NotFound, refusal.class))
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -186,4 +188,16 @@ fn a_traces_latest_row_is_found_until_it_is_dropped() {
     queue.drop_before(2);
     assert_eq!([1, 2, 3].map(|trace| queue.latest(trace.into()).map(|row| row.count)), [Some(30), None, Some(40)]);
     assert_eq!(postcard::from_bytes::<Queue>(&crate::encode(&queue)).unwrap(), queue);
+}
+
+#[test]
+fn a_refusal_for_want_of_room_outranks_an_earlier_one_that_found_no_trace() {
+    let mut refusals = Refusals::default();
+    let mut add = |class, reason| {
+        let refused = Refused::Reported(class, reason);
+        refusals.add(&Row { trace: 1.into(), origin: (HostId(1), Epoch(1)), refused, count: 1 });
+        refusals.highest(1.into()).unwrap().reason
+    };
+    assert_eq!(add(Class::Manual, RefusalReason::NotFound), RefusalReason::NotFound);
+    assert_eq!(add(Class::Slow, RefusalReason::Overload), RefusalReason::Overload);
 }
