@@ -117,3 +117,9 @@ async fn a_store_of_0_5_0_opens_whole() {
 async fn a_store_with_packs_of_format_5_opens_whole() {
     opens_whole("0.5.0-format-5").await;
 }
+
+/// A build before the release wrote it.
+#[tokio::test]
+async fn a_store_from_before_the_release_of_0_5_0_opens_whole() {
+    opens_whole("0.5.0-format-6").await;
+}
