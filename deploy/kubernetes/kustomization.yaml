@@ -4,4 +4,4 @@ namespace: backtrail
 resources: [agent.yaml, coordinator.yaml, store.yaml]
 images:
   - name: backtrail
-    newTag: 0.5.0
+    newTag: 0.6.0

@@ -31,7 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cluster_id::ClusterId;
 use crate::unavailable;
 
-const VERSION: u8 = 8;
+const VERSION: u8 = 9;
 pub const MAX_FRAME: usize = 256 << 20;
 const MAX_PARTS: usize = 4096;
 /// A connection is not read while this many of its calls are being answered, and a caller waits while this many of

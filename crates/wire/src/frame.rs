@@ -10,7 +10,7 @@ use backtrail_model::plain::append;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const VERSION: u8 = 9;
+pub const VERSION: u8 = 10;
 pub const HEADER_LEN: usize = 9;
 /// The most bytes in a payload, before or after compression. It leaves room for the largest record.
 pub const MAX_PAYLOAD: usize = 32 << 20;
