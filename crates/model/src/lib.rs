@@ -11,6 +11,7 @@ pub mod identity;
 pub mod plain;
 pub mod proto;
 pub mod record;
+pub mod schema;
 mod seal;
 pub mod tier;
 pub mod trail;

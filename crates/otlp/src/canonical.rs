@@ -6,9 +6,9 @@
 use std::borrow::Cow;
 
 use backtrail_model::proto::{Fields, Value, finish_length, write_field};
+use backtrail_model::schema::{Field, MAX_DEPTH, Message, Type};
 
 use crate::failure::Failure;
-use crate::schema::{Field, MAX_DEPTH, Message, Type};
 
 /// Checks a message that lies `depth` messages down, and appends its canonical form.
 pub fn message(schema: &Message, bytes: &[u8], depth: usize, out: &mut Vec<u8>) -> Result<(), Failure> {
@@ -92,7 +92,7 @@ pub fn field(field: &Field, value: Value, is_choice: bool, depth: usize, out: &m
 /// Fails if the value is not of the field's type.
 fn is_default(field: &Field, value: Value) -> Result<bool, Failure> {
     Ok(match (field.of, value) {
-        (Type::Text | Type::Id | Type::Bytes | Type::Message(_), Value::Bytes(bytes)) => bytes.is_empty(),
+        (Type::Text | Type::Id(_) | Type::Bytes | Type::Message(_), Value::Bytes(bytes)) => bytes.is_empty(),
         (Type::Bool | Type::Uint32 | Type::Int64 | Type::Enum(_), Value::Varint(value))
         | (Type::Fixed64 | Type::Double, Value::Fixed64(value)) => value == 0,
         (Type::Fixed32, Value::Fixed32(value)) => value == 0,

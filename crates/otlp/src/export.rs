@@ -4,13 +4,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::VERDICT_KEY;
+use backtrail_model::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
 use backtrail_model::{Source, Text};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::canonical::{self, finished, text_attribute};
 use crate::failure::Failure;
 use crate::resends::Resends;
-use crate::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
 use crate::span::{self, Appended, Rejection};
 use crate::{Batch, Rejected};
 

@@ -1,9 +1,9 @@
 //! Why a whole request is refused, and the status codes that OTLP gives each case.
 
+use backtrail_model::schema::MAX_DEPTH;
 use hyper::StatusCode;
 
 use crate::compression::ACCEPTED;
-use crate::schema::MAX_DEPTH;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use backtrail_model::proto::{Value, write_field};
+use backtrail_model::schema::{Field, MAX_DEPTH, Message, REQUEST, SPAN, Type};
 use base64::Engine;
 use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use serde::Deserialize;
@@ -15,7 +16,6 @@ use serde_json::value::RawValue;
 
 use crate::canonical::nested;
 use crate::failure::Failure;
-use crate::schema::{Field, MAX_DEPTH, Message, REQUEST, SPAN, Type};
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
@@ -231,7 +231,7 @@ impl<'de> Visitor<'de> for Member<'_> {
                 other => self.visit_bytes(other.as_bytes()),
             },
             // Asked for bytes, serde_json does not insist on UTF-8.
-            Type::Text | Type::Id | Type::Bytes => reader.deserialize_bytes(self),
+            Type::Text | Type::Id(_) | Type::Bytes => reader.deserialize_bytes(self),
             _ => reader.deserialize_any(self),
         }
     }
@@ -247,7 +247,7 @@ impl<'de> Visitor<'de> for Member<'_> {
 
     fn visit_bytes<E: Error>(self, text: &[u8]) -> Result<(), E> {
         match self.field.of {
-            Type::Id => {
+            Type::Id(_) => {
                 let mut id = [0; 16];
                 let id = &mut id[..(text.len() / 2).min(16)];
                 let is_hex = hex::decode_to_slice(text, id).is_ok();

@@ -7,13 +7,13 @@
 mod body;
 mod canonical;
 mod compression;
+mod connections;
 mod export;
 mod failure;
 mod json;
 mod rejected;
 mod reply;
 mod resends;
-mod schema;
 mod server;
 mod span;
 pub mod spooled;
@@ -95,6 +95,8 @@ pub struct Counters {
     pub rejected_spans: AtomicU64,
     /// Requests that were answered with an error.
     pub refused_requests: AtomicU64,
+    /// Connections that were closed to make room for new ones.
+    pub closed_connections: AtomicU64,
 }
 
 /// The two bound listeners.

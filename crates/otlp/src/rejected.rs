@@ -10,6 +10,7 @@ use crate::stamp;
 
 /// A longer field is left out of an outline.
 const LONGEST_FIELD: usize = 4 << 10;
+const MOST_EVENT_FIELDS: usize = 8;
 const LONGEST_OUTLINE: usize = 1 << 20;
 /// Stands for an ID that may be the span's fault.
 const ANY_ID: Value<'_> = Value::Bytes(&[1; 8]);
@@ -43,8 +44,20 @@ impl Rejected {
                         .inspect(|&(_, value)| write_field(&mut code, 3, value));
                     write_field(&mut outline, 15, Value::Bytes(&code));
                 }
-                (_, Value::Bytes(bytes)) if bytes.len() > LONGEST_FIELD => {}
                 (9 | 11, _) if outline.len() > LONGEST_OUTLINE => {}
+                // An exception with a long stack trace may be all that shows a failure.
+                (11, Value::Bytes(event)) if event.len() > LONGEST_FIELD => {
+                    let mut short = Vec::new();
+                    let is_long =
+                        |value: &Value<'_>| matches!(value, Value::Bytes(bytes) if bytes.len() > LONGEST_FIELD);
+                    for (number, value) in
+                        Fields::new(event).filter(|(_, value)| !is_long(value)).take(MOST_EVENT_FIELDS)
+                    {
+                        write_field(&mut short, number, value);
+                    }
+                    write_field(&mut outline, 11, Value::Bytes(&short));
+                }
+                (_, Value::Bytes(bytes)) if bytes.len() > LONGEST_FIELD => {}
                 _ => write_field(&mut outline, number, value),
             }
         }

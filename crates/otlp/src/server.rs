@@ -18,11 +18,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::body::{self, Budget, GRPC_PREFIX_LEN};
 use crate::compression::Compression;
+use crate::connections::{Connections, Slot};
 use crate::export::{Outlet, Tally};
 use crate::failure::Failure;
 use crate::reply::{Encoding, Response};
@@ -31,8 +31,6 @@ use crate::{Counters, json};
 const HTTP_PATH: &str = "/v1/traces";
 const GRPC_PATH: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
 const CRUMB_PATH: &str = "/api/v1/crumb";
-/// For each port. Further clients wait in the listen queue.
-const MAX_CONNECTIONS: usize = 1024;
 const MAX_STREAMS: u32 = 64;
 const WINDOW: u32 = 2 << 20;
 const MAX_FRAME: u32 = 256 << 10;
@@ -57,13 +55,15 @@ impl Server {
     }
 
     pub async fn accept(self: &Arc<Self>, listener: TcpListener, shutdown: &CancellationToken) {
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let mut connections = Connections::new();
         let accepting = async {
-            while let Ok(slot) = slots.clone().acquire_owned().await {
+            loop {
+                let room = connections.room().await;
                 match listener.accept().await {
                     Ok((stream, _)) => {
-                        let connection = self.clone().connection(stream, shutdown.clone());
-                        tokio::spawn(async move { (connection.await, slot) });
+                        let (slot, has_closed_another) = connections.add(room, shutdown.child_token());
+                        self.counters.closed_connections.fetch_add(has_closed_another.into(), Relaxed);
+                        tokio::spawn(self.clone().connection(stream, slot));
                     }
                     Err(error) => {
                         throttled!(warn, %error, "cannot accept an OTLP connection");
@@ -76,14 +76,17 @@ impl Server {
     }
 
     /// A connection that fails concerns only its client, which sends again whatever was not answered.
-    async fn connection(self: Arc<Self>, stream: TcpStream, shutdown: CancellationToken) {
+    async fn connection(self: Arc<Self>, stream: TcpStream, slot: Arc<Slot>) {
         let _ = stream.set_nodelay(true);
         // No timeout runs until the first bytes have shown the protocol, so a pod that vanished before sending them
         // would hold its slot for good.
         let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));
-        let service = hyper::service::service_fn(move |request| {
-            let server = self.clone();
-            async move { Ok::<_, Infallible>(server.answer(request).await) }
+        let service = hyper::service::service_fn(|request| {
+            let (server, in_use) = (self.clone(), slot.begin_request());
+            async move {
+                let _in_use = in_use;
+                Ok::<_, Infallible>(server.answer(request).await)
+            }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
         // A process may die as soon as it has sent a request, which must still be taken.
@@ -93,9 +96,12 @@ impl Server {
         http2.initial_stream_window_size(WINDOW).initial_connection_window_size(WINDOW);
         http2.timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
         let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-        if shutdown.run_until_cancelled(connection.as_mut()).await.is_none() {
+        if slot.closing.run_until_cancelled(connection.as_mut()).await.is_none() {
             connection.as_mut().graceful_shutdown();
-            let _ = connection.await;
+            tokio::select! {
+                _ = connection => {}
+                () = slot.lingered() => {}
+            }
         }
     }
 

@@ -3,10 +3,10 @@
 use backtrail_model::TraceId;
 use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::{self, HEADER_LEN, Header, LOOSE_VISIT, flag, kind};
+use backtrail_model::schema::SPAN;
 
 use crate::canonical::{self, text_attribute};
 use crate::failure::Failure;
-use crate::schema::SPAN;
 use crate::{json, stamp};
 
 /// The messages above a span: the request, `ResourceSpans` and `ScopeSpans`.
@@ -181,7 +181,7 @@ impl<'a> Facts<'a> {
             }
             (2, Value::Bytes(id)) => self.id = id,
             (4, Value::Bytes(id)) => self.parent = id,
-            (3 | 5, Value::Bytes(_)) | (7 | 8, Value::Fixed64(_)) => {}
+            (3 | 5 | 17, Value::Bytes(_)) | (7 | 8, Value::Fixed64(_)) => {}
             (6, Value::Varint(kind)) => self.serves |= kind == KIND_SERVER || kind == KIND_CONSUMER,
             (ATTRIBUTES, Value::Bytes(attribute)) => {
                 let Some((stamp::KEY, text)) = text_attribute(attribute) else { return Change::Rewrite };

@@ -2,8 +2,8 @@
 
 use backtrail_model::Source;
 use backtrail_model::record::{HEADER_LEN, Header, Record, flag};
+use backtrail_model::schema::{RESOURCE_SPANS, SPAN};
 
-use crate::schema::{RESOURCE_SPANS, SPAN};
 use crate::span::{self, Appended};
 use crate::{export, json};
 

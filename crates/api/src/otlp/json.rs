@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value};
+use backtrail_model::schema::{Message, Type};
 use backtrail_model::{Source, TraceId};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use super::schema::{Schema, Type};
 use super::{RESOURCE, SCOPE, SPAN, tidy};
 use crate::json::{comma, write, write_hex, write_integer, write_text};
 use crate::spans::Render;
@@ -31,17 +31,17 @@ impl Json {
         Self { trace, dialect, started: false }
     }
 
-    fn write_message(&self, schema: &Schema, message: &[u8], out: &mut Vec<u8>) {
+    fn write_message(&self, schema: &Message, message: &[u8], out: &mut Vec<u8>) {
         out.push(b'{');
         self.write_fields(schema, message, false, out);
         out.push(b'}');
     }
 
     /// The message must be tidy.
-    fn write_fields(&self, schema: &Schema, message: &[u8], mut started: bool, out: &mut Vec<u8>) {
+    fn write_fields(&self, schema: &Message, message: &[u8], mut started: bool, out: &mut Vec<u8>) {
         let mut open_list = None;
         for (number, value) in Fields::new(message) {
-            let Some((name, kind)) = schema.field(number) else { continue };
+            let Some(field) = schema.field(number) else { continue };
             if open_list == Some(number) {
                 out.push(b',');
             } else {
@@ -50,14 +50,14 @@ impl Json {
                 }
                 comma(&mut started, out);
                 out.push(b'"');
-                out.extend_from_slice(name.as_bytes());
+                out.extend_from_slice(field.json_name.as_bytes());
                 out.extend_from_slice(b"\":");
-                open_list = kind.repeats().then_some(number);
+                open_list = field.repeated.then_some(number);
                 if open_list.is_some() {
                     out.push(b'[');
                 }
             }
-            self.write_value(kind, value, out);
+            self.write_value(field.of, value, out);
         }
         if open_list.is_some() {
             out.push(b']');
@@ -67,8 +67,8 @@ impl Json {
     #[inline]
     fn write_value(&self, kind: Type, value: Value<'_>, out: &mut Vec<u8>) {
         match (kind, value) {
-            (Type::Message(inner) | Type::List(inner), Value::Bytes(bytes)) => self.write_message(inner, bytes, out),
-            (Type::Text | Type::Texts, Value::Bytes(text)) => write_text(out, text),
+            (Type::Message(inner), Value::Bytes(bytes)) => self.write_message(inner, bytes, out),
+            (Type::Text, Value::Bytes(text)) => write_text(out, text),
             (Type::Id(_), Value::Bytes(id)) if self.dialect == Dialect::Otlp => write_hex(out, id),
             (_, Value::Bytes(bytes)) => write_text(out, BASE64_STANDARD.encode(bytes).as_bytes()),
             (Type::Bool, Value::Varint(flag)) => write(out, &(flag != 0)),

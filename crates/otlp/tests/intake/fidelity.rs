@@ -275,3 +275,24 @@ async fn a_rejected_span_shows_the_rules_its_good_attributes_and_no_status_messa
     assert_eq!(outline.attributes, [attribute("http.status_code", IntValue(503))]);
     assert_eq!(outline.status.unwrap_or_default().message, "");
 }
+
+#[tokio::test]
+async fn a_rejected_span_that_failed_by_an_exception_with_a_long_stack_trace_has_still_failed() {
+    let attributes = vec![text("exception.type", "KeyError"), text("exception.stacktrace", &"x".repeat(5_000))];
+    let events = vec![Event { name: "exception".into(), attributes, ..Event::default() }];
+    let (intake, mut batches) = Harness::unattended().await;
+    let body = request([Span { span_id: vec![1], kind: 2, events, ..span(1) }]);
+    tokio::spawn(async move { intake.post(&[PROTOBUF], body).await.status });
+    let outline = &batches.recv().await.unwrap().rejected[0].outline;
+    assert_eq!(backtrail_rules::failure(outline, &<_>::default()).as_deref(), Some("KeyError"));
+}
+
+/// The type is newer than the generated `Span`.
+#[tokio::test]
+async fn a_spans_type_arrives_by_both_encodings() {
+    let (intake, field) = (Harness::start().await, wrap(&[17], b"http.server.request"));
+    intake.post(&[PROTOBUF], wrap(&[1, 2, 2], &[span(1).encode_to_vec(), field.clone()].concat())).await;
+    assert!(only_span(&intake.take_records()).ends_with(&field));
+    intake.post(&[JSON], EVERYTHING_JSON.replace(r#""flags": 769"#, r#""type": "http.server.request""#)).await;
+    assert!(only_span(&intake.take_records()).ends_with(&field));
+}

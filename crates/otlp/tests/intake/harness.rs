@@ -36,7 +36,7 @@ pub struct Taken {
 }
 
 pub struct Harness {
-    http: SocketAddr,
+    pub http: SocketAddr,
     grpc: SocketAddr,
     pub counters: Arc<Counters>,
     taken: Arc<Mutex<Vec<Taken>>>,

@@ -1,6 +1,7 @@
 //! The intake over real sockets, with prost as an independent encoder and a stand-in for the agent.
 
 mod compression;
+mod connections;
 mod fidelity;
 mod harness;
 mod protocol;

@@ -1,4 +1,4 @@
-//! The OTLP trace messages as tables, which drive both the JSON reader and the canonical protobuf form.
+//! The OTLP trace messages as tables, which drive the intake's readers and the API's writers.
 
 /// The deepest nesting of messages, as in Google's protobuf libraries.
 pub const MAX_DEPTH: usize = 100;
@@ -6,8 +6,8 @@ pub const MAX_DEPTH: usize = 100;
 #[derive(Clone, Copy)]
 pub enum Type {
     Text,
-    /// Bytes, which JSON writes in hex.
-    Id,
+    /// Bytes of this length or none, which JSON writes in hex.
+    Id(usize),
     /// Bytes, which JSON writes in base64.
     Bytes,
     Bool,
@@ -117,10 +117,10 @@ const SPAN_KINDS: &[&str] = &[
 ];
 
 pub static SPAN: Message = Message::new(&[
-    one(1, "traceId", Type::Id),
-    one(2, "spanId", Type::Id),
+    one(1, "traceId", Type::Id(16)),
+    one(2, "spanId", Type::Id(8)),
     one(3, "traceState", Type::Text),
-    one(4, "parentSpanId", Type::Id),
+    one(4, "parentSpanId", Type::Id(8)),
     one(5, "name", Type::Text),
     one(6, "kind", Type::Enum(SPAN_KINDS)),
     one(7, "startTimeUnixNano", Type::Fixed64),
@@ -133,6 +133,7 @@ pub static SPAN: Message = Message::new(&[
     one(14, "droppedLinksCount", Type::Uint32),
     one(15, "status", Type::Message(&STATUS)),
     one(16, "flags", Type::Fixed32),
+    one(17, "type", Type::Text),
 ]);
 
 static EVENT: Message = Message::new(&[
@@ -143,8 +144,8 @@ static EVENT: Message = Message::new(&[
 ]);
 
 static LINK: Message = Message::new(&[
-    one(1, "traceId", Type::Id),
-    one(2, "spanId", Type::Id),
+    one(1, "traceId", Type::Id(16)),
+    one(2, "spanId", Type::Id(8)),
     one(3, "traceState", Type::Text),
     many(4, "attributes", Type::Message(&KEY_VALUE)),
     one(5, "droppedAttributesCount", Type::Uint32),
