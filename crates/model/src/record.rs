@@ -27,6 +27,8 @@ pub const MAX_LEN: usize = (1 << 24) - 1;
 pub const LOOSE_VISIT: u64 = 0;
 /// The attribute of a link to a request that was ahead in a queue. No message came from that request.
 pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
+/// The name of the event in which OpenTelemetry records an exception.
+pub const EXCEPTION_EVENT: &[u8] = b"exception";
 /// The attribute under which other systems get a trace's verdict. Every forwarded resource has it.
 pub const VERDICT_KEY: &str = "backtrail.verdict";
 /// The Rust SDK makes a span's ID by adding a small multiple of this to its visit's, which lets it be kept in a byte.

@@ -7,11 +7,14 @@ use backtrail_model::proto::{Fields, Value};
 
 /// Field numbers in OTLP messages.
 pub mod field {
+    pub const SPAN_PARENT: u32 = 4;
     pub const SPAN_NAME: u32 = 5;
+    pub const SPAN_KIND: u32 = 6;
     pub const SPAN_ATTRIBUTES: u32 = 9;
     pub const SPAN_EVENTS: u32 = 11;
     pub const SPAN_LINKS: u32 = 13;
     pub const SPAN_STATUS: u32 = 15;
+    pub const SPAN_FLAGS: u32 = 16;
     pub const STATUS_MESSAGE: u32 = 2;
     pub const STATUS_CODE: u32 = 3;
     pub const EVENT_NAME: u32 = 2;

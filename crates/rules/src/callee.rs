@@ -4,13 +4,13 @@ use backtrail_model::Text;
 use backtrail_model::conceal::plainest;
 
 use crate::attribute::{self, field};
-use crate::failure::{grpc_code, has_http_status};
+use crate::outcome::Outcome;
 use crate::{Redactor, operations};
 
 const DEADLINE_EXCEEDED: u16 = 4;
 const UNAVAILABLE: u16 = 14;
-/// The attributes that name a callee: the present key of each, and then the old one.
-pub(crate) const SERVICE_KEYS: [&str; 2] = ["service.peer.name", "peer.service"];
+/// The attributes that name a callee: the present key of each, and then the older ones.
+pub(crate) const SERVICE_KEYS: [&str; 3] = ["server.service.name", "service.peer.name", "peer.service"];
 pub(crate) const HOST_KEYS: [&str; 2] = ["server.address", "net.peer.name"];
 pub(crate) const PORT_KEYS: [&str; 2] = ["server.port", "net.peer.port"];
 pub(crate) const URL_KEYS: [&str; 2] = ["url.full", "http.url"];
@@ -28,27 +28,28 @@ impl Callee {
     pub fn of(span: &[u8], redactor: &Redactor) -> Self {
         let find = |key: &str| attribute::find(span, field::SPAN_ATTRIBUTES, key).map(attribute::text);
         // The first value that these keys have, and whether it is redacted.
-        let read = |keys: [&str; 2]| {
-            let values = keys.into_iter().filter_map(|key| Some((find(key)?, redactor.hides(key.as_bytes()))));
+        let read = |keys: &[&str]| {
+            let values = keys.iter().filter_map(|key| Some((find(key)?, redactor.hides(key.as_bytes()))));
             let (value, is_hidden) =
                 values.filter(|(value, _)| !value.is_empty()).min_by_key(|(_, is_hidden)| *is_hidden)?;
             Some((Text::from_utf8_lossy(&value), is_hidden))
         };
-        let address = read(HOST_KEYS).map(|(host, is_hidden)| match read(PORT_KEYS) {
+        let address = read(&HOST_KEYS).map(|(host, is_hidden)| match read(&PORT_KEYS) {
             Some((port, is_port_hidden)) if is_hidden || !is_port_hidden => (host + ":" + &port, is_hidden),
             _ => (host, is_hidden),
         });
-        let authority = read(URL_KEYS).and_then(|(url, is_hidden)| {
+        let authority = read(&URL_KEYS).and_then(|(url, is_hidden)| {
             Some((url.split_once("://")?.1.split(['/', '?', '#']).next()?.rsplit('@').next()?.into(), is_hidden))
         });
-        let names = [read(SERVICE_KEYS), address, authority].into_iter().flatten();
+        let names = [read(&SERVICE_KEYS), address, authority].into_iter().flatten();
         let name = plainest(
             names.map(|(name, is_hidden)| if is_hidden { redactor.cluster_key.conceal_address(&name) } else { name }),
         );
 
-        let has_answered = match grpc_code(span) {
+        let Outcome { http, grpc, .. } = Outcome::scan(span);
+        let has_answered = match grpc {
             Some(code) => Some(![DEADLINE_EXCEEDED, UNAVAILABLE].contains(&code)),
-            None if has_http_status(span) => Some(true),
+            None if http.is_some() => Some(true),
             None => find("http.request.method").or_else(|| find("http.method")).map(|_| false),
         };
         Self { name: operations::name(name.unwrap_or_default().as_bytes()), has_answered }

@@ -1,13 +1,14 @@
 //! Reading a span's links in place.
 
 use backtrail_model::TraceId;
-use backtrail_model::proto::SpanHead;
+use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::record::AHEAD_KEY;
 use backtrail_model::trail::{TRACESTATE_KEY, Trail};
 
 use crate::attribute::{field, find, repeated, text};
 
 const CONSUMER: u8 = 5;
+const SPAN_DROPPED_LINKS: u32 = 14;
 const LINK_TRACE_ID: u32 = 1;
 const LINK_SPAN_ID: u32 = 2;
 const LINK_TRACE_STATE: u32 = 3;
@@ -45,9 +46,7 @@ pub fn links(span: &[u8]) -> impl Iterator<Item = Link<'_>> {
 /// span must be a consumer's, or the link must have the message's own trail.
 pub fn received_links(trace: TraceId, span: &[u8]) -> impl Iterator<Item = Link<'_>> {
     let head = SpanHead::scan(span);
-    let operation = |key| find(span, field::SPAN_ATTRIBUTES, key);
-    let operation = operation("messaging.operation.type").or_else(|| operation("messaging.operation")).map(text);
-    let consumes = head.kind == CONSUMER || matches!(operation.as_deref(), Some(b"receive" | b"process"));
+    let consumes = consumes(head.kind, span);
     links(span).filter(move |link| {
         // A parent is matched to its message already, and must not answer for a second one.
         let is_parent = (link.trace, link.span) == (trace, head.parent);
@@ -55,9 +54,21 @@ pub fn received_links(trace: TraceId, span: &[u8]) -> impl Iterator<Item = Link<
     })
 }
 
+/// Whether the span took messages, and its SDK dropped some of its links. Nothing then shows that those messages arrived.
+pub fn has_dropped_received_links(span: &[u8]) -> bool {
+    Fields::new(span).any(|field| matches!(field, (SPAN_DROPPED_LINKS, Value::Varint(1..))))
+        && consumes(SpanHead::scan(span).kind, span)
+}
+
+fn consumes(kind: u8, span: &[u8]) -> bool {
+    let operation = |key| find(span, field::SPAN_ATTRIBUTES, key);
+    let operation = operation("messaging.operation.type").or_else(|| operation("messaging.operation")).map(text);
+    kind == CONSUMER || matches!(operation.as_deref(), Some(b"receive" | b"process"))
+}
+
 #[cfg(test)]
 mod tests {
-    use backtrail_model::proto::{Value, write_field};
+    use backtrail_model::proto::write_field;
 
     use super::*;
 

@@ -13,9 +13,10 @@ use serde::Deserialize;
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
 use crate::escapes::SYNTAXES;
-use crate::failure::{STATUS_ERROR, failure_label, has_failed, is_protocol_status, shortened};
+use crate::failure::{failure_label, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
+use crate::outcome::{STATUS_ERROR, STATUS_OK, has_failed};
 use crate::pattern::Pattern;
 use crate::routine::KIND_INTERNAL;
 use crate::spelling::{self, Spelt};
@@ -255,13 +256,14 @@ impl Redactor {
         let mut messages = statuses().flat_map(|status| attribute::repeated(status, field::STATUS_MESSAGE));
         let hides_message =
             messages.any(|text| !text.is_empty() && (self.hides_messages() || search.is_repeated_in(text)));
-        // A span that failed by a code which is now hidden must still count as failed.
-        let hides_failure = !mark.is_empty() && !search.hidden.is_empty() && has_failed(span) && !has_failed(&redacted);
-        if !(hides_message || hides_failure) {
+        // A hidden code must not change whether the span counts as failed, so the status then says which it was.
+        let hides_outcome = !mark.is_empty() && *redacted != *span && has_failed(span) != has_failed(&redacted);
+        if !(hides_message || hides_outcome) {
             return redacted;
         }
         let code = statuses().flat_map(Fields::new).filter(|(number, _)| *number == field::STATUS_CODE).last();
-        let code = if hides_failure { Some(Value::Varint(STATUS_ERROR)) } else { code.map(|(_, code)| code) };
+        let outcome = hides_outcome.then(|| Value::Varint(if has_failed(span) { STATUS_ERROR } else { STATUS_OK }));
+        let code = outcome.or(code.map(|(_, code)| code));
         let message = if hides_message { mark.as_bytes() } else { SpanHead::scan(span).status_message };
         let (mut status, mut out) = (Vec::new(), Vec::new());
         if !message.is_empty() {

@@ -3,7 +3,7 @@
 use backtrail_model::proto::SpanHead;
 
 use crate::attribute::{self, field};
-use crate::failure::has_http_status;
+use crate::outcome::has_http_status;
 use crate::redact::ASGI_ENDINGS;
 
 /// A probe does no work, so its tail is scheduling noise. Under a tenth of Kubernetes' default timeout it is not slow.

@@ -65,7 +65,7 @@ fn a_server_error_fires_whether_or_not_the_status_was_set() {
         (vec![http(404)], None),
         (vec![http(200), grpc(0)], None),
         (vec![http(200), grpc(5)], None),
-        (vec![http(503), status_ok], None),
+        (vec![http(503), status_ok], Some("HTTP 503")),
     ];
     for (place, (parts, label)) in cases.into_iter().enumerate() {
         let span = [span("pay", 5), parts.concat()].concat();

@@ -1,6 +1,7 @@
 //! What a template says of all its spans, so that their values need not be decoded to place them in a trace.
 
 use backtrail_model::proto::{SpanHead, read_varint};
+use backtrail_model::record::EXCEPTION_EVENT;
 
 use crate::field::{Role, tag};
 use crate::template::unzigzag;
@@ -8,13 +9,16 @@ use crate::{FIXED_LEN, Template};
 
 impl Template {
     /// The name that all its spans have, and their kind unless [`timing`] gives that. `None` if these have to be decoded,
-    /// or if a span may tell how it ended: by a status, or by an attribute whose key `is_outcome`.
+    /// or if a span may tell how it ended: by a status, an exception event, or an attribute whose key `is_outcome`.
     pub fn outline(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<(&[u8], Option<u8>)> {
         let (mut name, mut kind) = (&[][..], Some(0));
         let first_rest = self.slots.iter().find(|slot| slot.has_rest);
-        for slot in self.slots.iter().filter(|slot| !slot.in_event) {
+        for slot in &self.slots {
             let mut constant = self.part(&slot.constant);
+            let may_be = |text: &[u8]| if slot.has_rest { text.starts_with(constant) } else { text == constant };
             match (slot.role, slot.tag) {
+                (Role::Plain, tag::EVENT_NAME) if slot.in_event && may_be(EXCEPTION_EVENT) => return None,
+                _ if slot.in_event => {}
                 (Role::Attribute, _) if is_outcome(self.part(&slot.key)) => return None,
                 (Role::Plain, tag::STATUS | tag::ATTRIBUTE) => return None,
                 (Role::Plain, tag::KIND) if first_rest.is_some_and(|first| std::ptr::eq(first, slot)) => kind = None,

@@ -128,6 +128,7 @@ fn values_give_the_facts_and_digest_that_their_spans_give() {
             match random.random_range(0..8) {
                 0 => write_field(&mut span, 15, Value::Bytes(b"\x18\x02")),
                 1 => write_field(&mut span, 9, Value::Bytes(b"\x0a\x10http.status_code\x12\x03\x18\xf7\x03")),
+                2 => write_field(&mut span, 11, Value::Bytes(b"\x12\x09exception")),
                 _ => {}
             }
             let flags = [0, flag::TOP, flag::REPEATABLE][random.random_range(0..3)];
