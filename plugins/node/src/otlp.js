@@ -1,6 +1,8 @@
 "use strict";
 // Spans as OTLP/JSON text.
 
+const { linksOf } = require("./links.js");
+
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
 
@@ -52,7 +54,8 @@ function unstamped(span, interruption = {}, maxLength = Infinity) {
   const added = error ? { "error.type": error } : isCancelled && { "backtrail.cancelled": true };
   const [own, lostAttributes] = attributes(added ? { ...span.attributes, ...added } : span.attributes, maxLength);
   const [events, lostEvents] = isWhole ? each(span.events, event) : ["", span.events.length];
-  const [links, lostLinks] = isWhole ? each(span.links, link) : ["", span.links.length];
+  const [allLinks, droppedLinks] = linksOf(span);
+  const [links, lostLinks] = isWhole ? each(allLinks, link) : ["", allLinks.length];
   let json =
     `{${ids(span.spanContext())},"parentSpanId":${text(parent?.spanId)},"name":${text(span.name, maxLength)},` +
     `"kind":${oneOf(span.kind, 5, -1) + 1},"startTimeUnixNano":"${nanoseconds(span.startTime)}",` +
@@ -60,7 +63,7 @@ function unstamped(span, interruption = {}, maxLength = Infinity) {
     `"status":{"code":${oneOf(status.code, 3, 0)},"message":${text(status.message, maxLength)}},`;
   if (events) json += `"events":[${events}],`;
   if (links) json += `"links":[${links}],`;
-  const dropped = [span.droppedAttributesCount + lostAttributes, span.droppedEventsCount + lostEvents, span.droppedLinksCount + lostLinks];
+  const dropped = [span.droppedAttributesCount + lostAttributes, span.droppedEventsCount + lostEvents, droppedLinks + lostLinks];
   if (dropped.some(Boolean)) {
     json += `"droppedAttributesCount":${dropped[0]},"droppedEventsCount":${dropped[1]},"droppedLinksCount":${dropped[2]},`;
   }

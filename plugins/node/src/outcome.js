@@ -2,34 +2,16 @@
 // How a request or a call ended, where its span's status does not say.
 
 const { SpanStatusCode } = require("@opentelemetry/api");
+const { grpcCodes } = require("./failure.js");
 const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
 const { endedHere, errorOrigins } = require("./http.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
-const HTTP_STATUS_KEYS = ["http.response.status_code", "http.status_code"];
-const GRPC_STATUS_KEYS = ["rpc.grpc.status_code", "rpc.response.status_code"];
-// The gRPC codes, by number and by name, that a client also makes up when it has had no answer.
-const GRPC_UNANSWERED = /^(1|CANCELLED|4|DEADLINE_EXCEEDED|13|INTERNAL|14|UNAVAILABLE)$/;
-const GRPC_SERVER_FAULTS = /^(2|UNKNOWN|4|DEADLINE_EXCEEDED|12|UNIMPLEMENTED|13|INTERNAL|14|UNAVAILABLE|15|DATA_LOSS)$/;
+// The gRPC codes that a client also makes up when it has had no answer.
+const GRPC_UNANSWERED = [1, 4, 13, 14];
 const DATABASE_KEYS = ["db.system.name", "db.system"];
 const CLIENT_LEFT = /^(ECONNRESET|EPIPE|ETIMEDOUT|HPE_|ERR_HTTP_REQUEST_TIMEOUT)/;
-
-/** @type {(grpcCode: unknown) => boolean} */
-const blamesServer = (grpcCode) => GRPC_SERVER_FAULTS.test(String(grpcCode));
-
-/**
- * The agent's rule, which docs/triggers.md gives.
- * @param {ReadableSpan} span
- * @returns {boolean}
- */
-function hasFailed({ status, attributes }) {
-  if (status.code === SpanStatusCode.ERROR || status.code === SpanStatusCode.OK) return status.code === SpanStatusCode.ERROR;
-  return (
-    HTTP_STATUS_KEYS.some((key) => String(attributes[key]).startsWith("5")) ||
-    GRPC_STATUS_KEYS.some((key) => blamesServer(attributes[key]))
-  );
-}
 
 /**
  * Whether a client span shows that its call, which was not plain HTTP, has had its answer.
@@ -37,8 +19,8 @@ function hasFailed({ status, attributes }) {
  * @returns {boolean}
  */
 function isAnswered({ status, attributes }) {
-  const key = GRPC_STATUS_KEYS.find((key) => key in attributes);
-  if (key) return !GRPC_UNANSWERED.test(String(attributes[key]));
+  const [code] = grpcCodes(attributes);
+  if (code !== undefined) return !GRPC_UNANSWERED.includes(code);
   // An SQL commenter makes a query a call.
   return status.code !== SpanStatusCode.ERROR && DATABASE_KEYS.some((key) => key in attributes);
 }
@@ -71,8 +53,8 @@ function interruption({ socket, response, body }) {
 function grpcFailure(span) {
   if (leftUnanswered.has(span)) return { isCancelled: true };
   const { attributes } = span;
-  if (!isStockServerSpan(span) || GRPC_STATUS_KEYS.some((key) => key in attributes)) return {};
+  if (!isStockServerSpan(span) || grpcCodes(attributes).length) return {};
   return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
 
-module.exports = { blamesServer, grpcFailure, hasFailed, interruption, isAnswered };
+module.exports = { grpcFailure, interruption, isAnswered };

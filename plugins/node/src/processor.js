@@ -3,7 +3,9 @@
 
 const { randomBytes } = require("node:crypto");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
+const failure = require("./failure.js");
 const { guarded } = require("./guard.js");
+const { applyLimit } = require("./links.js");
 const otlp = require("./otlp.js");
 const outcome = require("./outcome.js");
 const { W3C_PARENT } = require("./propagators.js");
@@ -76,7 +78,9 @@ class Processor {
     const down = trailOf(parent, context);
     // An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
     const isSigned = down !== undefined && trail.isSigned(down, this.#link.key, span.spanContext().traceId);
-    const entry = consumes || !isSigned;
+    // An application may continue a message's trace in a span of any kind. Nobody waits for a message, so no caller's
+    // failure would stand for this one's.
+    const entry = !takesRequest || !isSigned;
     const outlet = this.#hooks.seesCalls() ? this.#link.outlet() : undefined;
     const visit =
       outlet &&
@@ -102,6 +106,7 @@ class Processor {
    * @param {ReadableSpan} span
    */
   stamp(span) {
+    applyLimit(span);
     // Not through `setAttribute`, whose limits could cut the stamp or drop it.
     if (this.delivers(span)) span.attributes[otlp.ATTRIBUTE] = COPY;
   }
@@ -116,7 +121,7 @@ class Processor {
     let record = { role: "note", source: visit.begin.source, text: otlp.note(visit.begin.traceId), isFailure: false };
     try {
       if (awaits && outcome.isAnswered(span)) this.reply(awaits, "", false);
-      const hasFailed = outcome.hasFailed(span);
+      const hasFailed = failure.hasFailed(span);
       const isUndecided = !hasFailed && span.status.code !== SpanStatusCode.OK;
       const interruption = isUndecided ? (exchange ? outcome.interruption(exchange) : outcome.grpcFailure(span)) : {};
       const isEntry = place.role === "entry";
@@ -141,7 +146,7 @@ class Processor {
    */
   failLate(request, code, type) {
     const place = this.#places.get(request.spanContext());
-    if (!place || outcome.hasFailed(place.span) || outcome.grpcFailure(place.span).error || !outcome.blamesServer(code)) return;
+    if (!place || failure.hasFailed(place.span) || outcome.grpcFailure(place.span).error || !failure.blamesServer(code)) return;
     const { name, endTime, attributes } = place.span;
     const late = { name, startTime: endTime, attributes: { ...attributes, "rpc.grpc.status_code": code } };
     this.#addChild(place, place.role, late, { error: type, message: "the call failed after its span had ended" });
@@ -156,7 +161,7 @@ class Processor {
   rename(request, name, route) {
     const place = this.#places.get(request.spanContext());
     // Redaction finds a value in a name by the span's own attributes. A status would make the request a stream.
-    const own = Object.entries(route ? { "http.route": route } : request.attributes).filter(([key]) => !key.endsWith("status_code"));
+    const own = Object.entries(route ? { "http.route": route } : request.attributes).filter(([key]) => !failure.STATUS_KEYS.includes(key));
     const attributes = { ...Object.fromEntries(own), "backtrail.names_request": true };
     if (place) this.#addChild(place, "span", { name, startTime: request.startTime, attributes });
   }
@@ -166,12 +171,12 @@ class Processor {
    * @param {Place} parent
    * @param {string} role
    * @param {Pick<ReadableSpan, "name" | "startTime" | "attributes">} fields
-   * @param {{error: string, message: string}} [failure]
+   * @param {{error: string, message: string}} [interruption]
    */
-  #addChild(parent, role, fields, failure) {
+  #addChild(parent, role, fields, interruption) {
     const parentSpanContext = parent.span.spanContext();
     const own = { ...parentSpanContext, spanId: trail.SPAN_ID_MARK + randomBytes(6).toString("hex") };
-    const text = otlp.unstamped(instant({ ...fields, spanContext: () => own, parentSpanContext }), failure);
+    const text = otlp.unstamped(instant({ ...fields, spanContext: () => own, parentSpanContext }), interruption);
     this.#enter(parent, fields.name, fields.startTime)?.endSpan(role, this.#sourceOf(parent.span), text, role === "entry");
   }
 

@@ -9,6 +9,7 @@ const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { answerTrail, watchReplies, watchRequests } = require("./http.js");
 const { Link } = require("./link.js");
+const { raiseLimit } = require("./links.js");
 const { Names } = require("./names.js");
 const otlp = require("./otlp.js");
 const { Processor } = require("./processor.js");
@@ -20,7 +21,7 @@ const { watchUndici } = require("./undici.js");
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 /** @typedef {import("@opentelemetry/sdk-trace-base").Sampler} Sampler */
 /** @typedef {import("@opentelemetry/sdk-trace-base").IdGenerator} IdGenerator */
-/** @typedef {{_sampler: Sampler, _idGenerator: IdGenerator}} Tracer */
+/** @typedef {{_sampler: Sampler, _idGenerator: IdGenerator, _spanLimits?: object}} Tracer */
 
 /**
  * The private fields in which an OTLP exporter keeps its endpoint.
@@ -83,7 +84,7 @@ function markIds(generator, provider) {
 }
 
 /**
- * Patches each tracer's sampler and ID generator. In early SDKs of 2.x the tracers do not share them.
+ * Patches each tracer's sampler, ID generator and limits. In early SDKs of 2.x the tracers do not share them.
  * @param {Provider} provider
  */
 function patchTracers(provider) {
@@ -92,6 +93,7 @@ function patchTracers(provider) {
   const patch = (tracer) => {
     if (!patched.has(tracer._sampler)) recordAll(tracer._sampler);
     if (!patched.has(tracer._idGenerator)) markIds(tracer._idGenerator, provider);
+    raiseLimit(tracer);
     patched.add(tracer._sampler).add(tracer._idGenerator);
     return tracer;
   };

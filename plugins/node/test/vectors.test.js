@@ -1,6 +1,8 @@
 "use strict";
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
+const { SpanKind, SpanStatusCode } = require("@opentelemetry/api");
+const { hasFailed } = require("../src/failure.js");
 const trail = require("../src/trail.js");
 const { own, key, echo, ...vectors } = require("../../../docs/trail-vectors.json");
 
@@ -36,5 +38,14 @@ for (const vector of vectors.signed) {
     assert.equal(trail.signature(key, vector.trace_id), vector.signature);
     assert.deepEqual([key, ""].map((key) => trail.isSigned(down, key, vector.trace_id)), [vector.signed, false]);
     assert.equal(trail.echo(down.text), echo);
+  });
+}
+
+for (const { name, kind = "server", status = "unset", parent, attributes = {}, exception, failed } of require("../../../docs/failure-vectors.json").cases) {
+  test(`failed: ${name}`, () => {
+    const parentSpanContext = parent === "none" ? undefined : { isRemote: parent === "remote" };
+    const events = exception ? [{ name: "exception" }] : [];
+    const span = { kind: SpanKind[kind.toUpperCase()], status: { code: SpanStatusCode[status.toUpperCase()] }, parentSpanContext, attributes, events };
+    assert.equal(hasFailed(span), failed);
   });
 }

@@ -123,7 +123,7 @@ const clients = {
 for (const [name, get] of Object.entries(clients)) {
   for (const [path, route] of Object.entries({ "/": "direct", "/proxied": "indirect" })) {
     test(`${name} records a call and its ${route} reply`, async () => {
-      const root = tracer.startSpan("GET\n/", { startTime: [1, 5] }, propagation.extract(ROOT_CONTEXT, HEADERS));
+      const root = tracer.startSpan("GET\n/", { kind: SpanKind.SERVER, startTime: [1, 5] }, propagation.extract(ROOT_CONTEXT, HEADERS));
       const [header, received] = await context.with(under(root), () => {
         tracer.startSpan("SELECT", { kind: SpanKind.CLIENT }).end();
         return get(`http://${address}${path}`);
@@ -323,7 +323,7 @@ test("odd data throws nothing, and costs only itself", () => {
 });
 
 test("a span that cannot be written throws nothing, and leaves its visit short", () => {
-  const root = tracer.startSpan("root", {}, propagation.extract(ROOT_CONTEXT, HEADERS));
+  const root = tracer.startSpan("root", { kind: SpanKind.SERVER }, propagation.extract(ROOT_CONTEXT, HEADERS));
   tracer.startSpan(Object.create(null), {}, under(root)).end();
   root.end();
   assert.deepEqual(outlines(), [["note", "begin inner"], ["note"], ["top", "end 2"]]);
@@ -433,6 +433,22 @@ test("an SDK that has a copy of the API to itself, as an ES module does, is join
     require("node:fs").writeSync(1, String(headers.tracestate));
     process.exit();`;
   assert.match((await runAlone(program)).stdout, /^bt=/);
+});
+
+for (const kind of ["INTERNAL", "CLIENT", "CONSUMER", "SERVER"]) {
+  test(`a first span of kind ${kind} under a signed trail is judged unless it is a server's`, () => {
+    tracer.startSpan("print label", { kind: SpanKind[kind] }, propagation.extract(ROOT_CONTEXT, HEADERS)).end();
+    assert.deepEqual(outlines(), kind === "SERVER" ? INNER_VISIT : [["note", "begin entry"], ["entry", "end 1"]]);
+  });
+}
+
+test("the agent gets every link of a batch, and exporters keep their limit", () => {
+  const ids = Array.from({ length: 500 }, (_, place) => String(place + 1).padStart(16, "0"));
+  const links = ids.map((spanId) => ({ context: { traceId: spanId.repeat(2), spanId, traceFlags: 1 } }));
+  tracer.startSpan("process", { kind: SpanKind.CONSUMER, links: links.slice(0, 300) }).addLinks(links.slice(300)).end();
+  const [line, exported] = [spooled().at(-1), exporter.getFinishedSpans().at(-1)];
+  assert.deepEqual([line.links.map((link) => link.spanId), line.droppedLinksCount], [ids, undefined]);
+  assert.deepEqual([exported.links.map((link) => link.context.spanId), exported.droppedLinksCount], [ids.slice(-128), 372]);
 });
 
 test("a call from a server's or consumer's span does not name that span's own address", () => {

@@ -16,7 +16,7 @@ from opentelemetry import context as contexts
 from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span, get_current_span
 
-from . import clients, outcome
+from . import clients, failure
 from .guard import suppress
 from .patches import STOCK, on_import
 from .processor import LAST_REQUEST, MAY_STREAM, Processor
@@ -222,7 +222,7 @@ class _Watcher:
             span = environ.get(span_key)
             # Falcon encodes a response after its instrumentation has taken the status.
             is_error = str(status).startswith("5")
-            if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not outcome.has_failed(span):
+            if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not failure.has_failed(span):
                 self._processor.fail(span, ResponseError(f"answered {str(status)[:3]}"))
             return start_response(status, response_headers, *args, **kwargs)
 

@@ -12,6 +12,7 @@ from opentelemetry.sdk.trace import Event, ReadableSpan
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import Link, SpanContext, SpanKind, StatusCode
 
+from . import links as all_links
 from .guard import is_from_signal
 
 ATTRIBUTE = "backtrail.visit"
@@ -55,13 +56,14 @@ def unstamped(span: ReadableSpan, context: SpanContext, error: BaseException | N
     if error is not None:
         code, message, own = StatusCode.ERROR, repr(error), {**own, "error.type": type(error).__qualname__}
     attributes, dropped_attributes = _attributes(own)
-    (events, dropped_events), (links, dropped_links) = _each(_event, span.events), _each(_link, span.links)
+    own_links, lost_links = all_links.of(span)
+    (events, dropped_events), (links, dropped_links) = _each(_event, span.events), _each(_link, own_links)
     name, message = _text(span.name), _text(message)
     if len(attributes) + len(events) + len(links) + len(name) + len(message) > _MAX_SPAN_LEN:
         short = {key: value for key, value in own.items() if len(str(value)) <= _MAX_BARE_TEXT_LEN}
         attributes, dropped_attributes = _attributes(short)
         dropped_attributes += len(own) - len(short)
-        events, dropped_events, links, dropped_links = "", len(span.events), "", len(span.links)
+        events, dropped_events, links, dropped_links = "", len(span.events), "", len(own_links)
         name, message = (_text(json.loads(text)[:_MAX_BARE_TEXT_LEN]) for text in (name, message))
     text = (
         f'{{{_ids(context)},"parentSpanId":"{f"{parent.span_id:016x}" if parent else ""}","name":{name},'
@@ -69,13 +71,16 @@ def unstamped(span: ReadableSpan, context: SpanContext, error: BaseException | N
         f'"startTimeUnixNano":{nanoseconds(span.start_time)},"endTimeUnixNano":{nanoseconds(span.end_time)},'
         f'"flags":{_flags(parent)},"status":{{"code":{code.value},"message":{message}}},'
     )
+    # SDK 1.45 has no type.
+    if span_type := getattr(span, "_type", None):
+        text += f'"type":{_text(span_type)},'
     if events:
         text += f'"events":[{events}],'
     if links:
         text += f'"links":[{links}],'
     dropped_attributes += span.dropped_attributes
     dropped_events += span.dropped_events
-    dropped_links += span.dropped_links
+    dropped_links += lost_links
     if dropped_attributes or dropped_events or dropped_links:
         text += (
             f'"droppedAttributesCount":{dropped_attributes},"droppedEventsCount":{dropped_events},'

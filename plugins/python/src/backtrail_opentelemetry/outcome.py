@@ -6,38 +6,24 @@ import socket
 import sys
 
 from opentelemetry.sdk.trace import ReadableSpan
-from opentelemetry.trace import StatusCode
+from opentelemetry.trace import SpanKind, StatusCode
 
 from . import otlp
+from .failure import GRPC_SERVER_FAULTS, HTTP_STATUS_KEYS, grpc_code, grpc_codes
 from .guard import suppress
 
-HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
 #: The attribute of a gRPC abort's exception that names the code which its handler chose, where the span lacks that.
 ABORT_CODE = "_backtrail_abort_code"
 
-_GRPC_STATUS_KEYS = ("rpc.grpc.status_code", "rpc.response.status_code")
-STATUS_KEYS = (*HTTP_STATUS_KEYS, *_GRPC_STATUS_KEYS)
-# The gRPC codes, by number and by name, that a client also makes up when it has had no answer.
-_GRPC_UNANSWERED = (1, "CANCELLED", 4, "DEADLINE_EXCEEDED", 13, "INTERNAL", 14, "UNAVAILABLE")
-_GRPC_OK = (0, "OK")
-_GRPC_SERVER_FAULTS = (2, "UNKNOWN", 12, "UNIMPLEMENTED", 15, "DATA_LOSS", *_GRPC_UNANSWERED[2:])
+# The gRPC codes that a client also makes up when it has had no answer.
+_GRPC_UNANSWERED = (1, 4, 13, 14)
 _DATABASE_KEYS = ("db.system.name", "db.system")
 _CONNECT_ERRORS = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
 _MAX_WRAPPERS = 16
 
 
-def has_failed(span: ReadableSpan) -> bool:
-    """The agent's rule, which docs/triggers.md gives."""
-    if span.status.status_code is not StatusCode.UNSET:
-        return span.status.status_code is StatusCode.ERROR
-    attributes = otlp.attributes_of(span)
-    return any(str(attributes.get(key)).startswith("5") for key in HTTP_STATUS_KEYS) or any(
-        attributes.get(key) in _GRPC_SERVER_FAULTS for key in _GRPC_STATUS_KEYS
-    )
-
-
 def has_grpc_code_ok(span: ReadableSpan) -> bool:
-    return any(otlp.attributes_of(span).get(key) in _GRPC_OK for key in _GRPC_STATUS_KEYS)
+    return 0 in grpc_codes(span)
 
 
 def ending_error(older: BaseException | None) -> BaseException | None:
@@ -66,30 +52,36 @@ def is_abandoned(span: ReadableSpan) -> bool:
     return False
 
 
-def interruption(span: ReadableSpan, error: BaseException | None) -> BaseException | None:
-    """The error that is ending a request's span, where the stock instrumentation sets no status for it."""
-    attributes = otlp.attributes_of(span)
+def interruption(span: ReadableSpan, error: BaseException | None, is_request: bool) -> BaseException | None:
+    """The error that is ending a request's or a message's span, where the stock instrumentation sets no status."""
     # A server closes a response's generator when its client has left.
     if error is None or isinstance(error, GeneratorExit) or span.status.status_code is not StatusCode.UNSET:
         return None
-    code = next((attributes[key] for key in _GRPC_STATUS_KEYS if key in attributes), None)
-    if code is None:
+    if not is_request:
+        # Some consumers' spans never get a status: confluent-kafka's is ended by the next `poll`, or by `close`.
+        is_failure = isinstance(error, Exception) or span.kind is SpanKind.CONSUMER
+        return error if is_failure and takes_message(span) else None
+    if not (codes := grpc_codes(span)):
         # An `Exception` would have set the status, so this one is being handled. A worker's abort is no `Exception`.
         return None if isinstance(error, Exception) else error
     if (chosen := getattr(error, ABORT_CODE, None)) is not None:
-        return error if chosen in _GRPC_SERVER_FAULTS else None
+        return error if grpc_code(chosen) in GRPC_SERVER_FAULTS else None
     # A failed call of the handler's own raises a subclass of `RpcError`.
     has_client_left = type(error).__name__ == "RpcError"
-    return error if code in _GRPC_OK and not has_client_left else None
+    return error if codes[0] == 0 and not has_client_left else None
+
+
+def takes_message(span: ReadableSpan) -> bool:
+    """For a span that takes no request. An application may continue a message's trace in a span of any kind."""
+    return span.kind is SpanKind.CONSUMER or (span.parent is not None and span.parent.is_remote)
 
 
 def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
     """Whether a client span's call can have no receiver that is still running."""
     attributes = otlp.attributes_of(span)
-    codes = [attributes[key] for key in _GRPC_STATUS_KEYS if key in attributes]
-    if codes:
+    if codes := grpc_codes(span):
         # The instrumentation begins a span with the code OK, and not every failure changes that.
-        return span.status.is_ok if codes[0] in _GRPC_OK else codes[0] not in _GRPC_UNANSWERED
+        return span.status.is_ok if codes[0] == 0 else codes[0] not in _GRPC_UNANSWERED
     if not attributes.keys().isdisjoint(HTTP_STATUS_KEYS):
         return True
     if span.status.status_code is StatusCode.ERROR:

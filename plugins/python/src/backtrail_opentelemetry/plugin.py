@@ -12,7 +12,7 @@ from opentelemetry.trace import SpanContext, SpanKind, TraceState, get_current_s
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import guard, link, otlp, pools, servers, tasks, trail
+from . import guard, link, links, otlp, pools, servers, tasks, trail
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -161,6 +161,7 @@ def install(provider: TracerProvider) -> Processor:
     _mark_trace_ids(provider)
     _patch_w3c_propagator(processor)
     servers.install(processor)
+    links.install()
     pools.install()
     tasks.install(processor, provider.get_tracer("backtrail"))
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.

@@ -20,7 +20,7 @@ from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
 from opentelemetry.trace import Span as AnySpan
 from opentelemetry.trace import SpanContext, SpanKind, Status, get_current_span
 
-from . import clients, otlp, outcome, trail
+from . import clients, failure, otlp, outcome, trail
 from .guard import guarded, suppress
 from .link import Link
 from .streams import Streams
@@ -157,6 +157,8 @@ class Processor(SpanProcessor):
             LAST_REQUEST.set(span)
         consumes = span.kind is SpanKind.CONSUMER
         if above is None:
+            # Nobody waits for a message, so no caller's failure would stand for this one's.
+            consumes = request is None and outcome.takes_message(span)
             down = _trail_of(parent, parent_context)
             # An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
             is_signed = trail.is_signed(down, self.process().link.key, own.trace_id)
@@ -207,10 +209,10 @@ class Processor(SpanProcessor):
             and (clients.has_left() or outcome.is_abandoned(span))
         ):
             error = None
-            if place.role == "entry" and not (self.streams.status_of(span) or outcome.has_failed(span)):
+            if place.role == "entry" and not (self.streams.status_of(span) or failure.has_failed(span)):
                 place.role = "cancelled"
-        if (is_request or span.kind is SpanKind.CONSUMER) and place.role != "cancelled" and place.interruption is None:
-            place.interruption = outcome.interruption(span, error)
+        if place.role != "cancelled" and place.interruption is None:
+            place.interruption = outcome.interruption(span, error, is_request)
         if place.call and outcome.is_answered(span, error):
             number, dialled = place.call
             text = str(header[0]) if isinstance(header, tuple) and header else ""
@@ -226,7 +228,7 @@ class Processor(SpanProcessor):
                 span = copy.copy(span)
                 span._status = Status()
             place.has_failed = error is not None and span.status.is_unset
-            if place.may_stream and not (place.has_failed or outcome.has_failed(span)):
+            if place.may_stream and not (place.has_failed or failure.has_failed(span)):
                 self.streams.held[id(own)] = span
                 self._unread[id(own)] = time.monotonic()
             else:
@@ -282,7 +284,7 @@ class Processor(SpanProcessor):
         if self.release(request, error):
             return
         place = place_of(request.get_span_context())
-        if not (isinstance(request, Span) and place and place.visit) or place.has_failed or outcome.has_failed(request):
+        if not (isinstance(request, Span) and place and place.visit) or place.has_failed or failure.has_failed(request):
             return
         place.has_failed = True
         start_ns = request.end_time or request.start_time
@@ -310,7 +312,7 @@ class Processor(SpanProcessor):
         """Gives the whole request's time and outcome, by one more span of the same name. No exporter gets that span."""
         place = place_of(request.get_span_context())
         if isinstance(request, Span) and place and visit.process is self.process():
-            role = "span" if place.has_failed or outcome.has_failed(request) else place.role
+            role = "span" if place.has_failed or failure.has_failed(request) else place.role
             place.has_failed |= error is not None
             self._record_child(visit, request, role, request.name, (request.start_time, time.time_ns()), {}, error)
 
@@ -336,7 +338,7 @@ class Processor(SpanProcessor):
         parent, pairs = request.get_span_context(), otlp.attributes_of(request).copy().items()
         own = SpanContext(parent.trace_id, next(visit.process.visit_ids), is_remote=False)
         # Redaction finds a value in a name by the span's own attributes.
-        left_out = (otlp.ATTRIBUTE, *outcome.STATUS_KEYS)
+        left_out = (otlp.ATTRIBUTE, *failure.STATUS_KEYS)
         attributes = {key: value for key, value in pairs if key not in left_out}
         span = ReadableSpan(
             name,
@@ -361,7 +363,7 @@ class Processor(SpanProcessor):
     ) -> None:
         try:
             source, text = self._source_of(span), otlp.unstamped(span, context, error)
-            has_failed = role == "entry" and (error is not None or outcome.has_failed(span))
+            has_failed = role == "entry" and (error is not None or failure.has_failed(span))
         except Exception:
             # The visit counts the span and lacks it, which is a gap. It must still end.
             visit.end_span("note", visit.begin.source, otlp.note(context.trace_id), has_failed=False)

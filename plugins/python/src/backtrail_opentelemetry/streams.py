@@ -10,7 +10,7 @@ from opentelemetry.sdk.trace import ReadableSpan, Span
 from opentelemetry.trace import Tracer, set_span_in_context
 
 from . import otlp
-from .outcome import HTTP_STATUS_KEYS
+from .failure import HTTP_STATUS_KEYS
 
 # Younger requests are left alone, so that an ordinary response gets no extra span.
 _STREAM_AGE_NS = 1_000_000_000

@@ -1,0 +1,44 @@
+"""Keeps the links that the SDK's limit drops, for the agent alone. A batch's links show that its messages arrived."""
+
+import functools
+from collections.abc import Sequence
+from typing import cast
+
+from opentelemetry.sdk.trace import ReadableSpan, Span
+from opentelemetry.sdk.util import BoundedList
+from opentelemetry.trace import Link
+
+#: With their trails, this many fit in a span that the agent takes.
+_MOST_KEPT = 32_768
+# An attribute of the SDK's list of links, which a span shares with the copy that its processors get.
+_KEPT = "_backtrail_kept"
+
+
+def install() -> None:
+    stock_new, stock_add = Span._new_links, Span._add_link
+
+    @functools.wraps(stock_new)
+    def new_links(span: Span, links: Sequence[Link]) -> "BoundedList[Link]":
+        bounded: BoundedList[Link] = stock_new(span, links)
+        if bounded.dropped and isinstance(links, Sequence):
+            # The SDK keeps the last ones.
+            kept = set(map(id, bounded))
+            dropped = [link for link in links if link and link.context.is_valid and id(link) not in kept]
+            vars(bounded)[_KEPT] = dropped[: min(bounded.dropped, _MOST_KEPT)]
+        return bounded
+
+    @functools.wraps(stock_add)
+    def add_link(span: Span, link: Link) -> None:
+        bounded = cast("BoundedList[Link]", span._links)
+        oldest, dropped = next(iter(bounded._dq), link), bounded.dropped
+        stock_add(span, link)
+        if bounded.dropped > dropped and len(kept := vars(bounded).setdefault(_KEPT, [])) < _MOST_KEPT:
+            kept.append(oldest)
+
+    Span._new_links, Span._add_link = new_links, add_link  # type: ignore[method-assign, assignment]
+
+
+def of(span: ReadableSpan) -> tuple[list[Link], int]:
+    """The span's links, and how many more it had."""
+    kept = getattr(span._links, _KEPT, ())
+    return [*kept, *span.links], span.dropped_links - len(kept)
