@@ -180,6 +180,9 @@ impl Agent {
                     };
                     if header.flags & flag::LINKS != 0 {
                         related::append_receipts(header, span, self.now, &mut receipts);
+                        if backtrail_rules::has_dropped_received_links(span) {
+                            self.dropped_links_ms = Some(now_ms);
+                        }
                     }
                     if self.judge.wants(header.flags) {
                         let held = self.sources.get(source).expect("the source was just translated");

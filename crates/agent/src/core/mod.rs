@@ -150,6 +150,8 @@ pub struct Agent {
     carried_read_ms: u64,
     /// The host is leaving and has little time left, so no trace should keep a pin here only to wait.
     pub is_in_a_hurry: bool,
+    /// When a consumer's span last came without some of its links.
+    dropped_links_ms: Option<u64>,
 }
 
 impl Agent {
@@ -192,6 +194,7 @@ impl Agent {
             sweep_ms: now.ms,
             examined_ms: 0,
             is_in_a_hurry: false,
+            dropped_links_ms: None,
             carried_read_ms: 0,
             pool,
             settings,

@@ -3,21 +3,23 @@
 //! Each gets an ordinary trigger from this host, which says what it relates to. A trace that has only such triggers
 //! brings no others, so collection stops after one hop.
 
+use std::collections::BTreeSet;
+
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, Header, Record, flag};
-use backtrail_model::{Cause, Class, MAX_RELATED, TraceId};
+use backtrail_model::{Cause, Class, MAX_RELATED, RefusalReason, TraceId};
 use backtrail_span::Learner;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::templates::span_of;
 use super::{Agent, Now};
 
-/// The first [`MAX_RELATED`] other traces that a pin's spans link to.
+/// The other traces that a pin's spans link to. They take about as much memory as those links do in the pin.
 #[derive(Debug, Default)]
 pub struct Linked {
-    traces: Vec<TraceId>,
-    /// How many of them have had their trigger.
-    fired: u8,
+    seen: BTreeSet<TraceId>,
+    /// The last ones to be seen, which have not had their trigger.
+    fresh: Vec<TraceId>,
 }
 
 impl Linked {
@@ -27,11 +29,8 @@ impl Linked {
         if record.header.flags & flag::LINKS != 0
             && let Some(span) = span_of(templates, record.body)
         {
-            for link in backtrail_rules::links(&span).filter(|link| link.trace != record.header.trace) {
-                if self.traces.len() < MAX_RELATED && !self.traces.contains(&link.trace) {
-                    self.traces.push(link.trace);
-                }
-            }
+            let traces = backtrail_rules::links(&span).map(|link| link.trace);
+            self.fresh.extend(traces.filter(|&trace| trace != record.header.trace && self.seen.insert(trace)));
         }
     }
 }
@@ -60,14 +59,20 @@ pub fn append_receipts(header: Header, span: &[u8], now: Now, out: &mut Vec<u8>)
 
 impl Agent {
     /// Fires for the traces that a pin's sent spans link to. Those spans have had their turn at the coordinator, so a
-    /// trace that is refused or still waits adds no load.
+    /// trace that is refused or still waits adds no load. Past the first [`MAX_RELATED`], each is counted as refused.
     pub(super) fn follow_links(&mut self, hash: u64) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
-        let Linked { traces, fired } = &mut pin.linked;
-        if usize::from(*fired) < traces.len() && pin.asked.is_some_and(|trigger| !trigger.is_related()) {
-            let (trace, fresh) = (pin.trace, traces[usize::from(*fired)..].to_vec());
-            *fired = traces.len() as u8;
-            self.fire_related(trace, &fresh);
+        let Linked { seen, fresh } = &mut pin.linked;
+        if fresh.is_empty() || pin.asked.is_none_or(|trigger| trigger.is_related()) {
+            return;
+        }
+        let room = MAX_RELATED.saturating_sub(seen.len() - fresh.len());
+        let (flagged, fresh) = (pin.trace, std::mem::take(fresh));
+        let (followed, refused) = fresh.split_at(room.min(fresh.len()));
+        self.fire_related(flagged, followed);
+        for &trace in refused {
+            self.totals.ledger[Class::Slow as usize].fired += 1;
+            self.refuse(trace, Class::Slow, RefusalReason::TooLarge, 1);
         }
     }
 

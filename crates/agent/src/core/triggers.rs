@@ -94,7 +94,7 @@ impl Agent {
         true
     }
 
-    fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, count: u32) {
+    pub(super) fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, count: u32) {
         self.totals.ledger[class as usize].refused[reason as usize] += u64::from(count);
         self.changes.any = true;
         self.list_refusal(RefusedTriggers { trace, class, reason, count });

@@ -16,7 +16,7 @@ export const REFUSALS = new Map([
     "unreachable",
     "no host that answered holds any of it, and another stayed silent: trigger it again when that is back",
   ],
-  ["too_large", "it is past the size limit"],
+  ["too_large", "it is past a limit on size, or on the number of related traces"],
 ]);
 
 /**

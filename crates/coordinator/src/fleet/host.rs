@@ -135,6 +135,8 @@ pub(crate) struct Host {
     pub(super) dropped_at: Option<Time>,
     /// By its last answer.
     pub is_short_of_pins: bool,
+    /// No earlier than a consumer there last dropped links to messages that it took.
+    pub dropped_links_at: Option<Time>,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
     pub(super) watching: Watching,
@@ -268,6 +270,7 @@ impl Host {
 
     pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Time) {
         self.is_short_of_pins = answer.is_short_of_pins;
+        self.dropped_links_at = answer.dropped_links_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
         self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
     }
 

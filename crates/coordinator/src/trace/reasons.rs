@@ -59,6 +59,7 @@ pub(super) struct Reasons<'a> {
     /// Each of these takes one pass over the trace. A finding looks in them, and never scans the trace itself.
     owed: OnceCell<Owed>,
     dialled_in_vain: OnceCell<HashSet<HostId>>,
+    has_dropped_links: OnceCell<bool>,
 }
 
 /// The open obligations that bear on the reasons for others.
@@ -79,7 +80,15 @@ impl<'a> Reasons<'a> {
         roll: Option<&'a RollCall>,
         common: &'a Common,
     ) -> Self {
-        Self { collection, verdict, roll, common, owed: OnceCell::new(), dialled_in_vain: OnceCell::new() }
+        Self {
+            collection,
+            verdict,
+            roll,
+            common,
+            owed: OnceCell::new(),
+            dialled_in_vain: OnceCell::new(),
+            has_dropped_links: OnceCell::new(),
+        }
     }
 
     fn owed(&self) -> &Owed {
@@ -154,6 +163,10 @@ impl<'a> Reasons<'a> {
                 if is_ambiguous && found.gap.reason == GapReason::Unanswered {
                     let detail =
                         "a span made several calls, and nothing shows which of them a visit with no trail received";
+                    found = doubt(None, Doubt::NoCounts, detail, found.expiry);
+                }
+                if sent.is_message && found.gap.reason == GapReason::Unanswered && self.has_dropped_links() {
+                    let detail = "a message may have gone to a batch whose SDK dropped the link to it";
                     found = doubt(None, Doubt::NoCounts, detail, found.expiry);
                 }
                 found.gap.parent_span = sent.span;
@@ -257,6 +270,12 @@ impl<'a> Reasons<'a> {
         self.verdict.open.iter().all(is_unrelated)
             && self.collection.triggers.notes.iter().any(|note| HostId::of(&note.host) == id)
             && (has_said_no || self.loss(id, self.since(), None, "").is_none())
+    }
+
+    /// Whether any consumer has dropped links since the request began.
+    fn has_dropped_links(&self) -> bool {
+        let has_dropped = |(_, host): (_, &Host)| host.dropped_links_at >= Some(self.collection.born_at);
+        *self.has_dropped_links.get_or_init(|| self.common.fleet.iter().any(has_dropped))
     }
 
     fn answer(&self, host: HostId) -> Option<&Answer> {

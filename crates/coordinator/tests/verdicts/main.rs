@@ -217,6 +217,19 @@ fn a_message_that_nobody_has_is_unanswered() {
 }
 
 #[test]
+fn a_message_is_only_in_doubt_if_a_consumer_has_dropped_links_since_it_was_sent() {
+    for (ago_ms, verdict) in [(0, "1 spans, ? unverified"), (5_000, "1 spans, ? unanswered")] {
+        let mut rig = Rig::new(4);
+        rig.run(5_000);
+        let entry = rig.begin(0, 0, "");
+        rig.send_call(entry, 1, Via::Queue);
+        rig.end(&[entry], 0);
+        rig.hosts[2].dropped_links_ms = Some(rig.now_ms - ago_ms);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
+
+#[test]
 fn a_stripped_or_forged_trail_costs_only_a_roll_call() {
     for trail in ["", "1ffffffffffffffff1.ZZZZZZZZZZZZ", "junk"] {
         let mut rig = Rig::new(4);

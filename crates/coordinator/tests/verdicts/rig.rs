@@ -59,6 +59,7 @@ pub struct Host {
     /// It has room for new watches, but vouches for none.
     pub has_forgotten_endings: bool,
     pub is_short_of_pins: bool,
+    pub dropped_links_ms: Option<u64>,
     pub is_rejected: bool,
     pub has_evicted: bool,
     /// It was told that a revision has all its records.
@@ -518,6 +519,7 @@ impl Rig {
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
                 let (is_short_of_pins, has_kept_watches) =
                     (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
+                let dropped_links_at_ms = host.dropped_links_ms;
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
@@ -528,6 +530,7 @@ impl Rig {
                         watch_ms: if is_full { 0 } else { 60_000 },
                         has_kept_watches,
                         is_short_of_pins,
+                        dropped_links_at_ms,
                         cursors,
                         evicted,
                         stored,

@@ -17,15 +17,19 @@ fn linking(trace: u64, linked: impl IntoIterator<Item = u64>) -> Vec<u8> {
 }
 
 #[test]
-fn each_linked_trace_fires_once_up_to_the_bound() {
+fn each_linked_trace_fires_once_and_is_refused_past_the_bound() {
     let mut rig = Rig::new(4 << 20);
     rig.record(&[linking(1, [1, 2, 2, 3])]);
     assert_eq!(rig.counts(Class::Slow).fired, 0);
     rig.pull(0, 1);
     rig.pull(1, 1);
     assert_eq!(rig.counts(Class::Slow).fired, 2);
-    rig.record(&[linking(1, 2..1000)]);
-    assert_eq!(rig.counts(Class::Slow).fired, MAX_RELATED as u64);
+    for _ in 0..2 {
+        rig.record(&[linking(1, 2..1000)]);
+        let counts = rig.counts(Class::Slow);
+        let refused = counts.refused[RefusalReason::TooLarge as usize];
+        assert_eq!((counts.fired, counts.pending(), refused), (998, MAX_RELATED as u64, 998 - MAX_RELATED as u64));
+    }
 }
 
 #[test]
@@ -55,5 +59,18 @@ fn a_host_with_little_room_gives_no_pin_to_a_related_trace() {
         let (number, ToAgent::Ask { trace, ticket, trigger, allowance }) = asks.next().unwrap() else { unreachable!() };
         rig.receive(0, ToAgent::Ask { trace, ticket, trigger: Trigger { kind, ..trigger }, allowance });
         assert_eq!(rig.is_pinned(number), is_pinned);
+    }
+}
+
+#[test]
+fn a_roll_call_is_told_when_a_consumer_last_dropped_links() {
+    const PRODUCER: u64 = 4;
+    const CONSUMER: u64 = 5;
+    for (kind, dropped, is_told) in [(CONSUMER, 372, true), (CONSUMER, 0, false), (PRODUCER, 372, false)] {
+        let (mut rig, mut span) = (Rig::new(4 << 20), Vec::new());
+        write_field(&mut span, 6, Value::Varint(kind));
+        write_field(&mut span, 14, Value::Varint(dropped));
+        rig.record(&[record(1, 1, flag::LINKS, Body::Span(&span))]);
+        assert_eq!(rig.call_roll(0, &[]).dropped_links_at_ms.is_some(), is_told);
     }
 }
