@@ -32,8 +32,8 @@ function watchBody({ response, socket }) {
   Object.defineProperty(response, "_send", { value: send, configurable: true, writable: true });
   response.once("prefinish", () => {
     body.isLate = socket.destroyed;
-    // TLS counts bytes as unwritten for a while after the kernel has taken them.
-    body.isPending = socket.writableLength > 0 && !Reflect.get(socket, "encrypted");
+    body.isPending = socket.writableLength > 0;
+    if (body.isPending && Reflect.get(socket, "encrypted")) watchTls({ response, socket }, body);
     // A handler may end its response because its client has left.
     if (!socket.writable || response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return;
     const head = String(Reflect.get(response, "_header"));
@@ -44,6 +44,23 @@ function watchBody({ response, socket }) {
   // A response also finishes when its socket is destroyed and drops those bytes.
   response.prependOnceListener("finish", () => void (body.isPending &&= socket.destroyed));
   return body;
+}
+
+/**
+ * TLS counts bytes as unwritten for a while after the kernel has taken them. So the queues above and beneath it are read
+ * as the socket is destroyed.
+ * @param {Pick<import("./http.js").Exchange, "response" | "socket">} exchange
+ * @param {Body} body
+ */
+function watchTls({ response, socket }, body) {
+  const stockDestroy = socket._destroy;
+  body.isPending = false;
+  socket._destroy = (...args) => {
+    body.isPending = Reflect.get(socket, "_handle")?._parent?.writeQueueSize > 0 || Reflect.get(socket, "writableBuffer")?.length > 0;
+    stockDestroy.apply(socket, args);
+  };
+  // This comes before a later response on the same socket is ended.
+  response.prependOnceListener("finish", () => void (socket._destroy = stockDestroy));
 }
 
 exports.watchBody = watchBody;

@@ -20,6 +20,8 @@ const CLOSED_STREAM = /^ERR_STREAM_(PREMATURE_CLOSE|DESTROYED|UNABLE_TO_PIPE)$/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
+/** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted before their first message, and whether a reset followed. */
+const abortedUnanswered = new WeakMap();
 
 /** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number}}} Transport The call beneath a handler's, or an interceptor's. */
 /** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport}} Call */
@@ -114,10 +116,13 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
   // A `for await` aborts a two-way call at the end of its requests. That fails only a client which still waits.
   /** @type {(error: unknown) => void} */
   const holdAbort = (error) => {
-    if (answer || !response?.headersSent || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
-    leave(Date.now());
+    if (answer || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
     // A timer can run before the reset that has arrived is read.
-    setTimeout(setImmediate, RESET_WAIT_MS, () => baseOf(call)?.stream?.rstCode || fail(error)).unref();
+    /** @type {Promise<boolean>} */
+    const isReset = new Promise((resolve) => setTimeout(setImmediate, RESET_WAIT_MS, () => resolve(Boolean(baseOf(call)?.stream?.rstCode))));
+    if (response?.headersSent) void isReset.then((isReset) => isReset || fail(error));
+    else abortedUnanswered.set(span, isReset);
+    leave(Date.now());
   };
   call.prependListener(errorMonitor, holdAbort);
   if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
@@ -162,4 +167,4 @@ function watchGrpcHandlers(hooks) {
   });
 }
 
-module.exports = { isStockServerSpan, leftUnanswered, watchGrpcHandlers };
+module.exports = { abortedUnanswered, isStockServerSpan, leftUnanswered, watchGrpcHandlers };

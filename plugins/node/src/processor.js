@@ -4,6 +4,7 @@
 const { randomBytes } = require("node:crypto");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const failure = require("./failure.js");
+const { abortedUnanswered } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { applyLimit } = require("./links.js");
 const otlp = require("./otlp.js");
@@ -115,7 +116,22 @@ class Processor {
   onEnd(span) {
     const place = this.#places.get(span.spanContext());
     if (!place?.visit) return;
-    const { visit, exchange, awaits } = place;
+    const [visit, isReset] = [place.visit, abortedUnanswered.get(span)];
+    if (!isReset) return this.#record(span, place, visit);
+    // The record waits, since it must fire either `cancelled` or `failed`, and not both.
+    const aborted = { error: "AbortError", message: "the call was aborted while its client waited" };
+    const record = (/** @type {boolean} */ isReset) => this.#record(span, place, visit, isReset ? undefined : aborted);
+    void isReset.then(guarded(record, () => this.#link.countLoss()));
+  }
+
+  /**
+   * @param {ReadableSpan} span
+   * @param {Place} place
+   * @param {Visit} visit
+   * @param {{error: string, message: string}} [known] How it has failed, if its span does not say.
+   */
+  #record(span, place, visit, known) {
+    const { exchange, awaits } = place;
     place.exchange = undefined;
     this.#unended.discard(span);
     let record = { role: "note", source: visit.begin.source, text: otlp.note(visit.begin.traceId), isFailure: false };
@@ -123,7 +139,8 @@ class Processor {
       if (awaits && outcome.isAnswered(span)) this.reply(awaits, "", false);
       const hasFailed = failure.hasFailed(span);
       const isUndecided = !hasFailed && span.status.code !== SpanStatusCode.OK;
-      const interruption = isUndecided ? (exchange ? outcome.interruption(exchange) : outcome.grpcFailure(span)) : {};
+      /** @type {ReturnType<typeof outcome.grpcFailure>} */
+      const interruption = known ?? (isUndecided ? (exchange ? outcome.interruption(exchange) : outcome.grpcFailure(span)) : {});
       const isEntry = place.role === "entry";
       record = {
         role: isEntry && interruption.isCancelled ? "cancelled" : place.role,

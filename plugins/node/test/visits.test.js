@@ -407,8 +407,8 @@ test("an HTTPS response that is sent before the server destroys its socket has n
   assert.deepEqual(await cutOffTls("whole"), [0, "whole"]);
 });
 
-knownIssue("an_https_response_that_the_server_cuts_off_after_its_end_has_failed", "TLS hides what was sent", async (_, issue) => {
-  if ((await cutOffTls(Buffer.alloc(64 << 20)))[0] !== 2) throw issue;
+test("an HTTPS response that the server cuts off after its end has failed", async () => {
+  assert.equal((await cutOffTls(Buffer.alloc(64 << 20)))[0], 2);
 });
 
 test("a call that is answered by an upgrade has its reply", async () => {
@@ -603,13 +603,17 @@ test("a gRPC loop that aborts its call has failed, though its client gives up so
   assert.ok((await stoppedEcho(giveUp, (closed) => closed.then(() => sleep(300)))).includes(2));
 });
 
-knownIssue("a_grpc_loop_whose_client_cancels_before_its_first_answer_has_not_failed", "its abort comes first", async (_, issue) => {
+test("a gRPC loop whose client cancels before its first answer has not failed", async () => {
   const cancel = (request) => setTimeout(() => request.close(require("node:http2").constants.NGHTTP2_CANCEL), 50);
   const isBegun = async (request) => {
     while (!stamps().length) await require("node:timers/promises").setTimeout(1);
     cancel(request);
   };
-  if ((await stoppedEcho(isBegun, (closed) => closed, true)).includes(2)) throw issue;
+  const hasEnded = async () => {
+    while (!stamps().at(-1)?.includes("\nend ")) await require("node:timers/promises").setTimeout(1);
+  };
+  assert.ok(!(await stoppedEcho(isBegun, hasEnded, true)).includes(2));
+  assert.deepEqual(outlines().at(-1), ["cancelled", "end 1"]);
 });
 
 test("a gRPC stream is marked once it has sent a message", async () => {

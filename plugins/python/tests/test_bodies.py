@@ -548,6 +548,8 @@ def lose_tls_as_uvloop_does(sdk, closes, lingers):
 
     async def handle(request):
         with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            if closes:
+                request.transport.close()
             transport.is_closing.return_value = True
             if lingers or not closes:
                 loop.call_soon(connection.connection_lost, None, context=contextvars.Context())
@@ -570,17 +572,10 @@ def lose_tls_as_uvloop_does(sdk, closes, lingers):
     assert judged(sdk)
 
 
-@pytest.mark.parametrize(("closes", "lingers"), [(True, False), (False, False), (False, True)])
+@pytest.mark.parametrize(("closes", "lingers"), [(True, False), (True, True), (False, False), (False, True)])
 def test_an_aiohttp_request_under_tls_has_failed_only_if_its_handler_hung_up(sdk, closes, lingers):
     lose_tls_as_uvloop_does(sdk, closes, lingers)
     assert failures(sdk) == closes
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it looks like a client that has left")
-def test_known_issue_a_handler_that_closes_a_tls_connection_under_uvloop_and_goes_on_has_failed(sdk):
-    lose_tls_as_uvloop_does(sdk, closes=True, lingers=True)
-    if not failures(sdk):
-        raise KnownIssue
 
 
 @pytest.mark.parametrize("close", ["close", "stream.close"])

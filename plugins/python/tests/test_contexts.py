@@ -2,7 +2,6 @@
 
 import contextvars
 import multiprocessing.pool
-import queue
 import random
 import threading
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -10,7 +9,7 @@ from concurrent.futures import Future, ProcessPoolExecutor
 import gevent
 import gevent.queue
 import pytest
-from conftest import INBOUND, KnownIssue, outlines, stamps
+from conftest import INBOUND, outlines, stamps
 from opentelemetry import context as contexts
 from opentelemetry import propagate
 from opentelemetry.propagators.textmap import default_getter
@@ -126,15 +125,6 @@ def test_a_futures_callback_is_in_a_trace_only_if_the_request_that_added_it_call
     assert seen == [own, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from one that begins another's job")
-def test_known_issue_a_pools_callback_is_in_its_requests_trace(sdk):
-    seen = []
-    with multiprocessing.pool.ThreadPool(1) as pool, sdk.tracer.start_as_current_span("request"):
-        pool.apply_async(abs, (1,), callback=lambda _: seen.append(current_span())).wait()
-        if seen != [current_span()]:
-            raise KnownIssue
-
-
 def send_span(results):
     results.put(current_span())
 
@@ -156,15 +146,7 @@ def test_a_spawned_process_does_not_keep_the_span_of_a_request_that_it_may_outli
         assert span_of_a_spawned_process() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from a worker")
-def test_known_issue_a_spawned_process_is_in_its_requests_trace(sdk):
-    with sdk.tracer.start_as_current_span("request"):
-        if span_of_a_spawned_process() != current_span():
-            raise KnownIssue
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a fork copies the context, and a queue carries none")
-def test_known_issue_a_worker_that_a_request_forks_keeps_later_jobs_out_of_its_trace(sdk):
+def test_a_worker_that_a_request_forks_keeps_later_jobs_out_of_its_trace(sdk):
     forking = multiprocessing.get_context("fork")
     jobs, results = forking.SimpleQueue(), forking.SimpleQueue()
     worker = forking.Process(target=lambda: results.put(jobs.get()()))
@@ -174,8 +156,7 @@ def test_known_issue_a_worker_that_a_request_forks_keeps_later_jobs_out_of_its_t
     with sdk.tracer.start_as_current_span("later request"):
         jobs.put(current_trace)
     worker.join()
-    if results.get() == first:
-        raise KnownIssue
+    assert results.get() != first
 
 
 def test_ids_do_not_follow_the_applications_random_seed(sdk):
@@ -221,16 +202,6 @@ def test_a_pool_passes_on_arguments_and_exceptions():
         assert isinstance(pool.submit(int, "x").exception(), ValueError)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="nothing ties such work to its request")
-def test_known_issue_work_that_a_queue_hands_to_an_older_thread_is_in_its_requests_trace(sdk):
-    jobs, results = queue.Queue(), queue.Queue()
-    threading.Thread(target=lambda: results.put(jobs.get()())).start()
-    with sdk.tracer.start_as_current_span("request"):
-        jobs.put(current_trace)
-        if results.get() != current_trace():
-            raise KnownIssue
-
-
 def test_a_greenlet_gets_its_requests_span_and_none_of_the_applications_variables(sdk):
     own = contextvars.ContextVar("own", default=None)
     own.set("the request's")
@@ -254,14 +225,6 @@ def test_a_worker_greenlet_does_not_keep_the_request_that_started_it(sdk):
     jobs.put("later job")
     assert traces.get() != first
     worker.kill()
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it cannot be told from a worker")
-def test_known_issue_a_greenlet_that_begins_after_its_request_is_in_its_trace(sdk):
-    with sdk.tracer.start_as_current_span("request"):
-        own, greenlet = current_trace(), gevent.spawn(current_trace)
-    if greenlet.get() != own:
-        raise KnownIssue
 
 
 def test_a_call_carries_no_second_traceparent(sdk):

@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from types import ModuleType
 from typing import Any
 
+import wrapt
+
 from .patches import on_import
 
 
@@ -19,6 +21,10 @@ class HangUpError(Exception):
 class Client:
     has_left: bool = False
     has_tls: bool = False
+    #: aiohttp's protocol object.
+    connection: object = None
+    #: The handler has closed its transport while that was open.
+    is_closed_here: bool = False
     #: The server has closed the connection first.
     is_dismissed: bool = False
     on_dismissed: Callable[[], object] | None = None
@@ -35,6 +41,7 @@ _CURRENT: ContextVar[Client | None] = ContextVar("backtrail-client", default=Non
 
 def install() -> None:
     on_import("aiohttp.web_protocol", _watch_aiohttp)
+    on_import("aiohttp.web_request", _watch_tls_transports)
 
 
 def has_left() -> bool:
@@ -81,6 +88,7 @@ def _watch_aiohttp(module: ModuleType) -> None:
     async def handle(connection: Any, *args: Any, **kwargs: Any) -> Any:
         client = clients[connection] = Client(has_left=not (is_open(connection) or connection._force_close))
         client.has_tls = is_open(connection) and connection.transport.get_extra_info("sslcontext") is not None
+        client.connection = connection
         _CURRENT.set(client)
         try:
             return await stock_handle(connection, *args, **kwargs)
@@ -105,7 +113,7 @@ def _watch_aiohttp(module: ModuleType) -> None:
     def connection_lost(connection: Any, exc: BaseException | None) -> Any:
         if (client := clients.pop(connection, None)) and not (client.has_left or client.is_dismissed):
             # Some loops report no end of file under TLS. A transport calls back in the context that closed it.
-            is_sure = not client.has_tls or _CURRENT.get() is client
+            is_sure = not client.has_tls or client.is_closed_here or _CURRENT.get() is client
             if connection._force_close or (exc is None and is_sure):
                 client.dismiss()
             else:
@@ -113,3 +121,32 @@ def _watch_aiohttp(module: ModuleType) -> None:
         return stock_lose(connection, exc)
 
     kind._handle_request, kind.eof_received, kind.connection_lost = handle, eof_received, connection_lost
+
+
+class _WatchedTransport(wrapt.ObjectProxy):  # type: ignore[type-arg]
+    def __init__(self, transport: object, client: Client) -> None:
+        super().__init__(transport)
+        self._self_client = client
+
+    def close(self) -> None:
+        self._self_client.is_closed_here |= not self.is_closing()
+        self.__wrapped__.close()
+
+    def abort(self) -> None:
+        self._self_client.is_closed_here |= not self.is_closing()
+        self.__wrapped__.abort()
+
+
+def _watch_tls_transports(module: ModuleType) -> None:
+    """Under TLS, uvloop reports a loss in the same way whichever side closed. Its transports cannot be patched."""
+    stock = module.BaseRequest.transport
+
+    def transport(request: Any) -> object:
+        found, client = stock.__get__(request), _CURRENT.get()
+        if found is None or isinstance(found, asyncio.BaseTransport) or not (client and client.has_tls):
+            return found
+        # A handler may close another request's connection. A tunnel may go to `start_tls`, which takes no proxy.
+        is_watched = client.connection is request.protocol and request.method != "CONNECT"
+        return _WatchedTransport(found, client) if is_watched else found
+
+    module.BaseRequest.transport = property(transport)

@@ -10,8 +10,8 @@ from opentelemetry.trace import Link
 
 #: With their trails, this many fit in a span that the agent takes.
 _MOST_KEPT = 32_768
-# An attribute of the SDK's list of links, which a span shares with the copy that its processors get.
-_KEPT = "_backtrail_kept"
+# Attributes of the SDK's list of links, which a span shares with the copy that its processors get.
+_KEPT, _OWN = "_backtrail_kept", "_backtrail_own"
 
 
 def install() -> None:
@@ -38,7 +38,12 @@ def install() -> None:
     Span._new_links, Span._add_link = new_links, add_link  # type: ignore[method-assign, assignment]
 
 
+def add(span: Span, link: Link) -> None:
+    """Adds a link that no exporter gets."""
+    vars(span._links).setdefault(_OWN, []).append(link)
+
+
 def of(span: ReadableSpan) -> tuple[list[Link], int]:
     """The span's links, and how many more it had."""
     kept = getattr(span._links, _KEPT, ())
-    return [*kept, *span.links], span.dropped_links - len(kept)
+    return [*getattr(span._links, _OWN, ()), *kept, *span.links], span.dropped_links - len(kept)

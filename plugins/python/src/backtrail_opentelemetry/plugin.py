@@ -12,7 +12,7 @@ from opentelemetry.trace import SpanContext, SpanKind, TraceState, get_current_s
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 from opentelemetry.util.types import Attributes
 
-from . import guard, link, links, otlp, pools, servers, tasks, trail
+from . import guard, link, links, otlp, pools, servers, tasks, trail, workers
 from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
 from .streams import Streams
 
@@ -163,6 +163,7 @@ def install(provider: TracerProvider) -> Processor:
     servers.install(processor)
     links.install()
     pools.install()
+    workers.install()
     tasks.install(processor, provider.get_tracer("backtrail"))
     # The HTTP client instrumentations then put these headers on the span, from where they are taken off again.
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, [os.environ.get(CAPTURE_SETTING), *CAPTURED_HEADERS]))

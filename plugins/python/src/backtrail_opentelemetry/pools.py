@@ -19,7 +19,7 @@ from opentelemetry.trace import (
     set_span_in_context,
 )
 
-from . import trail
+from . import handoffs, trail
 from .patches import on_import
 from .processor import Place, place_of, set_place
 from .visit import Begin, Visit
@@ -49,7 +49,7 @@ def _inherit(greenlet: Any) -> None:
     own = get_current_span().get_span_context()
     if greenlet.gr_context is None and own.is_valid:
         variables = contextvars.Context()
-        variables.run(contexts.attach, set_span_in_context(_Lent(own), Context()))
+        variables.run(contexts.attach, set_span_in_context(_Lent(own), handoffs.after(own, Context())))
         greenlet.gr_context = variables
 
 
@@ -91,10 +91,11 @@ def _apart(callback: Any) -> Any:
     def caller() -> tuple[int, int]:
         return threading.get_ident(), get_current_span().get_span_context().trace_id
 
-    def call(owner: tuple[int, int], /, *args: Any) -> Any:
-        return callback(*args) if caller() == owner else _run_in(Context(), callback, *args)
+    def call(owner: tuple[int, int], starter: SpanContext, /, *args: Any) -> Any:
+        return callback(*args) if caller() == owner else _run_in(handoffs.after(starter, Context()), callback, *args)
 
-    return functools.partial(call, caller()) if callable(callback) else callback
+    own = get_current_span().get_span_context()
+    return functools.partial(call, caller(), own) if callable(callback) else callback
 
 
 def _for_thread(work: Any) -> Any:
@@ -102,7 +103,7 @@ def _for_thread(work: Any) -> Any:
 
 
 def _for_process(work: Any) -> Any:
-    return functools.partial(_run_under, *_parent(), work) if callable(work) else work
+    return functools.partial(_run_under, *parent(), work) if callable(work) else work
 
 
 def _for_reader(items: Any) -> Any:
@@ -118,7 +119,7 @@ def _for_reader(items: Any) -> Any:
     return read(contexts.get_current()) if is_lazy else items
 
 
-def _parent() -> tuple[int, int, str]:
+def parent() -> tuple[int, int, str]:
     """The current span's IDs, and the rest as text, which is quick to pickle for each item and cannot fail."""
     own = get_current_span().get_span_context()
     visit = None
@@ -140,13 +141,13 @@ def _run_in(context: Context, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
 def _run_under(trace_id: int, span_id: int, rest: str, work: _Work, /, *args: Any, **kwargs: Any) -> Any:
     """A worker keeps the context in which it was forked, which is right for that span's work alone."""
     own = get_current_span().get_span_context()
-    if (own.trace_id, own.span_id) == (trace_id, span_id):
+    if own.is_valid and (own.trace_id, own.span_id) == (trace_id, span_id):
         return work(*args, **kwargs)
-    return _run_in(_context_under(trace_id, span_id, rest), work, *args, **kwargs)
+    return _run_in(context_under(trace_id, span_id, rest), work, *args, **kwargs)
 
 
 @functools.lru_cache(maxsize=1)
-def _context_under(trace_id: int, span_id: int, rest: str) -> Context:
+def context_under(trace_id: int, span_id: int, rest: str) -> Context:
     flags, has_place, visit = json.loads(rest)
     own = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
     if visit:

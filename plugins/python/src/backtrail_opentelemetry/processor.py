@@ -17,10 +17,11 @@ from opentelemetry.attributes import BoundedAttributes
 from opentelemetry.context import Context, create_key, get_value
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanProcessor
+from opentelemetry.trace import Link as SpanLink
 from opentelemetry.trace import Span as AnySpan
 from opentelemetry.trace import SpanContext, SpanKind, Status, get_current_span
 
-from . import clients, failure, otlp, outcome, trail
+from . import clients, failure, handoffs, links, otlp, outcome, trail
 from .guard import guarded, suppress
 from .link import Link
 from .streams import Streams
@@ -175,6 +176,27 @@ class Processor(SpanProcessor):
             if visit and parent and not consumes:
                 visit.process.unended.add(span, parent.span_id, (visit, role))
         set_place(own, Place(visit, role, request, sys.exc_info()[1]))
+        if parent is None and request is None and (starter := handoffs.take_starter(parent_context)):
+            self._link_with_starter(span, starter)
+
+    def _link_with_starter(self, root: Span, starter: SpanContext) -> None:
+        """Adds a span to the starter's trace, and links it with the root of a new trace both ways."""
+        place, now_ns = place_of(starter), root.start_time
+        if not (place and place.visit and (visit := self._enter(place.visit, None, now_ns))):
+            return
+        own = SpanContext(starter.trace_id, next(visit.process.visit_ids), is_remote=False)
+        links.add(root, SpanLink(own))
+        span = ReadableSpan(
+            "related work",
+            own,
+            starter,
+            root.resource,
+            BoundedAttributes(attributes={"backtrail.handoff": True}),
+            links=[SpanLink(root.get_span_context())],
+            start_time=now_ns,
+            end_time=now_ns,
+        )
+        self._record(visit, "span" if visit is place.visit else "top", span, own, None)
 
     @guarded
     def _on_ending(self, span: Span) -> None:

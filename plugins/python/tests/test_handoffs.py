@@ -1,0 +1,147 @@
+"""Work that starts a trace of its own is linked with the request that handed it over."""
+
+import asyncio
+import contextvars
+import multiprocessing.pool
+import queue
+import subprocess
+import sys
+import threading
+
+import gevent
+import pytest
+from conftest import stamps
+from opentelemetry.trace import SpanKind, get_current_span
+
+SPAWNING = """
+import multiprocessing
+from opentelemetry.sdk.trace import TracerProvider
+import backtrail_opentelemetry
+
+backtrail_opentelemetry.install(provider := TracerProvider())
+
+def job():
+    provider.get_tracer("").start_span("job").end()
+
+if __name__ == "__main__":
+    with provider.get_tracer("").start_as_current_span("request"):
+        child = multiprocessing.get_context("spawn").Process(target=job)
+        child.start()
+    child.join()
+"""
+
+
+def related(sdk):
+    """The names of each request and its job, for the traces that link to each other. Every visit must have ended."""
+    spans = {(span["traceId"], span["spanId"]): span for span in sdk.spooled() if "name" in span}
+    text, pairs = "".join(stamps(sdk)), []
+    assert text.count("\nbegin ") == text.count("\nend ")
+    for (trace, own), span in spans.items():
+        if span["name"] == "related work":
+            [(job_trace, job)] = [(link["traceId"], link["spanId"]) for link in span["links"]]
+            job = spans[job_trace, job]
+            assert job_trace != trace and [(link["traceId"], link["spanId"]) for link in job["links"]] == [(trace, own)]
+            pairs.append((spans[trace, span["parentSpanId"]]["name"], job["name"]))
+    return sorted(pairs)
+
+
+def job(sdk, name="job", kind=SpanKind.INTERNAL):
+    sdk.tracer.start_span(name, kind=kind).end()
+
+
+def test_a_pools_callback_is_related_to_its_request_and_exporters_see_nothing_of_that(sdk):
+    with multiprocessing.pool.ThreadPool(1) as pool, sdk.tracer.start_as_current_span("request"):
+        pool.apply_async(abs, (1,), callback=lambda _: job(sdk)).wait()
+    assert related(sdk) == [("request", "job")]
+    assert [(span.name, span.links) for span in sdk.exporter.get_finished_spans()] == [("job", ()), ("request", ())]
+
+
+def test_a_greenlet_that_begins_after_its_request_is_related_to_it(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        greenlet = gevent.spawn(job, sdk)
+    greenlet.get()
+    assert related(sdk) == [("request", "job")]
+
+
+def test_a_worker_links_only_its_first_jobs_and_no_request_that_it_serves(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        greenlet = gevent.spawn(lambda: [job(sdk, "served", SpanKind.SERVER), *(job(sdk) for _ in range(40))])
+    greenlet.get()
+    assert related(sdk) == [("request", "job")] * 32
+
+
+def test_a_spawned_process_is_related_to_its_request(sdk, tmp_path):
+    (tmp_path / "app.py").write_text(SPAWNING)
+    subprocess.run([sys.executable, tmp_path / "app.py"], check=True, timeout=120)
+    assert related(sdk) == [("request", "job")]
+
+
+@pytest.mark.parametrize("make", [queue.Queue, queue.PriorityQueue])
+def test_each_job_that_a_queue_hands_to_an_older_thread_is_related_to_its_own_request(sdk, make):
+    jobs = make()
+    worker = threading.Thread(target=lambda: [job(sdk, jobs.get()) for _ in range(4)])
+    worker.start()
+    for request, name in [("first", "job 1"), ("second", "job 1"), ("third", "job 2")]:
+        with sdk.tracer.start_as_current_span(request):
+            jobs.put(name)
+    jobs.put("job of no request")
+    worker.join()
+    assert related(sdk) == [("first", "job 1"), ("second", "job 1"), ("third", "job 2")]
+
+
+def test_a_job_that_a_queue_hands_to_an_older_task_is_related_to_its_request(sdk):
+    async def work(jobs):
+        job(sdk, await jobs.get())
+
+    async def run():
+        worker = asyncio.create_task(work(jobs := asyncio.Queue()))
+        with sdk.tracer.start_as_current_span("request"):
+            await jobs.put("job")
+        await worker
+
+    asyncio.run(run())
+    assert related(sdk) == [("request", "job")]
+
+
+def test_a_request_that_takes_what_another_has_put_in_a_queue_keeps_its_own_trace(sdk):
+    def run():
+        pool = queue.Queue()
+        with sdk.tracer.start_as_current_span("earlier request"):
+            pool.put("connection")
+        with sdk.tracer.start_as_current_span("request") as request:
+            assert (pool.get(), get_current_span()) == ("connection", request)
+        job(sdk)
+
+    contextvars.copy_context().run(run)
+    assert related(sdk) == []
+
+
+def pipe(forking):
+    reader, writer = forking.Pipe()
+    return writer.send, reader.recv
+
+
+def process_queue(kind):
+    return lambda forking: ((jobs := getattr(forking, kind)()).put, jobs.get)
+
+
+@pytest.mark.parametrize("make", [pipe, *map(process_queue, ["Queue", "JoinableQueue", "SimpleQueue"])])
+def test_a_forked_child_stays_in_its_requests_trace_until_something_else_gives_it_work(sdk, make):
+    def work():
+        for _ in range(2):
+            job(sdk, take())
+            done.release()
+
+    forking = multiprocessing.get_context("fork")
+    (give, take), done = make(forking), forking.Semaphore(0)
+    worker = forking.Process(target=work)
+    with sdk.tracer.start_as_current_span("request"):
+        worker.start()
+        give("own job")
+        assert done.acquire(timeout=120)
+    with sdk.tracer.start_as_current_span("later request"):
+        give("later job")
+    worker.join()
+    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    assert traces["own job"] == traces["request"] != traces["later job"]
+    assert related(sdk) == [("request", "later job")]
