@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from datetime import datetime
 
-from checks.events import CLASSES, Body, Search
+from checks.events import Body, Search
 from checks.judge.facts import Case, Facts, Finding
 
 # A trace that was active for longer than this is sorted by its latest activity.
@@ -53,11 +53,13 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
             is_cause = value == body.cause_service and any(visit.service == value for visit in case.request.visits)
             return is_named or is_cause or any(span.service == value for span in body.spans)
         case "host":
-            return any(row.host == value for rows in (body.spans, body.gaps, body.triggers) for row in rows)
+            is_missing = any(gap.host == value and gap.reason != "unverified" for gap in body.gaps)
+            return is_missing or any(span.host == value for span in body.spans)
         case "attribute":
             return any(f"lab.span={span.number}" == value for span in body.spans)
         case "class":
-            return value == min((listed.cls for listed in body.triggers), key=CLASSES.index, default=None)
+            classes = {listed.cls for listed in body.triggers}
+            return value in classes and not (value == "slow" and "error" in classes)
         case "verdict":
             return value == body.verdict
         case "start":

@@ -1,6 +1,6 @@
 //! A revision's fields in JSON, apart from its spans.
 
-use backtrail_model::{Basis, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
+use backtrail_model::{Basis, Category, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
 use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
@@ -27,7 +27,7 @@ pub(crate) struct Summary {
     span_count: u64,
     host_count: u32,
     gap_count: usize,
-    class: Class,
+    class: Category,
     kind: String,
     cause: ShownCause,
     time: String,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::{Class, HostId, Source, Text, TraceId};
+use backtrail_model::{HostId, Source, Text, TraceId};
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -231,8 +231,7 @@ impl Reader {
         let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
         // Only coordinators read the skeleton, and a large trace's takes megabytes.
         evidence.skeleton = Vec::new();
-        let class = evidence.triggers.iter().map(|trigger| trigger.class).max().unwrap_or(Class::Slow);
-        let outline = Outline::of(class, &evidence.headline, &evidence.triggers, &evidence.gaps);
+        let outline = Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps);
         let seal_bytes = held_bytes(&seal);
         let is_small = all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
         let seal = is_small.then_some(seal);

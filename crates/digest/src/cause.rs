@@ -10,6 +10,23 @@ use crate::node::{self, Failure, Node, role};
 const DIED: &str = "the process died";
 /// A span that ends sooner than this after its child's failure may only have been wrapping or logging that failure.
 const UNWINDING_NS: u64 = 10_000_000;
+/// A span that starts no other work can still take this long to pass a failure on, as when it formats a stack or logs.
+const IDLE_UNWINDING_NS: u64 = 250_000_000;
+/// An error with one of these in its name, such as `HTTPError` or `FeignException`, reports a call that failed.
+const WORDS_OF_CALLS: [&str; 12] = [
+    "http",
+    "rpc",
+    "status",
+    "response",
+    "upstream",
+    "gateway",
+    "unavailable",
+    "restclient",
+    "webclient",
+    "feign",
+    "axios",
+    "fetch",
+];
 /// The steps of making a connection that Node's and Go's instrumentations record under a call. Their failure is the callee's.
 const CONNECTING: [&str; 8] =
     ["dns.lookup", "ipc.connect", "tcp.connect", "tls.connect", "http.getconn", "http.dns", "http.connect", "http.tls"];
@@ -200,6 +217,12 @@ impl Failure {
     fn is_bare(&self) -> bool {
         self.label.is_empty() || self.label.starts_with("HTTP ") || self.label.starts_with("gRPC ")
     }
+
+    fn reports_a_call(&self) -> bool {
+        let has =
+            |word: &str| self.label.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
+        WORDS_OF_CALLS.into_iter().any(has)
+    }
 }
 
 /// The child whose failure became its parent's. A consumer's failure never does.
@@ -217,16 +240,22 @@ fn is_in_time(child: &Node, parent: &Node) -> bool {
 }
 
 /// Whether a failed span may owe its failure to this one below it. It does not if it names another error, and went on
-/// for over half of its time after the child, and the work that ran beside the child, had ended.
+/// for over half of its time after the child, and the work that ran beside the child, had ended. Most of that time
+/// must have gone into other spans, or else it must be too long for unwinding.
 pub fn passes_up(nodes: &[Node], child: &Node, parent: &Node) -> bool {
     let (Some(thrown), Some(own)) = (&child.failure, &parent.failure) else { return false };
     let may_have_caught =
         !own.is_bare() && own.label != thrown.label && !parent.is(role::CLIENT) && child.shares_process_with(parent);
     let went_on = || {
         let ended_unix_ns = outlasting_sibling(nodes, child).unwrap_or(child).end_unix_ns();
-        parent.end_unix_ns().saturating_sub(ended_unix_ns) > UNWINDING_NS.max(parent.duration_ns / 2)
+        let after_ns = parent.end_unix_ns().saturating_sub(ended_unix_ns);
+        // The parent's own time outlives the children that a reduction drops. Some of it may lie before the child.
+        let idle_ns = parent.own_ns;
+        let longest_unwinding_ns = if idle_ns < after_ns / 2 { UNWINDING_NS } else { IDLE_UNWINDING_NS };
+        after_ns > longest_unwinding_ns.max(parent.duration_ns / 2)
     };
-    is_in_time(child, parent) && !(may_have_caught && !child.is_running() && went_on())
+    let reports_it = || child.is(role::CLIENT | role::CALLS) && own.reports_a_call();
+    is_in_time(child, parent) && (!may_have_caught || child.is_running() || !went_on() || reports_it())
 }
 
 /// The last to end of the siblings that were running when this span ended.

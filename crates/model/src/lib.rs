@@ -1,6 +1,7 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
 mod by_reason;
+mod category;
 pub mod conceal;
 pub mod cursor;
 pub mod fetch;
@@ -20,6 +21,7 @@ mod trigger_count;
 pub mod work;
 
 pub use by_reason::ByReason;
+pub use category::Category;
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};

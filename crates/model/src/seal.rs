@@ -147,13 +147,8 @@ pub struct TriggerNote {
 }
 
 impl TriggerNote {
-    /// A revision lists this many triggers, and beyond them only the first of a higher class.
+    /// A revision lists this many triggers, and beyond them only the first of each other [category](Self::category).
     pub const MOST_LISTED: usize = 32;
-
-    /// The trigger that a trace was kept for: its first one of the highest class.
-    pub fn main(triggers: &[Self]) -> Option<&Self> {
-        triggers.iter().rev().max_by_key(|trigger| trigger.class)
-    }
 }
 
 /// A revision in one line. It describes the whole revision, earlier ones included.

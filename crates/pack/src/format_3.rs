@@ -2,7 +2,7 @@
 //!
 //! Postcard names no fields, so these types must keep exactly the fields that those versions had, in their order.
 
-use backtrail_model::{Class, GapReason, Text};
+use backtrail_model::{Category, Class, GapReason, Text};
 use serde::Deserialize;
 
 use crate::Verdict;
@@ -53,7 +53,7 @@ pub struct Outline {
     start_unix_ns: u64,
     duration_ns: u64,
     spans: u64,
-    class: Class,
+    class: Category,
     verdict: Verdict,
     kind: u64,
 }
@@ -94,6 +94,7 @@ impl From<Evidence> for crate::Evidence {
 
 impl From<Outline> for crate::Outline {
     fn from(Outline { start_unix_ns, duration_ns, spans, class, verdict, kind }: Outline) -> Self {
-        Self { start_unix_ns, duration_ns, active_ns: duration_ns, spans, class, verdict, kind }
+        let is_manual = class == Category::Manual;
+        Self { start_unix_ns, duration_ns, active_ns: duration_ns, spans, class, is_manual, verdict, kind }
     }
 }

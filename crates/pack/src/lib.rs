@@ -14,12 +14,14 @@
 
 mod ample;
 mod block;
+mod comparison;
 mod compress;
 mod directory;
 mod format_2;
 mod format_3;
 mod format_4;
 mod format_5;
+mod format_6;
 mod hex;
 mod listing;
 mod note;
@@ -33,9 +35,10 @@ pub mod term;
 mod words;
 
 pub use block::{Block, Content, Evidence};
+pub use comparison::{BadComparison, Comparison};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
-pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, salted};
+pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, filter_of, salted};
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;

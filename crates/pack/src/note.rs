@@ -1,12 +1,14 @@
 //! Notes: what search knows of an entry without decompressing it.
 
-use backtrail_model::{Basis, Class, Gap, GapReason, Headline, RootCause, Seal, Site, TraceId, TriggerNote, plain};
+use backtrail_model::{
+    Basis, Category, Class, Gap, GapReason, Headline, RootCause, Seal, Site, TraceId, TriggerNote, plain,
+};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::section::{self, PackError};
-use crate::{Extent, Item, format_3, term};
+use crate::{Extent, Item, format_3, format_6, term};
 
 /// The bytes in one block of a split-block Bloom filter, as Parquet specifies it.
 pub const FILTER_BLOCK: usize = 32;
@@ -50,14 +52,17 @@ pub struct Outline {
     /// From the start to the latest work or trigger.
     pub active_ns: u64,
     pub spans: u64,
-    pub class: Class,
+    pub class: Category,
+    /// It has a manual trigger, whatever its class.
+    pub is_manual: bool,
     pub verdict: Verdict,
     /// A hash of the class and of [`Outline::cause`]'s service, operation and error.
     pub kind: u64,
 }
 
 impl Outline {
-    pub fn of(class: Class, headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
+    pub fn of(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
+        let class = Category::of(triggers);
         let fired_unix_ns = triggers.first().map_or(0, |trigger| trigger.unix_us.saturating_mul(1000));
         let cause = Self::cause(headline, triggers);
         let parts = [&cause.site.service, &cause.site.operation, &cause.error];
@@ -69,6 +74,7 @@ impl Outline {
             active_ns: headline.duration_ns.max(last_fired_unix_ns.saturating_sub(start_unix_ns)),
             spans: headline.spans,
             class,
+            is_manual: triggers.iter().any(|trigger| trigger.class == Class::Manual),
             verdict: Verdict::of(gaps),
             kind: parts.iter().fold(class as u64, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)),
         }
@@ -109,7 +115,9 @@ impl Outline {
     /// What went wrong: the headline's cause, or else that of the [main trigger](TriggerNote::main). Where the
     /// trigger names no service or operation, the headline's stand in.
     pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> RootCause {
-        headline.cause.as_deref().cloned().unwrap_or_else(|| {
+        // Up to 0.5.0, a manual trigger could replace a failure's cause with its longest wait.
+        let is_replaced = |cause: &RootCause| cause.basis == Basis::Wait && Category::of(triggers) == Category::Error;
+        headline.cause.as_deref().filter(|cause| !is_replaced(cause)).cloned().unwrap_or_else(|| {
             let cause = TriggerNote::main(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
             let service = if cause.service.is_empty() { headline.service.clone() } else { cause.service };
             let operation = if cause.operation.is_empty() { headline.operation.clone() } else { cause.operation };
@@ -122,7 +130,7 @@ impl Outline {
     }
 
     fn of_seal(seal: &Seal) -> Self {
-        Self::of(seal.class, &seal.headline, &seal.triggers, &seal.gaps).on_stores_clock(&seal.headline)
+        Self::of(&seal.headline, &seal.triggers, &seal.gaps).on_stores_clock(&seal.headline)
     }
 }
 
@@ -132,19 +140,27 @@ pub struct Note<'a> {
     pub outline: Option<Outline>,
     /// A split-block Bloom filter of the entry's [`term`]s, [`salted`]: one block or more.
     pub filter: &'a [u8],
+    /// An earlier release wrote it, by other rules for the outline and for [`term::of_seal`]. The entry's evidence gives both.
+    pub is_outdated: bool,
 }
 
 impl<'a> Note<'a> {
     pub fn parse(section: &'a [u8]) -> Result<Self, PackError> {
-        let (outline, filter) = match section::open_versioned(section)? {
-            (..=format_3::VERSION, content) => {
+        let (version, content) = section::open_versioned(section)?;
+        let is_outdated = version <= format_6::VERSION;
+        let (outline, filter) = match version {
+            ..=format_3::VERSION => {
                 let (outline, filter) = postcard::take_from_bytes::<Option<format_3::Outline>>(content)?;
                 (outline.map(Outline::from), filter)
             }
-            (_, content) => postcard::take_from_bytes(content)?,
+            _ if is_outdated => {
+                let (outline, filter) = postcard::take_from_bytes::<Option<format_6::Outline>>(content)?;
+                (outline.map(Outline::from), filter)
+            }
+            _ => postcard::take_from_bytes(content)?,
         };
         let is_whole = !filter.is_empty() && filter.len().is_multiple_of(FILTER_BLOCK);
-        if is_whole { Ok(Self { outline, filter }) } else { Err(PackError::Corrupt) }
+        if is_whole { Ok(Self { outline, filter, is_outdated }) } else { Err(PackError::Corrupt) }
     }
 }
 
@@ -173,11 +189,7 @@ impl NoteWriter {
         if let Some(seal) = item.seal() {
             term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut |term| hashes.push(term.hash()));
         }
-        let blocks = filter_blocks(self.count_distinct(hashes));
-        let (mut filter, trace) = (Filter::new(FILTER_BLOCK * 8, blocks), item.trace());
-        for &hash in &*hashes {
-            filter.insert_hash(salted(hash, trace));
-        }
+        let filter = filter_of(item.trace(), hashes, self.count_distinct(hashes));
         section::write(out, |out| {
             plain::append(&item.seal().map(Outline::of_seal), out);
             out.extend_from_slice(filter.as_bytes());
@@ -194,6 +206,14 @@ impl NoteWriter {
         }
         self.seen.iter().map(|word| word.count_ones() as usize).sum()
     }
+}
+
+/// A [`Note::filter`] of these hashes, about `distinct` of which differ.
+#[inline]
+pub fn filter_of(trace: TraceId, hashes: &[u64], distinct: usize) -> Filter {
+    let mut filter = Filter::new(FILTER_BLOCK * 8, filter_blocks(distinct));
+    hashes.iter().for_each(|&hash| _ = filter.insert_hash(salted(hash, trace)));
+    filter
 }
 
 /// Sizes have four significant bits, so that many filters share a size and can be searched as one column.

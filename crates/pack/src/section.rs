@@ -4,8 +4,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Extent;
 
-pub const VERSION: u8 = 6;
-/// [`crate::format_2`] to [`crate::format_5`] say how the earlier formats differ.
+pub const VERSION: u8 = 7;
+/// [`crate::format_2`] to [`crate::format_6`] say how the earlier formats differ.
 const OLDEST_VERSION: u8 = 2;
 const CHECKSUM_LEN: usize = 8;
 

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 pub use backtrail_model::identity::split_pair;
 use backtrail_model::proto::{Fields, Value, read_varint};
-use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerNote};
+use backtrail_model::{Gap, GapReason, Headline, Source, SpanGroup, TriggerNote};
 use backtrail_rules::has_failed;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -32,6 +32,8 @@ pub enum Term<'a> {
     Integer(&'a [u8], i64),
     /// A key and the bits of a double that is not whole.
     Fraction(&'a [u8], u64),
+    /// The rule of a trigger. Packs before format 7 have none.
+    Rule(&'a [u8]),
 }
 
 impl<'a> Term<'a> {
@@ -51,6 +53,7 @@ impl<'a> Term<'a> {
             Self::Service(service) => xxh3_64_with_seed(service, 2),
             Self::Echo(number, service) => xxh3_64_with_seed(service, 7 + u64::from(number)),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
+            Self::Rule(rule) => xxh3_64_with_seed(rule, 9),
             Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
             Self::Integer(key, number) => Key::of(key).with_integer(number),
@@ -92,15 +95,21 @@ impl Key {
     }
 }
 
-/// The terms that a seal adds to those of its spans: a host or service that is only named still finds the trace.
+/// The terms that a seal adds to those of its spans: its rules, and the hosts and services whose spans are missing.
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
     let cause = Outline::cause(headline, triggers).site;
     for (service, operation) in [(&headline.service, &headline.operation), (&cause.service, &cause.operation)] {
         of_service(service, each);
         of_operation(service.as_bytes(), operation.as_bytes(), each);
     }
-    let hosts = gaps.iter().filter_map(|gap| gap.host.as_ref()).chain(triggers.iter().map(|trigger| &trigger.host));
+    let hosts = hosts_with_missing_work(gaps).chain(Some(&*cause.host).filter(|host| !host.is_empty()));
     hosts.for_each(|host| each(Term::Host(host.as_bytes())));
+    triggers.iter().for_each(|trigger| each(Term::Rule(trigger.cause.rule.as_bytes())));
+}
+
+/// The hosts of the gaps that are known to be real. An unverified host may have had no part in the request.
+pub fn hosts_with_missing_work(gaps: &[Gap]) -> impl Iterator<Item = &str> {
+    gaps.iter().filter(|gap| gap.reason != GapReason::Unverified).filter_map(|gap| gap.host.as_deref())
 }
 
 pub fn echoes(service: &[u8]) -> [Term<'_>; 2] {
@@ -115,6 +124,16 @@ fn of_service(service: &str, each: &mut impl FnMut(Term<'_>)) {
 /// The terms of a group's source and spans, with repeats.
 pub fn of_group(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     of_source(&group.source, each);
+    of_spans(group, each);
+}
+
+/// Whether any of the group's spans has not failed.
+pub fn has_success(group: &SpanGroup) -> bool {
+    Fields::new(&group.bytes).any(|field| matches!(field, (2, Value::Bytes(span)) if !has_failed(span)))
+}
+
+/// The terms of a group without those of its source.
+pub fn of_spans(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
     Fields::new(&group.bytes).for_each(|field| of_group_field(group.source.service.as_bytes(), field, each));
 }
 
@@ -132,7 +151,7 @@ pub(crate) fn of_outcome(span: &[u8], each: &mut impl FnMut(Term<'_>)) {
     }
 }
 
-pub(crate) fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
+pub fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
     each(Term::Host(source.host.as_bytes()));
     of_service(&source.service, each);
     of_attributes(&source.resource, 1, each);

@@ -317,7 +317,7 @@ fn a_released_packs_evidence_opens_whole_and_has_its_triggers_cause() {
     // The note's kind is still that of the cause, so old and new traces are counted together.
     assert_eq!(
         Note::parse(location.note.of(pack).unwrap()).unwrap().outline,
-        Some(Outline::of(Class::Error, headline, triggers, gaps))
+        Some(Outline::of(headline, triggers, gaps))
     );
 }
 

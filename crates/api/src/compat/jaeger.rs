@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use backtrail_model::{Text, TraceId};
+use backtrail_pack::Comparison;
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -92,7 +93,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
     take_attributes(params, "tags", &mut terms)?;
     for tag in params.all("tag") {
         let (key, value) = tag.split_once(':').ok_or_else(|| Failure::bad("tag must be key:value"))?;
-        terms.add_attribute(key, value)?;
+        terms.add_attribute(Comparison::of_tag(key, value))?;
     }
     let (start_us, end_us) = (params.number("start")?.unwrap_or(0u64), params.number("end")?.unwrap_or(u64::MAX));
     let (shortest, longest) = (params.duration_ns("minDuration")?, params.duration_ns("maxDuration")?);
@@ -101,7 +102,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
         duration_ns: durations(shortest, longest),
         ..Bounds::default()
     };
-    Ok(Query { bounds, terms, limit: params.number("limit")? })
+    Ok(Query { bounds: bounds.checked()?, terms, limit: params.number("limit")? })
 }
 
 async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> {

@@ -77,7 +77,11 @@ fn query(mut params: Params) -> Result<Query, Failure> {
         duration_ns: durations(shortest, longest),
         ..Bounds::default()
     };
-    Ok(Query { bounds, terms, limit: params.number("query.searchdepth")?.or(params.number("query.numtraces")?) })
+    Ok(Query {
+        bounds: bounds.checked()?,
+        terms,
+        limit: params.number("query.searchdepth")?.or(params.number("query.numtraces")?),
+    })
 }
 
 async fn search(api: State<Api>, params: Params) -> Result<Response, Error> {

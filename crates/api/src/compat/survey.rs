@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::{Text, TraceId};
-use backtrail_pack::SpanSet;
+use backtrail_pack::{Comparison, SpanSet};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
 use super::census::Census;
@@ -78,7 +78,7 @@ pub(super) fn take_attributes(params: &mut Params, name: &str, terms: &mut Terms
     for object in params.all(name) {
         let refuse = |_| Failure::bad(format!("{name} must be a JSON object of strings"));
         let object: BTreeMap<String, String> = serde_json::from_str(&object).map_err(refuse)?;
-        object.iter().try_for_each(|(key, value)| terms.add_attribute(key, value))?;
+        object.iter().try_for_each(|(key, value)| terms.add_attribute(Comparison::of_tag(key, value)))?;
     }
     Ok(())
 }

@@ -10,11 +10,12 @@ use std::time::Duration;
 use std::{fs, io};
 
 use backtrail_node::throttled;
-use backtrail_pack::{Directory, Entry, Note, Outline, Part};
+use backtrail_pack::{Directory, Entry, Part};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::outdated::Restated;
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
@@ -343,8 +344,8 @@ async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Dra
     let mut histories = histories.into_iter();
 
     let (mut rows, mut wanted) = (Vec::with_capacity(seals.len()), Vec::new());
-    for (entry, revision) in seals {
-        let (outline, filter) = commit.note(&entry)?;
+    let restated = Restated::of(store, shard, commit, &seals).await?;
+    for ((entry, revision), Restated { outline, filter, seal_filter }) in seals.into_iter().zip(restated) {
         let lineage = match has_more(&entry).then(|| histories.next()).flatten().transpose()? {
             Some(history) => Lineage::of(commit, revision, &history),
             None => Lineage::of_lone_seal(commit),
@@ -359,7 +360,8 @@ async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Dra
             outline: outline.as_stored(lineage.first_commit_unix_us, commit.committed_unix_us),
         };
         wanted.extend(lineage.entries.iter().flatten().map(|&entry| (rows.len(), entry)));
-        rows.push((row, filter, Vec::from_iter(lineage.entries.is_none().then_some(MATCH_ALL))));
+        let others = seal_filter.into_iter().chain(lineage.entries.is_none().then_some(MATCH_ALL));
+        rows.push((row, filter, Vec::from_iter(others)));
     }
     let read = async |(place, entry): (usize, Stored)| (place, entry.filter(store, shard).await);
     let found: Vec<_> = stream::iter(wanted).map(read).buffered(NOTES_AT_ONCE).collect().await;
@@ -418,12 +420,6 @@ fn copies_earlier_filters(revisions: &[Revision]) -> bool {
 }
 
 impl Commit {
-    /// The outline and filter of one of its seals.
-    pub(super) fn note(&self, seal: &Entry) -> Result<(Outline, &[u8]), Unavailable> {
-        let Note { outline, filter } = Note::parse(seal.location.note.of(&self.head)?)?;
-        Ok((outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?, filter))
-    }
-
     /// The seals that became revisions here, each with its revision's number.
     pub(crate) fn seals(&self) -> Result<Vec<(Entry, u32)>, Unavailable> {
         let directory = Directory::parse(&self.head)?;

@@ -17,7 +17,8 @@ use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
 use super::index::{COMMITS_AT_ONCE, View};
-use super::query::{outline_hashes, terms_of_spans};
+use super::outdated::Restated;
+use super::query::outline_hashes;
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
@@ -208,8 +209,10 @@ impl Indexer {
         hashes: &mut Distinct,
     ) -> Result<Vec<(TraceId, Stored, bool)>, Unavailable> {
         let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
-        for (entry, number) in commit.seals()? {
-            outline_hashes(&commit.note(&entry)?.0).for_each(|hash| hashes.insert(hash));
+        let seals = commit.seals()?;
+        let restated = Restated::of(&*self.api.store, shard, commit, &seals).await?;
+        for ((entry, number), restated) in seals.into_iter().zip(restated) {
+            outline_hashes(&restated.outline).for_each(|hash| hashes.insert(hash));
             entries.push((entry.trace, Stored { position: commit.position, location: entry.location }, false));
             if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
                 traces.push(entry.trace);
@@ -231,7 +234,13 @@ impl Indexer {
 
 fn with_terms_of(content: &Content, mut hashes: Distinct) -> Distinct {
     let mut add = |term: Term<'_>| hashes.insert(term.hash());
-    terms_of_spans(content, &mut add);
+    let mut sources = HashSet::default();
+    for group in &content.spans {
+        if sources.insert(Arc::as_ptr(&group.source)) {
+            term::of_source(&group.source, &mut add);
+        }
+        term::of_spans(group, &mut add);
+    }
     content.evidence.iter().for_each(|seal| term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add));
     hashes
 }

@@ -68,7 +68,8 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     Ok(Json(json!({
         "kinds": kinds, "total": totals.iter().sum::<u64>(),
         "timeline": {"start": time_ns(timeline.start_unix_ns()), "step_ns": timeline.step_ns, "counts": totals},
-        "short_by": all.short_by, "unconfirmed": all.unconfirmed, "truncated": all.searched_back_to_unix_ns.is_some(),
+        "short_by": all.short_by, "unconfirmed": all.unconfirmed, "unread": all.unread,
+        "truncated": all.searched_back_to_unix_ns.is_some(),
         "searched_back_to": all.searched_back_to_unix_ns.map(time_ns), "unreachable_shards": unreachable.to_json(),
         "maybe_lost_shards": maybe_lost,
     })))

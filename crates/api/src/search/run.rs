@@ -28,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::segment::{CHECKSUM_LEN, Commits, append_part, read_part};
 
-const MAGIC: [u8; 4] = *b"BTR\x01";
+const MAGIC: [u8; 4] = *b"BTR\x02";
 pub(super) const EXTENSION: &str = "run";
 /// A search scans `postings / 2^38` segments in vain: about two in four billion traces of 160 unique terms each.
 const FINGERPRINT_BITS: u32 = 38;

@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use backtrail_model::{Class, TraceId};
+use backtrail_model::{Category, TraceId};
 use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::query::Hashes;
 use super::timeline::covering;
 
-const MAGIC: [u8; 4] = *b"BTS\x05";
+const MAGIC: [u8; 4] = *b"BTS\x06";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
 const ROW_LEN: usize = 72;
@@ -53,9 +53,9 @@ pub(super) struct Row {
 
 impl Row {
     fn append_to(&self, out: &mut Vec<u8>) {
-        let Outline { start_unix_ns, duration_ns, active_ns, class, verdict, kind, .. } = self.outline;
+        let Outline { start_unix_ns, duration_ns, active_ns, class, is_manual, verdict, kind, .. } = self.outline;
         let rest = u64::from(self.revision) | (class as u64) << 32 | (verdict as u64) << 40;
-        let rest = rest | u64::from(self.has_exact_filters) << 48;
+        let rest = rest | u64::from(self.has_exact_filters) << 48 | u64::from(is_manual) << 49;
         out.extend_from_slice(&self.trace.0);
         out.extend(
             [self.position, start_unix_ns, duration_ns, kind, rest, active_ns, self.oldest_position]
@@ -67,7 +67,7 @@ impl Row {
     #[inline]
     fn read(bytes: &[u8; ROW_LEN]) -> Self {
         let word = |place: usize| u64::from_le_bytes(bytes.as_chunks().0[2 + place]);
-        let class = Class::ALL[usize::from((word(4) >> 32) as u8) % 3];
+        let class = Category::ALL[usize::from((word(4) >> 32) as u8) % Category::ALL.len()];
         let verdict =
             [Verdict::Complete, Verdict::Unverified, Verdict::Partial][usize::from((word(4) >> 40) as u8) % 3];
         Self {
@@ -75,13 +75,14 @@ impl Row {
             position: word(0),
             revision: word(4) as u32,
             oldest_position: word(6),
-            has_exact_filters: word(4) >> 48 == 1,
+            has_exact_filters: word(4) >> 48 & 1 == 1,
             outline: Outline {
                 start_unix_ns: word(1),
                 duration_ns: word(2),
                 active_ns: word(5),
                 spans: 0,
                 class,
+                is_manual: word(4) >> 49 & 1 == 1,
                 verdict,
                 kind: word(3),
             },

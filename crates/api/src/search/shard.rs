@@ -13,14 +13,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
-use super::query::{Bounds, Hashes, Terms, all_of};
+use super::query::{Bounds, Hashes, all_of};
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Commits, Row, Segment};
 use super::skip::Skipper;
+use super::terms::Terms;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 

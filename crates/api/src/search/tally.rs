@@ -7,6 +7,7 @@ use backtrail_pack::Verdict;
 use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::View;
 use super::query::all_of;
@@ -21,8 +22,10 @@ use crate::{Revision, Unavailable};
 
 /// With this many kinds, a shard forgets the smaller half of them. Their traces so far then count only in the total.
 const MAX_KINDS: usize = 10_000;
-/// The most traces that one question reads to confirm its terms, so that it cannot keep a store node busy for long.
+/// Past this many reads, a question reads only the kinds for which the index has proved a poor guide.
 const MAX_CONFIRMED: usize = 10_000;
+/// About so many traces of each kind are read before the rest of any.
+const SAMPLES_A_KIND: usize = 16;
 /// The most rows that are kept in memory in case they are to be confirmed.
 const MAX_HELD: usize = 100_000;
 /// The rows that are confirmed between two looks at the clock.
@@ -94,6 +97,8 @@ pub(super) struct Tallies {
     pub range_unix_ns: Option<RangeInclusive<u64>>,
     /// Of the traces counted, those that passed the index's filters and were not read to make sure.
     pub unconfirmed: u64,
+    /// The traces that may match, and were neither read nor counted.
+    pub unread: u64,
     /// Set if time ran out: traces from before this time may be uncounted.
     pub searched_back_to_unix_ns: Option<u64>,
     /// See [`View::may_have_lost`]. It speaks of one shard, and is not absorbed.
@@ -125,14 +130,10 @@ impl Tallies {
         self.kinds.extend(rest.map(|rest| (None, rest.with_buckets_joined())));
     }
 
-    fn add_unconfirmed(&mut self, row: &Row, timeline: &Timeline) {
-        self.add(row, timeline);
-        self.unconfirmed += 1;
-    }
-
     pub fn absorb(&mut self, other: Self) {
         self.range_unix_ns = self.range_unix_ns.take().into_iter().chain(other.range_unix_ns).reduce(covering);
         self.unconfirmed += other.unconfirmed;
+        self.unread += other.unread;
         self.short_by += other.short_by;
         self.searched_back_to_unix_ns = self.searched_back_to_unix_ns.max(other.searched_back_to_unix_ns);
         for (kind, tally) in other.kinds {
@@ -147,6 +148,8 @@ pub(super) struct Census {
     timeline: Timeline,
     /// The rows whose filters may meet the terms, and which are not counted yet.
     held: Vec<Row>,
+    /// Such rows that will not be read.
+    unread: Tallies,
     allowance: Allowance,
 }
 
@@ -158,7 +161,7 @@ impl View {
         // A revision's segment is listed under the terms of the earlier ones too, so skipping never hides that a counted
         // revision was replaced. That is not so of outlines, and the bounds therefore skip nothing.
         let mut skipper = Skipper::new(&self.runs, &needed, allowance);
-        let needed = all_of(needed.len());
+        let (needed, has_no_terms) = (all_of(needed.len()), terms.is_empty());
         let times = self.overlapping(bounds).map(|segment| segment.table.times.clone()).chain(self.draft.times());
         let within_bounds =
             |unix_ns: u64| unix_ns.max(*bounds.active_unix_ns.start()).min(*bounds.active_unix_ns.end());
@@ -167,7 +170,7 @@ impl View {
         let timeline = Timeline::over(range_unix_ns.clone().unwrap_or(0..=0));
 
         let mut tallies = Tallies { range_unix_ns, maybe_lost: self.may_have_lost(bounds), ..Tallies::default() };
-        let (mut superseded, mut held) = (HashSet::default(), Vec::new());
+        let (mut superseded, mut held, mut unread) = (HashSet::default(), Vec::new(), Tallies::default());
         // Rows come latest commit first, so a revision is met before the one that it replaces.
         let mut count = |row: Row, met: u32| {
             if self.is_void(&row) {
@@ -182,12 +185,12 @@ impl View {
             {
                 return;
             }
-            if needed == 0 || (Some(met) == sure && row.has_exact_filters) {
+            if has_no_terms || (Some(met) == sure && row.has_exact_filters) {
                 tallies.add(&row, &timeline);
             } else if held.len() < MAX_HELD {
                 held.push(row);
             } else {
-                tallies.add_unconfirmed(&row, &timeline);
+                unread.add(&row, &timeline);
             }
         };
         self.draft.scan(&hashes, &mut count);
@@ -202,33 +205,65 @@ impl View {
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         tallies.searched_back_to_unix_ns = segments.map(|segment| segment.table.times.end().saturating_add(1)).max();
-        Ok(Census { tallies, timeline, held, allowance: allowance.clone() })
+        Ok(Census { tallies, timeline, held, unread, allowance: allowance.clone() })
     }
 }
 
+/// How many of the traces that were read have matched, and how many have not.
+#[derive(Default)]
+struct Samples {
+    by_kind: HashMap<u64, [usize; 2]>,
+    all: [usize; 2],
+}
+
+impl Samples {
+    fn add(&mut self, kind: u64, has_matched: bool) {
+        self.by_kind.entry(kind).or_default()[usize::from(has_matched)] += 1;
+        self.all[usize::from(has_matched)] += 1;
+    }
+
+    /// Whether a kind's unread traces may be counted on the index's word: over nine in ten of those read have matched.
+    fn vouch_for(&self, kind: Option<u64>, terms: &Terms) -> bool {
+        let [differed, matched] = *kind.and_then(|kind| self.by_kind.get(&kind)).unwrap_or(&self.all);
+        matched > 9 * differed && terms.is_indexed()
+    }
+}
+
+/// Puts a sample of each kind first. Rare kinds then come before common ones, since one false positive changes them most.
+fn in_reading_order(mut rows: Vec<Row>) -> Vec<Row> {
+    let mut sizes = HashMap::<u64, usize>::default();
+    rows.iter().for_each(|row| *sizes.entry(row.outline.kind).or_default() += 1);
+    rows.sort_by_cached_key(|row| {
+        let size = sizes[&row.outline.kind];
+        let is_sample = xxh3_64(&row.trace.0) as usize % size < SAMPLES_A_KIND;
+        // Neighbours in the log share blocks, which the reader keeps. Rows that fit in one batch need no sample.
+        (size > BATCH && !is_sample, size.ilog2(), row.position)
+    });
+    rows
+}
+
 impl Census {
-    /// Reads the held rows' traces, and counts those that meet the terms. Rare kinds go first, since one false
-    /// positive changes them most.
+    /// Reads the held rows' traces for as long as it may, and counts those that meet the terms.
     pub async fn confirm(mut self, reader: &Reader, terms: &Terms) -> Result<Tallies, Unavailable> {
-        let mut sizes = HashMap::<u64, usize>::default();
-        self.held.iter().for_each(|row| *sizes.entry(row.outline.kind).or_default() += 1);
-        // Neighbours in the log share blocks, which the reader keeps.
-        self.held.sort_unstable_by_key(|row| (sizes[&row.outline.kind].ilog2(), row.position));
-        let mut read = 0;
-        for batch in self.held[..self.held.len().min(MAX_CONFIRMED)].chunks(BATCH) {
-            if read > 0 && Instant::now() > self.allowance.scan_until {
+        let mut rows = in_reading_order(std::mem::take(&mut self.held)).into_iter();
+        let (mut samples, mut read) = (Samples::default(), 0);
+        while read == 0 || Instant::now() <= self.allowance.scan_until {
+            let mut batch = Vec::new();
+            while let Some(row) = (batch.len() < BATCH).then(|| rows.next()).flatten() {
+                match read >= MAX_CONFIRMED && samples.vouch_for(Some(row.outline.kind), terms) {
+                    true => self.unread.add(&row, &self.timeline),
+                    false => batch.push(row),
+                }
+            }
+            if batch.is_empty() {
                 break;
             }
-            let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
-            let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
-                Ok::<_, Unavailable>((row, examine(reader, terms, row.candidate(), revisions?).await?.map(drop)))
+            let Some(checked) = self.examine_in_time(&batch, reader, terms).await.transpose()? else {
+                batch.iter().for_each(|row| self.unread.add(row, &self.timeline));
+                break;
             };
-            let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
-            let checks =
-                stream::iter(lookups).map(|(row, revisions)| self.allowance.scheduler.read(check(row, revisions)));
-            let checked = checks.buffer_unordered(READS_AT_ONCE).boxed().try_collect::<Vec<(Row, Examined<()>)>>();
-            let Ok(checked) = tokio::time::timeout_at(self.allowance.reply_at().into(), checked).await else { break };
-            for (row, examined) in checked? {
+            for (row, examined) in checked {
+                samples.add(row.outline.kind, matches!(examined, Examined::Matches(())));
                 match examined {
                     Examined::Matches(()) => self.tallies.add(&row, &self.timeline),
                     Examined::Differs => {}
@@ -237,7 +272,28 @@ impl Census {
             }
             read += batch.len();
         }
-        self.held[read..].iter().for_each(|row| self.tallies.add_unconfirmed(row, &self.timeline));
+        rows.for_each(|row| self.unread.add(&row, &self.timeline));
+        let mut rest = self.unread;
+        let doubted = rest.kinds.extract_if(|&kind, _| !samples.vouch_for(kind, terms));
+        rest.unread = doubted.map(|(_, tally)| tally.count).sum();
+        rest.unconfirmed = rest.kinds.values().map(|tally| tally.count).sum();
+        self.tallies.absorb(rest);
         Ok(self.tallies)
+    }
+
+    async fn examine_in_time(
+        &self,
+        batch: &[Row],
+        reader: &Reader,
+        terms: &Terms,
+    ) -> Option<Result<Vec<(Row, Examined<()>)>, Unavailable>> {
+        let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
+        let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
+            Ok::<_, Unavailable>((row, examine(reader, terms, row.candidate(), revisions?).await?.map(drop)))
+        };
+        let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
+        let checks = stream::iter(lookups).map(|(row, revisions)| self.allowance.scheduler.read(check(row, revisions)));
+        let checked = checks.buffer_unordered(READS_AT_ONCE).boxed().try_collect();
+        tokio::time::timeout_at(self.allowance.reply_at().into(), checked).await.ok()
     }
 }

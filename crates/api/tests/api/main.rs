@@ -3,6 +3,7 @@
 mod bounds;
 mod clocks;
 mod compat;
+mod filters;
 mod fleet;
 mod forward;
 mod kinds;

@@ -95,7 +95,7 @@ impl Memory {
 }
 
 impl State {
-    fn apply(&mut self, shard: u32, pack: Bytes) {
+    pub fn apply(&mut self, shard: u32, pack: Bytes) {
         self.position += 1;
         let (position, entries, mut sealed) = (self.position, Directory::verify(&pack).unwrap().entries, Vec::new());
         let outlines =

@@ -87,8 +87,7 @@ async fn a_value_is_found_at_any_depth_that_is_shown() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: unconfirmed counts")]
-async fn known_issue_a_count_of_over_ten_thousand_candidates_a_shard_includes_traces_that_do_not_match() {
+async fn a_count_of_over_ten_thousand_candidates_a_shard_includes_no_trace_that_does_not_match() {
     let node = Node::start().await;
     let traces: Vec<u64> =
         (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0).take(10_100).collect();
@@ -102,5 +101,14 @@ async fn known_issue_a_count_of_over_ten_thousand_candidates_a_shard_includes_tr
     let answer = node.ok("/api/v1/kinds?host=late").await;
     assert_eq!(answer["total"], answer["unconfirmed"]);
     let is_exact = answer["total"] == 0 && answer["truncated"] == false && answer["unreachable_shards"] == json!([]);
-    assert!(is_exact, "KNOWN ISSUE: unconfirmed counts");
+    assert!(is_exact, "{answer}");
+}
+
+#[tokio::test]
+async fn a_count_says_how_many_traces_it_could_not_read() {
+    let node = Node::start().await;
+    let positions = put_singly(&node, 9);
+    node.store.state().stuck.extend(positions);
+    let answer = node.ok("/api/v1/kinds?attribute=id!=x").await;
+    assert_eq!(["total", "unconfirmed", "unread"].map(|key| &answer[key]), [0, 0, 9]);
 }

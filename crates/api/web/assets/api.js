@@ -54,7 +54,7 @@ import { setNow } from "./now.js";
 
 /**
  * @typedef {Shortfall & {kinds: Kind[], timeline: {start: string, step_ns: number}, total: number, unconfirmed: number,
- *   truncated: boolean, searched_back_to: string | null, short_by: number}} Kinds
+ *   truncated: boolean, searched_back_to: string | null, short_by: number, unread: number}} Kinds
  */
 
 /**

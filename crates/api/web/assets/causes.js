@@ -120,13 +120,17 @@ export function causesPanel(found, end, linkWith) {
     table(HEADINGS, further.map(row)),
   );
   rest.addEventListener("toggle", () => (showsAll = rest.open));
-  const total = `${found.unconfirmed > 0 ? "about " : ""}${count(found.total, "trace")}`;
+  const total = `${found.unconfirmed > 0 ? "about " : found.unread > 0 ? "at least " : ""}${count(found.total, "trace")}`;
   return panel(
     "What is going wrong",
     `${total} since ${clock(found.since)}, in bars of ${duration(found.timeline.step_ns)}`,
     shardWarning(found),
     found.short_by > 0 &&
       warning(`The causes are too many to count exactly: any one may lack up to ${count(found.short_by, "trace")}.`),
+    found.unread > 0 &&
+      warning(
+        `Up to ${count(found.unread, "more trace")} may match, and there was no time to read them. Choose a shorter range.`,
+      ),
     found.truncated && warning("Time ran out, so the oldest traces are not counted. Choose a shorter range."),
     kinds.length ? table(HEADINGS, kinds.slice(0, ROWS_SHOWN).map(row)) : note("No trace has been counted yet."),
     further.length > 0 && rest,

@@ -109,7 +109,7 @@ export async function spanDetails(trace, tree, node) {
     ...section("Attributes", [attributes(trace, span)]),
     ...section("Events", events),
     ...section("Links", links),
-    ...section("Resource", [attributes(trace, resource)]),
+    ...section("Resource", [attributes(trace, resource, service)]),
   ];
 }
 
@@ -130,18 +130,20 @@ function pairs(entries) {
 /**
  * @param {Outline} trace
  * @param {Described | undefined} owner
+ * @param {string} [service] that of a resource, whose version or pod means nothing for other services
  */
-function attributes(trace, owner) {
+function attributes(trace, owner, service) {
   return pairs(
     (owner?.attributes ?? []).map(({ key = "", value }) => {
       const shown = text(value);
       const term = searchText(value);
-      // The filter's key ends at its first "=", and the attribute of a malformed span is not stored with it.
-      const isSearchable = term !== null && term.length < 200 && !key.includes("=") && key !== "backtrail.malformed";
-      const filter = `${key}=${term}`;
+      // A filter's key ends at its operator, and the attribute of a malformed span is not stored with it.
+      const isKey = !/=|[!^<>~*$\s]$|^$/.test(key) && key !== "backtrail.malformed";
+      const isSearchable = term !== null && term.length < 200 && isKey;
+      const filter = `${key}${/^[=~]/.test(term ?? "") ? "==" : "="}${term}`;
       // U+FFFD stands for bytes that are no UTF-8, which a filter cannot spell.
       return isSearchable && !filter.includes("\uFFFD")
-        ? [key, filterLink(trace, "attribute", filter, shown)]
+        ? [key, filterLink(trace, "attribute", filter, shown, service)]
         : [key, shown && h("span", { title: "A search cannot ask for this" }, shown)];
     }),
   );
@@ -167,11 +169,16 @@ function searchText({ stringValue, boolValue, intValue, doubleValue, bytesValue 
  * @param {string} filter
  * @param {string} value
  * @param {string} label
+ * @param {string} [service]
  */
-function filterLink(trace, filter, value, label) {
+function filterLink(trace, filter, value, label, service) {
   return h(
     "a",
-    { href: searchAround(trace, { [filter]: value }), class: "quiet", title: "Find traces with this" },
+    {
+      href: searchAround(trace, { ...(service && { service }), [filter]: value }),
+      class: "quiet",
+      title: "Find traces with this",
+    },
     label,
   );
 }

@@ -13,9 +13,10 @@ const FIELDS = [
   ["service", "Service", "any"],
   ["operation", "Operation", "any"],
   ["host", "Host", "any"],
-  ["attribute", "Attribute", "key=value"],
+  ["attribute", "Attribute", "key=value, !=, ^=, >"],
   ["min_duration", "Slower than", "250ms"],
-  ["class", "Class", ["error", "slow", "manual"]],
+  ["class", "Class", ["error", "slow", "manual", "sampled", "related"]],
+  ["rule", "Rule", "any"],
   ["verdict", "Verdict", ["complete", "partial", "unverified"]],
 ];
 

@@ -17,6 +17,8 @@ const NEWEST = 400;
 const ROWS = 50;
 const [SLICES, PER_SLICE] = [24, 25];
 const SHORTEST_RANGE_MS = 60_000;
+const ATTRIBUTE_FORMS =
+  "A value must match exactly, and * or quotes are part of it. Other forms are key!=value, key^=prefix and key>5.";
 
 /**
  * @param {HTMLElement} main
@@ -75,7 +77,8 @@ async function panels(query, width, linkWith, hold) {
         : "Nothing that matches was flagged in this time. ",
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
-    return [shardWarning(found), panel("No traces", "", advice)];
+    const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
+    return [shardWarning(found), panel("No traces", "", advice, syntax)];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -92,6 +95,7 @@ async function panels(query, width, linkWith, hold) {
     badge("error"),
     badge("slow"),
     badge("manual"),
+    ...["sampled", "related"].map((name) => plotted.some((trace) => trace.class === name) && badge(name)),
     ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
   return [
@@ -112,7 +116,7 @@ async function panels(query, width, linkWith, hold) {
 async function countInRange(filters, isDefault, from, to) {
   const found = await countCauses(filters);
   const first = Math.min(to - SHORTEST_RANGE_MS, ...found.kinds.map((kind) => Date.parse(kind.first)));
-  const isWhole = !found.truncated && found.unlisted === 0 && found.unreachable_shards.length === 0;
+  const isWhole = !found.truncated && found.unlisted + found.unread === 0 && found.unreachable_shards.length === 0;
   if (!isDefault || !isWhole || first < (from + to) / 2) return found;
   const narrower = new URLSearchParams(filters);
   narrower.set("start", new Date(first).toJSON());
@@ -177,6 +181,7 @@ function listPanel(filters, found, hold) {
     fill(body, [
       shardWarning({ ...found, unreachable_shards: shards }),
       table(headings, traces.slice(0, rows).map(row)),
+      next && traces.length < rows && note("Time ran out before the search had looked at every trace."),
       (next || rows < traces.length) && older,
     ]);
   };

@@ -154,3 +154,23 @@ test("the ID box explains text with no one ID, and takes a log line's trace ID",
   await box.press("Enter");
   await shows("h1", "pasted");
 });
+
+test("an attribute can be compared, and a filter that makes no sense gets a message", async () => {
+  const [light, heavy] = await Promise.all(["2", "30"].map((kg) => fail("scales", "weigh", { attributes: { kg } })));
+  await counted("scales", 2);
+  const search = async (filter) => {
+    await page.goto(`${site}/?service=scales&rule=failed`);
+    await page.fill("[name=attribute]", filter);
+    await page.keyboard.press("Enter");
+    await page.waitForURL(/attribute=/);
+  };
+  for (const [filter, id] of Object.entries({ "kg != 2": heavy, "kg<10": light, "kg = 30": heavy })) {
+    await search(filter);
+    await shows(".newest code", id);
+    assert.equal(await page.locator(".newest code").count(), 1);
+  }
+  await search("kg>heavy");
+  await shows("main", "need a number");
+  await search("kg=3*");
+  await shows("main", "key^=prefix");
+});

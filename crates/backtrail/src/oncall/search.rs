@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use backtrail_model::Category;
 use serde::Deserialize;
 
 use super::client::{Client, ClientArgs, print_json};
@@ -20,17 +21,21 @@ pub struct Args {
     #[arg(long)]
     operation: Option<String>,
 
-    /// Traces with a span, gap or trigger on this host
+    /// Traces that ran on this host; with --service, whose service did
     #[arg(long)]
     host: Option<String>,
 
-    /// Traces with this attribute; it can be repeated
-    #[arg(long, value_name = "KEY=VALUE")]
+    /// Traces with such an attribute: key=value, key!=value, key^=prefix, or key>5 with <, <=, > or >=. Repeatable
+    #[arg(long, value_name = "FILTER")]
     attribute: Vec<String>,
 
-    /// Traces whose highest trigger has this class
-    #[arg(long, value_parser = ["manual", "error", "slow"])]
+    /// Traces that were kept for this reason
+    #[arg(long, value_parser = Category::ALL.map(Category::name))]
     class: Option<String>,
+
+    /// Traces for which this rule fired
+    #[arg(long, value_name = "NAME")]
+    rule: Option<String>,
 
     /// Traces with this verdict
     #[arg(long, value_parser = ["complete", "unverified", "partial"])]
@@ -152,6 +157,7 @@ struct Found {
     timeline: Timeline,
     total: u64,
     unconfirmed: u64,
+    unread: u64,
     short_by: u64,
     searched_back_to: Option<String>,
     unreachable_shards: Vec<Unreachable>,
@@ -172,6 +178,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("operation", args.operation),
         ("host", args.host),
         ("class", args.class),
+        ("rule", args.rule),
         ("verdict", args.verdict),
         ("kind", args.kind),
         ("min_duration", args.min_duration),
@@ -195,6 +202,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if found.unconfirmed > 0 {
         eprintln!("warning: {} traces were counted by the index alone, and a few may not match", found.unconfirmed);
     }
+    if found.unread > 0 {
+        eprintln!("warning: time ran out, and up to {} more traces may match. Choose a shorter range", found.unread);
+    }
     if found.short_by > 0 {
         eprintln!("warning: there were too many kinds to count each, so any may lack up to {} traces", found.short_by);
     }
@@ -215,7 +225,9 @@ impl Found {
         if !self.kinds.is_empty() {
             return self.kinds_table();
         } else if self.traces.is_empty() {
-            return "No trace found.\n".into();
+            let is_whole = self.next.is_none() && self.unread == 0;
+            return if is_whole { "No trace found.\n" } else { "No trace found in the time that a search has.\n" }
+                .into();
         }
         let row = |trace: &Summary| {
             [

@@ -168,7 +168,7 @@ impl Triggers {
         };
         let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
         let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));
-        let is_highest = self.notes.iter().all(|known| known.cause.rank(known.class) < note.cause.rank(note.class));
+        let is_first_of_category = self.notes.iter().all(|known| known.category() != note.category());
         let known = by_id.or_else(stored);
         self.class = self.class.max(note.class);
         if let Some(place) = known {
@@ -176,7 +176,7 @@ impl Triggers {
             if is_blank(&self.notes[place]) {
                 self.notes[place] = note;
             }
-        } else if self.notes.len() < TriggerNote::MOST_LISTED || is_highest {
+        } else if self.notes.len() < TriggerNote::MOST_LISTED || is_first_of_category {
             self.ids.push(id);
             self.notes.push(note);
         }

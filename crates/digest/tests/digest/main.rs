@@ -393,6 +393,29 @@ fn a_failure_that_its_parent_caught_and_long_outlived_is_not_the_cause() {
 }
 
 #[test]
+fn a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause() {
+    let quote = |error: &str, to_ms, later: Vec<Tree>| {
+        let rates = call(server("rates", "lookup", 6, 16).failed("ValueError")).http_500();
+        kept(
+            Class::Error,
+            "gateway",
+            "quote",
+            server("gateway", "quote", 0, to_ms).failed(error).over([rates]).over(later),
+        )
+    };
+    for case in [
+        quote("QuoteFailed", 200, vec![]),
+        quote("HTTPError", 3000, vec![]),
+        quote("HTTPError", 90, vec![inner("render the error page", 20, 88)]),
+    ] {
+        case.blames(Basis::Failure, "rates lookup: ValueError");
+    }
+    for case in [quote("KeyError", 90, vec![inner("SELECT", 20, 88)]), quote("KeyError", 900, vec![])] {
+        case.blames(Basis::Failure, "gateway quote: KeyError");
+    }
+}
+
+#[test]
 fn a_callee_whose_clock_is_behind_does_not_name_the_trace() {
     let work = (0..40).map(|at| inner("render", 100 + 40 * at, 130 + 40 * at));
     let auth = call(server("auth", "check", 2, 12));

@@ -1,0 +1,64 @@
+//! The notes of a commit's seals, by today's rules.
+//!
+//! A pack is never rewritten. Where an earlier release wrote it, the index works out each seal's outline and terms again
+//! from its evidence, so that a search means the same for old traces as for new ones.
+
+use backtrail_node::throttled;
+use backtrail_pack::{Block, Entry, Evidence, Extent, Note, Outline, filter_of, term};
+use bytes::Bytes;
+
+use crate::reader::{MATCH_ALL, offload};
+use crate::{Commit, Store, Unavailable};
+
+pub(super) struct Restated<'a> {
+    pub outline: Outline,
+    pub filter: &'a [u8],
+    /// For an outdated note, a second filter with the terms of the seal's evidence.
+    pub seal_filter: Option<Bytes>,
+}
+
+impl<'a> Restated<'a> {
+    /// One for each of the [seals](Commit::seals).
+    pub async fn of(
+        store: &dyn Store,
+        shard: u32,
+        commit: &'a Commit,
+        seals: &[(Entry, u32)],
+    ) -> Result<Vec<Self>, Unavailable> {
+        let (mut all, mut block, mut slots) = (Vec::with_capacity(seals.len()), None, Vec::new());
+        for (Entry { trace, location, .. }, _) in seals {
+            let Note { outline, filter, is_outdated } = Note::parse(location.note.of(&commit.head)?)?;
+            let outline = outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?;
+            if !is_outdated {
+                all.push(Self { outline, filter, seal_filter: None });
+                continue;
+            }
+            if block.replace(location.block) != Some(location.block) {
+                let read = evidence_in(store, shard, commit.position, location.block).await;
+                let warn = |error: &Unavailable| throttled!(warn, shard, %error, "old traces keep their old class");
+                slots = read.inspect_err(warn).unwrap_or_default();
+            }
+            // A block that no replica can give must not stop the index. Its traces are then read for every term.
+            let Some(Some(Evidence { headline, triggers, gaps, .. })) = slots.get(location.slot as usize) else {
+                all.push(Self { outline, filter, seal_filter: Some(MATCH_ALL) });
+                continue;
+            };
+            let mut hashes = Vec::new();
+            term::of_seal(headline, triggers, gaps, &mut |term| hashes.push(term.hash()));
+            let seal_filter = Some(Bytes::copy_from_slice(filter_of(*trace, &hashes, hashes.len()).as_bytes()));
+            let outline = Outline::of(headline, triggers, gaps).on_stores_clock(headline);
+            all.push(Self { outline, filter, seal_filter });
+        }
+        Ok(all)
+    }
+}
+
+async fn evidence_in(
+    store: &dyn Store,
+    shard: u32,
+    position: u64,
+    block: Extent,
+) -> Result<Vec<Option<Evidence>>, Unavailable> {
+    let bytes = store.read(shard, position, block).await?;
+    Ok(offload(bytes.len(), move || Block::evidence(&bytes)).await?)
+}

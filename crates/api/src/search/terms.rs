@@ -1,0 +1,193 @@
+//! The conditions of a search that need a revision's spans or triggers, and the exact test of a revision against them.
+//!
+//! A service and a host make up the search's *scope*. The operation and the attributes must be found in that scope. The
+//! exception is a key that the scope lacks, such as a parcel's ID, which may be on any span of the trace.
+
+use std::sync::Arc;
+
+use backtrail_model::{Source, SpanGroup};
+use backtrail_pack::term::{self, Term};
+use backtrail_pack::{BadComparison, Comparison, Content, Evidence, Outline};
+use foldhash::HashMap;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+
+use super::query::{Hashes, all_of};
+use crate::Unavailable;
+use crate::error::Failure;
+use crate::params::Params;
+use crate::reader::{Opened, offload, unpacked_bytes};
+
+const MAX_ATTRIBUTES: usize = 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub service: Option<String>,
+    pub operation: Option<String>,
+    pub host: Option<String>,
+    pub rule: Option<String>,
+    pub attributes: Vec<Comparison>,
+}
+
+/// What a revision has shown so far. Each number has a bit for each attribute of the search.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    /// The service, host and operation were found together.
+    has_place: bool,
+    met: u32,
+    /// The scope has the attribute's key, with any value.
+    has_key: u32,
+    /// A span outside the scope meets it.
+    met_elsewhere: u32,
+}
+
+impl Terms {
+    pub fn take(params: &mut Params) -> Result<Self, Failure> {
+        let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
+        let mut terms = Self { service, operation, host, rule: params.text("rule")?, attributes: Vec::new() };
+        params.all("attribute").iter().try_for_each(|filter| terms.add_attribute(filter.parse()))?;
+        Ok(terms)
+    }
+
+    pub fn add_attribute(&mut self, comparison: Result<Comparison, BadComparison>) -> Result<(), Failure> {
+        if self.attributes.len() == MAX_ATTRIBUTES {
+            return Err(Failure::bad(format!("give at most {MAX_ATTRIBUTES} attributes")));
+        }
+        self.attributes.push(comparison.map_err(Failure::bad)?);
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.attributes.is_empty() && self.named().next().is_none()
+    }
+
+    /// Whether [`Self::hashes`] has every condition.
+    pub fn is_indexed(&self) -> bool {
+        self.attributes.iter().all(|attribute| attribute.terms().is_some())
+    }
+
+    /// The terms that every match has, apart from its attributes.
+    fn named(&self) -> impl Iterator<Item = Term<'_>> {
+        let [service, operation, host, rule] =
+            [&self.service, &self.operation, &self.host, &self.rule].map(|text| text.as_deref().map(str::as_bytes));
+        let place = match (service, operation) {
+            (Some(service), Some(operation)) => Some(Term::Endpoint(service, operation)),
+            _ => service.map(Term::Service).or(operation.map(Term::Operation)),
+        };
+        [place, host.map(Term::Host), rule.map(Term::Rule)].into_iter().flatten()
+    }
+
+    /// The conditions that the index can check. Every match meets them.
+    pub fn hashes(&self) -> Hashes {
+        let attributes = self.attributes.iter().filter_map(Comparison::terms).map(|it| it.map(Term::hash).collect());
+        let mut hashes: Hashes = self.named().map(|term| vec![term.hash()]).chain(attributes).collect();
+        hashes.iter_mut().for_each(Vec::dedup);
+        hashes
+    }
+
+    /// Further conditions that, with [`Self::hashes`], make a filter's answer sure. Only a lone service has any.
+    pub fn echoes(&self) -> Hashes {
+        let is_lone = self.operation.is_none() && self.attributes.is_empty() && self.named().count() == 1;
+        let service = self.service.iter().filter(|_| is_lone);
+        service.flat_map(|service| term::echoes(service.as_bytes())).map(|term| vec![term.hash()]).collect()
+    }
+
+    /// Reads only the entries that may help, and only until every condition is met.
+    pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
+        let (evidence, all) = (&opened.evidence, all_of(self.attributes.len()));
+        if self.rule.as_ref().is_some_and(|rule| evidence.triggers.iter().all(|it| it.cause.rule != rule)) {
+            return Ok(false);
+        }
+        let mut seen = Seen { has_place: self.has_place_in(evidence), ..Seen::default() };
+        // Any entry of the service may show that the service has a key.
+        let service = self.service.iter().filter(|_| all != 0).map(|name| Term::Service(name.as_bytes()).hash());
+        let mut contents = match self.is_indexed() {
+            true => opened.contents_with_any(self.hashes().into_iter().flatten().chain(service).collect()),
+            false => opened.contents(),
+        };
+        while !(seen.has_place && seen.met == all) {
+            let Some(content) = contents.try_next().await? else {
+                return Ok(seen.has_place && seen.met | seen.met_elsewhere & !seen.has_key == all);
+            };
+            let (terms, bytes) = (self.clone(), unpacked_bytes(&content));
+            seen = offload(bytes, move || terms.examine(&content, seen)).await;
+        }
+        Ok(true)
+    }
+
+    /// Whether the request, its cause or a gap is at the place, which may then have no span.
+    fn has_place_in(&self, Evidence { headline, triggers, gaps, .. }: &Evidence) -> bool {
+        let is_at = |service: &str, operation: &str, host: &str| {
+            is_wanted(&self.service, service) && is_wanted(&self.operation, operation) && is_wanted(&self.host, host)
+        };
+        let cause = Outline::cause(headline, triggers).site;
+        is_at(&headline.service, &headline.operation, "")
+            || is_at(&cause.service, &cause.operation, &cause.host)
+            || term::hosts_with_missing_work(gaps).any(|host| is_at("", "", host))
+    }
+
+    /// The bits of the attributes with this key.
+    fn with_key(&self, key: &str) -> u32 {
+        (0..).zip(&self.attributes).map(|(place, attribute)| u32::from(attribute.key() == key) << place).sum()
+    }
+
+    /// Notes the attributes that the term has the key of, and those that it meets.
+    #[inline]
+    fn judge(&self, term: Term<'_>, seen: &mut Seen) {
+        for (place, attribute) in (0..).zip(&self.attributes) {
+            if let Some(is_met) = attribute.judge(term) {
+                seen.has_key |= 1 << place;
+                seen.met |= u32::from(is_met) << place;
+            }
+        }
+    }
+
+    fn examine(&self, content: &Content, mut seen: Seen) -> Seen {
+        // A lone `service.name` stands for `service`. Beside another name, it asks for a further service of the trace.
+        let names = self.with_key("service.name");
+        let scoping = if self.service.is_none() && names.count_ones() == 1 { names } else { 0 };
+        let mut is_in_scope = HashMap::<*const Source, bool>::default();
+        for group @ SpanGroup { source, .. } in &content.spans {
+            let is_in_scope = *is_in_scope.entry(Arc::as_ptr(source)).or_insert_with(|| {
+                let mut own = Seen::default();
+                term::of_source(source, &mut |term| self.judge(term, &mut own));
+                let is_in_scope = is_wanted(&self.service, &source.service)
+                    && is_wanted(&self.host, &source.host)
+                    && own.met & scoping == scoping;
+                seen.met |= own.met & if is_in_scope { u32::MAX } else { names & !scoping };
+                seen.has_key |= if is_in_scope { own.has_key } else { 0 };
+                is_in_scope
+            });
+            if is_in_scope {
+                let own = self.examine_spans(group);
+                seen.has_place |= own.has_place;
+                seen.met |= own.met;
+                seen.has_key |= own.has_key;
+            } else if !self.attributes.is_empty() {
+                seen.met_elsewhere |= self.examine_spans(group).met;
+            }
+        }
+        seen
+    }
+
+    fn examine_spans(&self, group: &SpanGroup) -> Seen {
+        let operation = self.operation.as_deref().map(|name| Term::Operation(name.as_bytes()));
+        // Every span either has failed or has not, so every span has the key `error`.
+        let outcomes = self.with_key("error");
+        let mut seen = Seen { has_place: operation.is_none(), has_key: outcomes, ..Seen::default() };
+        term::of_spans(group, &mut |term| {
+            seen.has_place |= Some(term) == operation;
+            self.judge(term, &mut seen);
+        });
+        // The index has no term for a success, so only `error!=true` finds one.
+        for (place, attribute) in (0..).zip(&self.attributes).filter(|(_, it)| it.terms().is_none()) {
+            let wants_success = attribute.judge(Term::Attribute(b"error", b"false")) == Some(true);
+            seen.met |= u32::from(wants_success && term::has_success(group)) << place;
+        }
+        seen
+    }
+}
+
+fn is_wanted(wanted: &Option<String>, name: &str) -> bool {
+    wanted.as_deref().is_none_or(|wanted| wanted == name)
+}
