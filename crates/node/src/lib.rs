@@ -21,6 +21,7 @@
 mod backoff;
 pub mod certificates;
 mod config;
+mod dial;
 pub mod guard;
 mod http;
 mod local_user;

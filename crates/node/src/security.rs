@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::certificates::{holder, server_name};
+use crate::dial::first_to_answer;
 use crate::read_ahead::ReadAhead;
 use crate::tls::{Tls, is_listed};
 use crate::{Role, Stream, local_user, throttled};
@@ -46,8 +47,9 @@ impl Security {
 
     /// Dials `host:port`, where a node of `role` must answer. It gives up after ten seconds.
     pub async fn connect(&self, address: &str, role: Role) -> io::Result<Stream> {
-        let connect = async {
-            let socket = self.connect_bare(address).await?;
+        // The handshake is part of each attempt, since a hung machine's kernel still accepts connections.
+        let attempt = async |resolved| {
+            let socket = open(resolved).await?;
             Ok(match &self.tls {
                 Some(tls) => {
                     Stream::Tls(Box::new(tls.dialer.connect(server_name(role), ReadAhead::new(socket)).await?.into()))
@@ -55,19 +57,21 @@ impl Security {
                 None => Stream::Plain(socket),
             })
         };
-        timeout(HANDSHAKE_TIMEOUT, connect).await?
+        timeout(HANDSHAKE_TIMEOUT, async { first_to_answer(self.resolve(address).await?, attempt).await }).await?
     }
 
     /// A socket with no handshake and no time limit, for carrying another node's [`Self::tunnel`].
     pub async fn connect_bare(&self, address: &str) -> io::Result<TcpStream> {
+        first_to_answer(self.resolve(address).await?, open).await
+    }
+
+    async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
         let allowed = |resolved: &SocketAddr| self.tls.is_some() || is_loopback(*resolved);
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.filter(allowed).collect();
         if resolved.is_empty() {
             return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
         }
-        let socket = TcpStream::connect(&resolved[..]).await?;
-        tune(SockRef::from(&socket))?;
-        Ok(socket)
+        Ok(resolved)
     }
 
     /// Shakes hands with a node of `role` at the far end of a relayed connection. The relay sees only ciphertext.
@@ -180,6 +184,12 @@ impl Peer {
 
 pub(crate) fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
+}
+
+async fn open(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    tune(SockRef::from(&socket))?;
+    Ok(socket)
 }
 
 /// A machine that vanishes closes nothing. The kernel's probes end an idle link to it, within three seconds of its

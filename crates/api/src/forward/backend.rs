@@ -13,6 +13,8 @@ use reqwest::{Certificate, Client, StatusCode, Url};
 use crate::traces::PROTOBUF;
 
 const REQUEST_LIMIT: Duration = Duration::from_secs(30);
+/// The client shares this time out among a name's addresses. Without it, a silent one would take the whole request's.
+const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// The statuses that say that something in the request is at fault. Any other may be about the backend, its address or
@@ -77,6 +79,11 @@ pub(super) struct Backend {
     url: Url,
 }
 
+fn client_builder() -> reqwest::ClientBuilder {
+    // A redirect could turn the POST into a GET whose 200 passes for delivery.
+    Client::builder().connect_timeout(CONNECT_LIMIT).timeout(REQUEST_LIMIT).redirect(reqwest::redirect::Policy::none())
+}
+
 impl Backend {
     pub fn new(config: Config) -> anyhow::Result<Option<Self>> {
         let Some(mut url) = config.forward_to else { return Ok(None) };
@@ -85,9 +92,7 @@ impl Backend {
         }
         let mut headers = HeaderMap::from_iter(config.forward_header);
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(PROTOBUF));
-        // A redirect could turn the POST into a GET whose 200 passes for delivery.
-        let redirects = reqwest::redirect::Policy::none();
-        let mut client = Client::builder().default_headers(headers).timeout(REQUEST_LIMIT).redirect(redirects);
+        let mut client = client_builder().default_headers(headers);
         if url.scheme() == "https" {
             let roots = rustls_native_certs::load_native_certs().certs;
             if roots.is_empty() {
@@ -154,4 +159,19 @@ fn retry_after_is_seconds_or_a_date() {
     assert_eq!(retry_after("7"), Some(Duration::from_secs(7)));
     assert!(retry_after("Fri, 01 Jan 2100 00:00:00 GMT").unwrap() > LONGEST_RETRY_AFTER);
     assert_eq!([retry_after("Thu, 01 Jan 2015 00:00:00 GMT"), retry_after("soon")], [None; 2]);
+}
+
+#[tokio::test]
+async fn a_backend_is_reached_though_the_first_address_of_its_name_is_silent() {
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+    // A listener whose queue is full drops every SYN, as a machine that is off does.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (off, live) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let _filler = TcpStream::connect(off.local_addr().unwrap()).await.unwrap();
+    let mut addresses = [live.local_addr().unwrap(); 5];
+    addresses[0] = off.local_addr().unwrap();
+    tokio::spawn(axum::serve(live, axum::Router::new().fallback("")).into_future());
+    let client = client_builder().no_proxy().resolve_to_addrs("backend.test", &addresses).build().unwrap();
+    assert_eq!(client.get("http://backend.test").send().await.unwrap().status(), 200);
 }
