@@ -2,7 +2,9 @@
 
 use axum::Router;
 use axum::http::header;
+use axum::response::Redirect;
 use axum::routing::{MethodRouter, get};
+use backtrail_node::guard::SIGN_IN;
 
 /// Span text comes from strangers. Should any ever reach the page as markup, it can run nothing and send nothing out.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -44,7 +46,8 @@ const ASSETS: &[(&str, &str)] = &assets![
 pub(crate) fn router() -> Router {
     let views = ["/", "/fleet", "/trace/{id}"].map(|path| (path.to_owned(), file("index.html", PAGE)));
     let assets = ASSETS.iter().map(|(name, text)| (format!("/assets/{name}"), file(name, text)));
-    views.into_iter().chain(assets).fold(Router::new(), |router, (path, file)| router.route(&path, file))
+    let signed_in = Router::new().route(SIGN_IN, get(Redirect::to("/")));
+    views.into_iter().chain(assets).fold(signed_in, |router, (path, file)| router.route(&path, file))
 }
 
 fn file(name: &str, text: &'static str) -> MethodRouter {

@@ -12,9 +12,9 @@ use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, NAMED_FILE, ch
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
+use crate::credentials::{API_TOKEN, READ_TOKEN};
 use crate::up::manifest::{read_json, write_json};
 
-pub const API_TOKEN: &str = "api.token";
 /// Guards an agent's or a coordinator's own HTTP port. Each folder has a different one.
 const NODE_TOKEN: &str = "node.token";
 const METRICS_TOKEN: &str = "metrics.token";
@@ -114,6 +114,7 @@ struct Cluster<'a> {
     is_authority_new: bool,
     key: String,
     api_token: String,
+    read_token: String,
     metrics_token: String,
 }
 
@@ -191,7 +192,7 @@ impl<'a> Cluster<'a> {
             );
         }
         if is_authority_new && has_nodes {
-            let replaced = [API_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file));
+            let replaced = [API_TOKEN, READ_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file));
             replaced.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
         }
         let secret = |file: &str, fresh: &str| {
@@ -210,6 +211,7 @@ impl<'a> Cluster<'a> {
             authority: Authority::open_or_create(&authority)?,
             key: secret(KEY_FILE, &format!("{:016x}", rand::random::<u64>()))?,
             api_token: secret(API_TOKEN, Token::generate().reveal())?,
+            read_token: secret(READ_TOKEN, Token::generate().reveal())?,
             metrics_token: secret(METRICS_TOKEN, Token::generate().reveal())?,
         })
     }
@@ -262,6 +264,8 @@ impl<'a> Cluster<'a> {
         let token_file = if role == Role::Store { API_TOKEN } else { NODE_TOKEN };
         if role == Role::Store {
             write_private(&dir.join(API_TOKEN), &self.api_token)?;
+            write_private(&dir.join(READ_TOKEN), &self.read_token)?;
+            settings.push(("read-token-file", READ_TOKEN.into()));
         } else if self.is_authority_new || !dir.join(NODE_TOKEN).exists() {
             write_private(&dir.join(NODE_TOKEN), Token::generate().reveal())?;
         }
@@ -329,7 +333,11 @@ impl<'a> Cluster<'a> {
 
     fn write_for_people(&self) -> anyhow::Result<()> {
         let authority = std::fs::read_to_string(self.dir.join("authority").join(CA_FILE))?;
-        let tokens = [("oncall", API_TOKEN, &self.api_token), ("prometheus", METRICS_TOKEN, &self.metrics_token)];
+        let tokens = [
+            ("oncall", API_TOKEN, &self.api_token),
+            ("reader", READ_TOKEN, &self.read_token),
+            ("prometheus", METRICS_TOKEN, &self.metrics_token),
+        ];
         for (folder, file, token) in tokens {
             write_private(&self.dir.join(folder).join(CA_FILE), &authority)?;
             write_private(&self.dir.join(folder).join(file), token)?;
@@ -359,7 +367,7 @@ fn next_steps(args: &Args) -> String {
      backtrail agent --config agent/agent.toml
 2. For a new cluster, once every store node is running:
      backtrail stores bootstrap --config {dir}/store-0/store.toml
-3. Give on-call the folder {dir}/oncall:
+3. Give on-call the folder {dir}/oncall, and those who only read {dir}/reader:
      backtrail status --url {urls} --credentials {dir}/oncall"
     )
 }

@@ -1,5 +1,6 @@
 //! The `backtrail` program: every node, a local cluster, and on-call's commands.
 
+mod credentials;
 mod demo;
 mod heap;
 mod init;

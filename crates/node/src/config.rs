@@ -57,7 +57,15 @@ pub struct NodeConfig {
     #[arg(long, env = "BACKTRAIL_TOKEN_FILE", value_name = "FILE")]
     pub token_file: Option<PathBuf>,
 
-    /// A file with a second token, which opens /metrics and nothing else
+    /// A file with a token that opens every read and changes nothing
+    #[arg(long, env = "BACKTRAIL_READ_TOKEN_FILE", value_name = "FILE", requires = "token_file")]
+    pub read_token_file: Option<PathBuf>,
+
+    /// On loopback, also answer this node's own user without a token, as a node that has no token does
+    #[arg(long, env = "BACKTRAIL_TRUST_OWN_USER", requires = "token_file")]
+    pub trust_own_user: bool,
+
+    /// A file with a token that opens /metrics and nothing else
     #[arg(long, env = "BACKTRAIL_METRICS_TOKEN_FILE", value_name = "FILE", requires = "token_file")]
     pub metrics_token_file: Option<PathBuf>,
 }

@@ -9,11 +9,15 @@ use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
 const SHORTEST_TOKEN: usize = 16;
+/// The requests that only read, though they are POSTs.
+const BULK_READS: [&str; 2] = ["/api/v1/bulk/status", "/api/v1/bulk/traces"];
+/// This path needs a token even of a trusted user, so that a browser asks for one.
+pub const SIGN_IN: &str = "/sign-in";
 
 /// A secret that HTTP clients show, as a bearer token or as the password of basic authentication.
 #[derive(Clone)]
@@ -53,7 +57,16 @@ impl std::fmt::Debug for Token {
 #[derive(Debug, Default)]
 pub(crate) struct Tokens {
     pub(crate) everything: Option<Token>,
+    pub(crate) reading: Option<Token>,
     pub(crate) metrics: Option<Token>,
+    /// A request that shows no token is judged as if the node had none.
+    pub(crate) trusts_own_user: bool,
+}
+
+impl Tokens {
+    pub(crate) fn is_reading_everything(&self) -> bool {
+        self.reading.as_ref().zip(self.everything.as_ref()).is_some_and(|(reading, all)| all.is(reading.reveal()))
+    }
 }
 
 /// Who made a request's connection.
@@ -80,28 +93,58 @@ pub async fn same_origin(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-/// Checks the token. A listener without one is on loopback, and checks the caller's user in its place. It also checks
-/// the `Host` header: otherwise a page could point its own name at 127.0.0.1 and count as the same origin.
+/// Axum middleware that checks the token.
 pub(crate) async fn admit(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
-    let is_scrape = request.uri().path() == "/metrics";
-    let Some(everything) = &tokens.everything else {
-        if !text(request.headers(), "host").is_none_or(names_loopback) {
-            return refuse(StatusCode::FORBIDDEN, "without a token, this node answers only to localhost or 127.0.0.1");
-        }
-        // Metrics hold no trace, and Prometheus has a user of its own.
-        if !is_scrape && !request.extensions().get::<Caller>().is_some_and(|caller| caller.is_own_user) {
-            let reason = "without a token, this node answers only to the user who runs it: give it --token-file";
-            return refuse(StatusCode::FORBIDDEN, reason);
-        }
-        return next.run(request).await;
-    };
-    let metrics = tokens.metrics.as_ref().filter(|_| is_scrape);
-    let shown = shown_token(request.headers()).unwrap_or_default();
-    if everything.is(&shown) || metrics.is_some_and(|metrics| metrics.is(&shown)) {
-        return next.run(request).await;
+    match refusal(&tokens, &request) {
+        Some(refusal) => refusal,
+        None => next.run(request).await,
     }
+}
+
+fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
+    if tokens.everything.is_none() {
+        return refusal_without_token(request);
+    }
+    let (method, path) = (request.method(), request.uri().path());
+    let Some(shown) = shown_token(request.headers()) else {
+        let is_trusted = tokens.trusts_own_user && path != SIGN_IN && refusal_without_token(request).is_none();
+        return (!is_trusted).then(|| challenge(request, "give the token, as a bearer token or a password"));
+    };
+    let is_shown = |token: &Option<Token>| token.as_ref().is_some_and(|token| token.is(&shown));
+    if is_shown(&tokens.everything) || is_shown(&tokens.metrics) && path == "/metrics" {
+        None
+    } else if is_shown(&tokens.reading) {
+        let is_read =
+            matches!(*method, Method::GET | Method::HEAD) || method == Method::POST && BULK_READS.contains(&path);
+        let reason = "this token only reads, and this action needs api.token from the folder oncall/";
+        (!is_read).then(|| refuse(StatusCode::FORBIDDEN, reason))
+    } else {
+        Some(challenge(request, "this token is wrong, or does not open this path"))
+    }
+}
+
+/// A listener without a token is on loopback, and checks the caller's user in its place. It also checks the `Host`
+/// header: otherwise a page could point its own name at 127.0.0.1 and count as the same origin.
+fn refusal_without_token(request: &Request) -> Option<Response> {
+    // Metrics hold no trace, and Prometheus has a user of its own.
+    let is_scrape = request.uri().path() == "/metrics";
+    let reason = if !text(request.headers(), "host").is_none_or(names_loopback) {
+        "without a token, this node answers only to localhost or 127.0.0.1"
+    } else if !is_scrape && !request.extensions().get::<Caller>().is_some_and(|caller| caller.is_own_user) {
+        "without a token, this node answers only to the user who runs it: give it --token-file"
+    } else {
+        return None;
+    };
+    Some(refuse(StatusCode::FORBIDDEN, reason))
+}
+
+/// Makes a browser ask for the token. It shows the page if its user cancels.
+fn challenge(request: &Request, reason: &'static str) -> Response {
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Backtrail: any user name, the token as password\"")];
-    (challenge, refuse(StatusCode::UNAUTHORIZED, "give the token, as a bearer token or a password")).into_response()
+    if text(request.headers(), "accept").is_some_and(|accepted| accepted.starts_with("text/html")) {
+        return (StatusCode::UNAUTHORIZED, challenge, Html(include_str!("sign_in.html"))).into_response();
+    }
+    (challenge, refuse(StatusCode::UNAUTHORIZED, reason)).into_response()
 }
 
 fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {

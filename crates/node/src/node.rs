@@ -1,6 +1,7 @@
 //! A node's identity and the services that every role has.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -35,15 +36,14 @@ impl Node {
             is_loopback(http) || (config.tls_dir.is_some() && config.token_file.is_some()),
             "--http {http} is not a loopback address, so it needs --tls-dir and --token-file (`backtrail init` writes both)"
         );
+        let read = |file: &Option<PathBuf>| file.as_deref().map(Token::read).transpose();
         let tokens = Tokens {
-            everything: config.token_file.as_deref().map(Token::read).transpose().context("--token-file")?,
-            metrics: config
-                .metrics_token_file
-                .as_deref()
-                .map(Token::read)
-                .transpose()
-                .context("--metrics-token-file")?,
+            everything: read(&config.token_file).context("--token-file")?,
+            reading: read(&config.read_token_file).context("--read-token-file")?,
+            metrics: read(&config.metrics_token_file).context("--metrics-token-file")?,
+            trusts_own_user: config.trust_own_user && is_loopback(http),
         };
+        ensure!(!tokens.is_reading_everything(), "--read-token-file has the token of --token-file: give it another");
         let metrics = Metrics::new(role);
         let build = metrics.gauge_vec("build_info", "Always 1, labelled with the release.", &["version"]);
         build.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);

@@ -10,6 +10,7 @@ use reqwest::{Client, Method, RequestBuilder};
 use tokio_util::sync::CancellationToken;
 
 const API_TOKEN: &str = "the-token-that-reads-traces";
+const READ_TOKEN: &str = "the-token-that-changes-nothing";
 const METRICS_TOKEN: &str = "the-token-that-scrapes";
 
 fn serve(config: &NodeConfig) -> (Node, u16) {
@@ -32,6 +33,7 @@ fn everywhere(dir: &Path) -> NodeConfig {
         http: "0.0.0.0:0".parse().ok(),
         tls_dir: Some(dir.join("store")),
         token_file: file("api", API_TOKEN),
+        read_token_file: file("read", READ_TOKEN),
         metrics_token_file: file("metrics", METRICS_TOKEN),
         ..NodeConfig::default()
     }
@@ -165,4 +167,31 @@ fn a_metrics_token_without_an_api_token_is_refused() {
     let command = <NodeConfig as clap::Args>::augment_args(clap::Command::new("node"));
     let parse = |flags: &[&str]| command.clone().no_binary_name(true).try_get_matches_from(flags).is_ok();
     assert!(parse(&["--metrics-token-file=m", "--token-file=t"]) && !parse(&["--metrics-token-file=m"]));
+}
+
+#[tokio::test]
+async fn the_read_token_opens_only_reads_even_for_a_trusted_user() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = NodeConfig { http: on_loopback().http, trust_own_user: true, ..everywhere(dir.path()) };
+    let (port, client) = (serve(&config).1, Client::builder().no_proxy().build().unwrap());
+    let request = |method, path: &str| client.request(method, format!("http://127.0.0.1:{port}{path}"));
+    // This node has no other route, so a 404 means that the request was let in.
+    for (method, path, expected) in [
+        (Method::GET, "/traces", 200),
+        (Method::HEAD, "/traces", 200),
+        (Method::POST, "/api/v1/bulk/status", 404),
+        (Method::POST, "/api/v1/bulk/traces?revision=latest", 404),
+        (Method::PUT, "/api/v1/bulk/traces", 403),
+        (Method::POST, "/api/v1/triggers?/api/v1/bulk/status", 403),
+        (Method::POST, "/api/v1/fleet/removals", 403),
+        (Method::PUT, "/api/v1/inventory", 403),
+        (Method::DELETE, "/traces", 403),
+    ] {
+        assert_eq!(status(request(method.clone(), path).bearer_auth(READ_TOKEN)).await, expected, "{method} {path}");
+    }
+    assert_eq!(status(request(Method::POST, "/traces")).await, 200);
+    assert_eq!(status(request(Method::POST, "/traces").bearer_auth("wrong")).await, 401);
+    assert_eq!(status(request(Method::GET, "/traces").header("host", "rebound.example")).await, 401);
+    assert_eq!(status(request(Method::GET, "/sign-in")).await, 401);
+    assert!(Node::new(&NodeConfig { read_token_file: config.token_file.clone(), ..config }, Role::Store).is_err());
 }

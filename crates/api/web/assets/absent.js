@@ -1,6 +1,6 @@
 // Says why a trace is not stored, and offers to collect it.
 
-import { ask, traceLink } from "./api.js";
+import { Forbidden, ask, traceLink } from "./api.js";
 import { button, fill, h, note, warning } from "./dom.js";
 
 /** @import { Absence } from "./api.js" */
@@ -48,6 +48,15 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
 }
 
 /**
+ * A browser keeps a password until it is closed, so the page cannot ask for another.
+ * @param {string} id
+ */
+function otherToken(id) {
+  const command = h("code", {}, `backtrail trigger ${id} --credentials oncall`);
+  return note("Sign in with that token in a private window, or run ", command);
+}
+
+/**
  * @param {string} id
  * @param {Absence} absence
  */
@@ -63,7 +72,7 @@ export function absencePanel(id, absence) {
     };
     await ask("triggers", {}, request).then(
       () => fill(action, ["Triggered. It opens here if any host still holds it."]),
-      (problem) => fill(action, [warning(problem)]),
+      (problem) => fill(action, [warning(problem), problem instanceof Forbidden && otherToken(id)]),
     );
   };
   if (["unknown", "maybe_lost", "refused"].includes(absence.state))

@@ -100,6 +100,9 @@ export function silenceMs() {
 /** A request that can never succeed as it is. */
 export class Invalid extends Error {}
 
+/** A request that the token does not open. */
+export class Forbidden extends Error {}
+
 /** A trace that is not stored. */
 export class Absent extends Error {
   /** @param {Absence} absence */
@@ -130,6 +133,7 @@ export async function ask(path, query = {}, options = {}) {
   if (answer.ok) return answer.json();
   const body = await answer.json().catch(() => ({}));
   if (body.state && answer.status === 404) throw new Absent(body);
+  if (answer.status === 403) throw new Forbidden(body.error);
   throw new (answer.status === 400 ? Invalid : Error)(body.error ?? `HTTP ${answer.status}`);
 }
 

@@ -1,8 +1,7 @@
 // A trace past its retention, and the page behind a token and TLS.
 
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { api, browser, dir, named, page, quote, restart, shows, site, startCluster, stored, until } from "./harness.js";
@@ -21,13 +20,24 @@ test("an expired trace says so, and is no longer listed", async () => {
   assert.equal(await page.getByText(id).count(), 0);
 });
 
+const tokenIn = (file) => readFileSync(`${dir}/tls/${file}`, "utf8");
+
+test("a reader sees traces, and is told which token a trigger needs", async (context) => {
+  const tab = await browser.newPage({ httpCredentials: { username: "me", password: tokenIn("reader/read.token") } });
+  context.after(() => tab.close());
+  tab.setDefaultTimeout(60_000);
+  await tab.goto(`${site}/sign-in`);
+  await tab.locator("h2", { hasText: /Newest traces|No traces/ }).waitFor();
+  await tab.goto(`${site}/trace/${await quote("x")}`);
+  await tab.getByText("Trigger it now").click();
+  await tab.locator(".absent", { hasText: /only reads.*api\.token.*backtrail trigger/ }).waitFor();
+});
+
 test("over TLS the token signs in, and a wrong one does not", async (context) => {
-  const [{ command }, { port }, token] = [named("store-0"), new URL(site), randomBytes(16).toString("hex")];
-  writeFileSync(`${dir}/api.token`, token, { mode: 0o600 });
+  const [{ command }, { port }, token] = [named("store-0"), new URL(site), tokenIn("oncall/api.token")];
   // A node serves HTTPS only where it listens off loopback.
   const http = command.findIndex((word) => word.endsWith(`127.0.0.1:${port}`));
   command[http] = command[http].replace("127.0.0.1", "0.0.0.0");
-  command.push("--token-file", `${dir}/api.token`);
   await restart("store-0");
 
   const secure = `https://127.0.0.1:${port}`;
@@ -45,6 +55,7 @@ test("over TLS the token signs in, and a wrong one does not", async (context) =>
     ),
   );
   assert.equal((await stranger.goto(secure)).status(), 401);
+  assert.match(await stranger.textContent("body"), /token is missing or wrong.*reader\/read\.token/s);
 
   await user.goto(`${secure}/trace/${await quote("x")}`);
   await user.getByText("Trigger it now").click();

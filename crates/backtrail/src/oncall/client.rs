@@ -12,7 +12,7 @@ use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
 use super::text::{JsonEscaper, harmless};
-use crate::init::API_TOKEN;
+use crate::credentials::read_token;
 use crate::up::manifest::{self, Manifest, read_json};
 use crate::up::{DEFAULT_DIR, memory};
 
@@ -31,7 +31,7 @@ pub struct ClientArgs {
     #[arg(long, visible_alias = "cluster")]
     dir: Option<PathBuf>,
 
-    /// A folder with api.token and ca.pem, such as oncall/ from `backtrail init`
+    /// A folder with a token and ca.pem: oncall/ from `backtrail init`, or reader/, which only reads
     #[arg(long, env = "BACKTRAIL_CREDENTIALS", value_name = "DIR")]
     credentials: Option<PathBuf>,
 
@@ -77,7 +77,7 @@ impl Client {
             }
             None => {}
         }
-        let token = args.credentials.as_ref().map(|dir| Token::read(&dir.join(API_TOKEN))).transpose()?;
+        let token = args.credentials.as_deref().map(read_token).transpose()?;
         let is_exposed = |url: &&Url| url.scheme() == "http" && !is_loopback(url);
         if let Some(url) = urls.iter().find(is_exposed).filter(|_| token.is_some()) {
             bail!("{url} would get the token unencrypted: use https");
@@ -113,9 +113,10 @@ impl Client {
                     self.preferred.store(place, Relaxed);
                     return Ok(answer);
                 }
-                Ok(answer) if answer.status() == StatusCode::UNAUTHORIZED => {
-                    bail!("{url} needs its token: give --credentials")
-                }
+                Ok(answer) if answer.status() == StatusCode::UNAUTHORIZED => match self.token {
+                    Some(_) => bail!("{url} does not know the token in --credentials"),
+                    None => bail!("{url} needs its token: give --credentials"),
+                },
                 Ok(answer) if answer.status().is_client_error() => bail!(complaint(answer).await),
                 Ok(answer) => complaint(answer).await,
                 Err(error) if error.is_connect() && url.scheme() == "https" && is_loopback(url) => {

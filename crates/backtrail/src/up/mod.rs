@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(long)]
     demo: bool,
 
-    /// Use mutual TLS between the nodes
+    /// Use mutual TLS between the nodes, and make tokens to try in tls/oncall and tls/reader
     #[arg(long)]
     tls: bool,
 

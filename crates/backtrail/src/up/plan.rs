@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Args;
 use super::manifest::{Entry, Manifest, read_json, write_json};
 use super::ports::Ports;
+use crate::credentials;
 use crate::demo::{self, Service};
 
 /// A small cluster's coordinators and store nodes need less warm memory than the default.
@@ -53,6 +54,7 @@ impl<'a> Planner<'a> {
             for role in Role::ALL {
                 authority.issue(role, None, &[], &dir.join("tls").join(role.name()))?;
             }
+            credentials::write_missing(&dir.join("tls"))?;
         }
         Ok(Self { args, dir, program, identity, ports })
     }
@@ -135,9 +137,16 @@ impl<'a> Planner<'a> {
         let tls_dir = self.dir.join("tls").join(role.name()).display().to_string();
         let mut all: Vec<(&str, &dyn Display)> = vec![("--name", &name), ("--cluster-key", &self.identity.cluster_key)];
         all.extend(self.args.tls.then_some(("--tls-dir", &tls_dir as _)));
+        let [api_token, read_token] =
+            credentials::FOLDERS.map(|(folder, file)| format!("{}/tls/{folder}/{file}", self.dir.display()));
+        let has_tokens = self.args.tls && role == Role::Store;
+        if has_tokens {
+            all.extend([("--token-file", &api_token as _), ("--read-token-file", &read_token as _)]);
+        }
         let warm_memory = format!("{}KiB", u64::from(self.args.hosts) * WARM_KIB_PER_HOST);
         all.extend((role != Role::Agent).then_some(("--warm-memory", &warm_memory as _)));
         let mut node = self.process(role.name(), &name, http, &[&all, flags].concat());
+        node.command.extend(has_tokens.then(|| "--trust-own-user".into()));
         let extra = [&self.args.agent_flags, &self.args.coordinator_flags, &self.args.store_flags][role as usize];
         node.command.extend(extra.iter().flat_map(|words| &words.0).cloned());
         node

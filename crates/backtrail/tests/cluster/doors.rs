@@ -92,3 +92,35 @@ fn the_shared_certificate_cannot_take_the_name_of_a_host_that_has_its_own() {
     assert!(joins("agents/till", 15410, 600), "the host with its own certificate did not join");
     assert!(!joins("agent", 15411, 300), "the shared certificate took the name");
 }
+
+#[test]
+fn some_token_reads_traces_and_changes_nothing() {
+    let (_turn, dir, host) = (turn(), tempfile::tempdir().unwrap(), unused_host());
+    let command = |line: &str| {
+        let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());
+        command.current_dir(&dir).env("BACKTRAIL_LOG", "error").env("BACKTRAIL_WARM_MEMORY", "0");
+        command
+    };
+    output(&mut command(&format!("init --dir . --stores {host}:15430 --coordinators {host}:15420"))).unwrap();
+    let _store = Process::start(&mut command("store --config store-0/store.toml --data-dir data"));
+    eventually(|| output(&mut command("stores bootstrap --config store-0/store.toml")));
+    eventually(|| get(&format!("http://{host}:15431/ready"), 200));
+
+    let files = dir.path().read_dir().unwrap().flat_map(|folder| folder.unwrap().path().read_dir().unwrap());
+    let tokens = files.map(|file| file.unwrap().path()).filter(|path| path.extension() == Some("token".as_ref()));
+    let is_let_in = |request: reqwest::blocking::RequestBuilder, token: &str| {
+        !matches!(request.bearer_auth(token.trim()).send().unwrap().status().as_u16(), 401 | 403)
+    };
+    let url = |path| format!("http://{host}:15431/api/v1/{path}");
+    let tokens = tokens.map(|path| std::fs::read_to_string(path).unwrap());
+    let readers: Vec<_> = tokens.filter(|token| is_let_in(http().get(url("traces")), token)).collect();
+    assert!(!readers.is_empty());
+    let triggers = |token| is_let_in(http().post(url("triggers")).body(r#"{"trace_id": "1"}"#), token);
+    assert!(!readers.iter().all(|token| triggers(token)), "every token that reads can also trigger");
+
+    let ask = |line: &str| output(&mut command(&format!("{line} --url http://{host}:15431 --credentials reader")));
+    assert_eq!(ask("search").unwrap(), "No trace found.\n");
+    for change in ["trigger 1", "remove-host web-1"] {
+        assert!(ask(change).unwrap_err().contains("this token only reads"), "{change}");
+    }
+}

@@ -1,4 +1,4 @@
-//! Open bugs in who belongs to the fleet, and in who may do what. Each test must fail at its last assertion, and README.md lists it.
+//! Open bugs in who belongs to the fleet. Each test must fail at its last assertion, and README.md lists it.
 
 use backtrail_sdk::{Class, Inbound, Reason, TraceId};
 use rustix::process::Signal;
@@ -23,31 +23,4 @@ fn known_issue_a_renamed_host_leaves_its_old_name_behind() {
     drop(entry);
     let gaps = &json(&eventually(|| get(&up.api("traces/1"), 200)))["gaps"];
     assert!(!gaps.to_string().contains("\"host-1\""), "KNOWN ISSUE: the old name stays in the fleet: {gaps}");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: every token that reads")]
-fn known_issue_some_token_reads_traces_and_changes_nothing() {
-    let (_turn, dir, host) = (turn(), tempfile::tempdir().unwrap(), unused_host());
-    let command = |line: &str| {
-        let mut command = backtrail(&line.split(' ').collect::<Vec<_>>());
-        command.current_dir(&dir).env("BACKTRAIL_LOG", "error").env("BACKTRAIL_WARM_MEMORY", "0");
-        command
-    };
-    output(&mut command(&format!("init --dir . --stores {host}:15430 --coordinators {host}:15420"))).unwrap();
-    let _store = Process::start(&mut command("store --config store-0/store.toml --data-dir data"));
-    eventually(|| output(&mut command("stores bootstrap --config store-0/store.toml")));
-    eventually(|| get(&format!("http://{host}:15431/ready"), 200));
-
-    let files = dir.path().read_dir().unwrap().flat_map(|folder| folder.unwrap().path().read_dir().unwrap());
-    let tokens = files.map(|file| file.unwrap().path()).filter(|path| path.extension() == Some("token".as_ref()));
-    let is_let_in = |request: reqwest::blocking::RequestBuilder, token: &str| {
-        !matches!(request.bearer_auth(token.trim()).send().unwrap().status().as_u16(), 401 | 403)
-    };
-    let url = |path| format!("http://{host}:15431/api/v1/{path}");
-    let tokens = tokens.map(|path| std::fs::read_to_string(path).unwrap());
-    let readers: Vec<_> = tokens.filter(|token| is_let_in(http().get(url("traces")), token)).collect();
-    assert!(!readers.is_empty());
-    let triggers = |token| is_let_in(http().post(url("triggers")).body(r#"{"trace_id": "1"}"#), token);
-    assert!(!readers.iter().all(|token| triggers(token)), "KNOWN ISSUE: every token that reads can also trigger");
 }
