@@ -1,6 +1,6 @@
 //! A revision's fields in JSON, apart from its spans.
 
-use backtrail_model::{Basis, Category, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote};
+use backtrail_model::{Basis, Category, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote, Wait};
 use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
@@ -58,13 +58,21 @@ struct ShownCause {
     error: Text,
     /// Of the trigger that the trace was kept for.
     rule: Text,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    approximate: bool,
 }
 
 impl ShownCause {
     fn of(evidence: &Evidence) -> Self {
         let cause = Outline::cause(&evidence.headline, &evidence.triggers);
         let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
-        Self { basis: cause.basis, site: cause.site.into(), error: cause.error, rule: rule.unwrap_or_default() }
+        Self {
+            basis: cause.basis,
+            site: cause.site.into(),
+            error: cause.error,
+            rule: rule.unwrap_or_default(),
+            approximate: evidence.headline.is_cause_approximate,
+        }
     }
 }
 
@@ -73,6 +81,19 @@ struct ShownWait {
     #[serde(flatten)]
     site: ShownSite,
     duration_ns: u64,
+    /// Given where `duration_ns` is only an upper bound.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    least_ns: Option<u64>,
+}
+
+impl ShownWait {
+    fn of(Wait { site, duration_ns }: Wait, excess_ns: u64) -> Self {
+        Self {
+            site: site.into(),
+            duration_ns,
+            least_ns: (excess_ns > 0).then(|| duration_ns.saturating_sub(excess_ns)),
+        }
+    }
 }
 
 fn span_id(span: u64) -> Option<String> {
@@ -105,7 +126,7 @@ impl Summary {
             time: time_ns(opened.searched_outline().listed_unix_ns()),
             last: time_ns(opened.searched_outline().last_unix_ns()),
             response_ns: evidence.headline.response_ns,
-            longest_wait: wait.map(|wait| ShownWait { site: wait.site.into(), duration_ns: wait.duration_ns }),
+            longest_wait: wait.map(|wait| ShownWait::of(*wait, evidence.headline.wait_excess_ns)),
         }
     }
 }

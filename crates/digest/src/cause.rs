@@ -77,6 +77,12 @@ impl<'a> Inquiry<'a> {
         })
     }
 
+    /// Whether the failure may have begun below this cause, in a callee that a reduction has dropped.
+    pub fn may_stop_short(&self, cause: &RootCause) -> bool {
+        let is_call = |node: &Node| node.id == cause.site.span && node.is(role::CLIENT | role::CALLS);
+        cause.basis == Basis::Failure && self.digest.may_lack_callee() && self.nodes().iter().any(is_call)
+    }
+
     /// The cause of a trace that was only slow: the span with the longest wait, or the callee that it waited for in vain.
     pub fn wait(&self, longest: &Node) -> RootCause {
         let (basis, site) =

@@ -14,14 +14,26 @@ pub struct Stretch {
     pub to_ns: u64,
     /// At most `to_ns - from_ns`.
     pub busy_ns: u64,
+    /// How much more of it may be busy, since windows that overlap do not show whether their children did.
+    pub unsure_ns: u64,
 }
 
 impl Stretch {
     /// Takes in a stretch that begins no earlier. Time in both windows counts once, so a repeat adds nothing.
     fn join(&mut self, later: Self) {
         let shared_ns = self.to_ns.min(later.to_ns).saturating_sub(later.from_ns);
+        let most_ns = self.most_ns().saturating_add(later.most_ns());
         self.busy_ns += later.busy_ns - shared_ns.min(self.busy_ns).min(later.busy_ns);
         self.to_ns = self.to_ns.max(later.to_ns);
+        self.set_most(most_ns);
+    }
+
+    fn most_ns(self) -> u64 {
+        self.busy_ns + self.unsure_ns
+    }
+
+    pub fn set_most(&mut self, most_ns: u64) {
+        self.unsure_ns = most_ns.min(self.to_ns - self.from_ns).saturating_sub(self.busy_ns);
     }
 
     /// The part that lies in `parent`, as offsets from the parent's start. The stretch is on the clock of `host`.
@@ -34,7 +46,10 @@ impl Stretch {
         }
         let clip = |offset: i128| offset.clamp(0, parent.duration_ns.into()) as u64;
         let (from_ns, to_ns) = (clip(from), clip(from + i128::from(length_ns)));
-        Self { from_ns, to_ns, busy_ns: self.busy_ns.saturating_sub(length_ns - (to_ns - from_ns)) }
+        let busy_ns = self.busy_ns.saturating_sub(length_ns - (to_ns - from_ns));
+        let mut part = Self { from_ns, to_ns, busy_ns, unsure_ns: 0 };
+        part.set_most(self.most_ns());
+        part
     }
 }
 
@@ -66,7 +81,7 @@ impl Cover {
 
 fn stretch_of(child: &Node) -> Stretch {
     let (from_ns, to_ns) = (child.start_unix_ns, child.end_unix_ns());
-    Stretch { from_ns, to_ns, busy_ns: to_ns - from_ns }
+    Stretch { from_ns, to_ns, busy_ns: to_ns - from_ns, unsure_ns: 0 }
 }
 
 /// Sorts the covers, and joins those that overlap.
@@ -88,6 +103,17 @@ pub fn under(covers: &[Cover], id: u64) -> std::ops::Range<usize> {
 
 /// The parent's duration, less the time that its children and covers account for.
 pub fn own_ns(parent: &Node, children: &[Node], covers: &[Cover]) -> u64 {
+    parent.duration_ns - joined(parent, children, covers).iter().map(|stretch| stretch.busy_ns).sum::<u64>()
+}
+
+/// The same, less also the time that they may account for.
+pub fn least_own_ns(parent: &Node, children: &[Node], covers: &[Cover]) -> u64 {
+    parent.duration_ns - joined(parent, children, covers).into_iter().map(Stretch::most_ns).sum::<u64>()
+}
+
+/// The stretches of the children and covers inside the parent, with no overlaps.
+#[inline]
+fn joined(parent: &Node, children: &[Node], covers: &[Cover]) -> SmallVec<[Stretch; USUAL_NODES]> {
     let awaited = children.iter().filter(|child| child.is_awaited());
     let mut stretches: SmallVec<[Stretch; USUAL_NODES]> =
         awaited.map(|child| stretch_of(child).within(&child.host, parent)).collect();
@@ -100,7 +126,7 @@ pub fn own_ns(parent: &Node, children: &[Node], covers: &[Cover]) -> u64 {
         }
         overlaps
     });
-    parent.duration_ns - stretches.iter().map(|stretch| stretch.busy_ns).sum::<u64>()
+    stretches
 }
 
 /// Leaves each parent at most `most` tidy covers a host, by joining those with the shortest pauses between them.
@@ -128,7 +154,7 @@ pub fn limit(covers: &mut Vec<Cover>, most: usize, mut lose: impl FnMut(bool, u6
     if covers.len() <= most {
         return;
     }
-    let busy_ns = |group: &[Cover]| group.iter().fold(0u64, |sum, cover| sum.saturating_add(cover.stretch.busy_ns));
+    let busy_ns = |group: &[Cover]| group.iter().fold(0u64, |sum, cover| sum.saturating_add(cover.stretch.most_ns()));
     let mut groups: Vec<&[Cover]> = covers.chunk_by(|a, b| a.parent == b.parent).collect();
     groups.sort_by_cached_key(|group| Reverse(busy_ns(group)));
     let mut kept = Vec::new();

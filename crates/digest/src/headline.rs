@@ -4,7 +4,7 @@ use backtrail_model::{Class, Gap, GapReason, Headline, TriggerNote, Wait};
 
 use crate::cause::Inquiry;
 use crate::node::{self, Node, role};
-use crate::{Clocks, Digest, Dropped};
+use crate::{Clocks, Digest, Dropped, cover};
 
 /// Where reductions leave own times in doubt, a wait is named only if no other can exceed it by more than this fraction.
 const WAIT_SLACK_DIVISOR: u64 = 10;
@@ -48,6 +48,7 @@ impl Digest {
         // The wait of a request that is still running may be in a span that has not ended.
         let is_for_wait = !title.is_running() && trigger.is_none_or(|trigger| trigger.class != Class::Error);
         let wait_cause = || longest.filter(|_| is_for_wait).map(|longest| inquiry.wait(longest));
+        let cause = inquiry.failure(title, trigger).or_else(wait_cause);
         Headline {
             service: title.service.clone(),
             operation: title.name.clone(),
@@ -56,9 +57,22 @@ impl Digest {
             duration_ns,
             response_ns,
             longest_wait: longest.map(|node| Box::new(Wait { site: node.site(), duration_ns: node.own_ns })),
-            cause: inquiry.failure(title, trigger).or_else(wait_cause).map(Box::new),
+            wait_excess_ns: longest.map_or(0, |node| self.excess_ns(node)),
+            is_cause_approximate: cause.as_ref().is_some_and(|cause| inquiry.may_stop_short(cause)),
+            cause: cause.map(Box::new),
             ..Headline::default()
         }
+    }
+
+    /// How much too long a span's own time may be, given what reductions have forgotten of its children.
+    fn excess_ns(&self, wait: &Node) -> u64 {
+        // Covers are on their hosts' own clocks, as these nodes still are.
+        let is_it = |node: &&Node| node.id == wait.id && node.parent == wait.parent && !node.is_running();
+        let least_ns = self.nodes.iter().find(is_it).map_or(wait.own_ns, |span| {
+            let (children, covers) = (node::children(&self.nodes, span.id), cover::under(&self.covers, span.id));
+            cover::least_own_ns(span, &self.nodes[children], &self.covers[covers]).min(wait.own_ns)
+        });
+        wait.own_ns - least_ns.saturating_sub(self.dropped.forgotten_ns(wait))
     }
 
     /// From the entry's start to the end of the latest work.
@@ -111,11 +125,17 @@ fn hung_visit(nodes: &[Node], fired_unix_ns: Option<u64>) -> Option<Node> {
     (own_ns > 0).then(|| Node { own_ns, ..visit.clone() })
 }
 
+impl Dropped {
+    /// The most time that children with no cover left may account for in this span.
+    fn forgotten_ns(self, span: &Node) -> u64 {
+        self.children_ns.max(if span.is(role::CALLS) { self.callee_ns } else { 0 })
+    }
+}
+
 /// The node with the most own time, unless what was dropped may well change the answer.
 fn longest_wait<'a>(waits: impl Iterator<Item = &'a Node> + Clone, dropped: Dropped) -> Option<&'a Node> {
     let longest = waits.clone().max_by_key(|node| node.own_ns)?;
-    let callee_ns = if longest.is(role::CALLS) { dropped.callee_ns } else { 0 };
-    let least_ns = longest.own_ns.saturating_sub(callee_ns.max(dropped.children_ns));
+    let least_ns = longest.own_ns.saturating_sub(dropped.forgotten_ns(longest));
     let rivals = waits.filter(|node| !std::ptr::eq(*node, longest));
     let rival_ns = rivals.map(|node| node.own_ns).fold(dropped.wait_ns, u64::max);
     (least_ns >= rival_ns - rival_ns / WAIT_SLACK_DIVISOR).then_some(longest)

@@ -17,12 +17,15 @@ mod node;
 mod reduce;
 mod wire;
 
+use std::sync::Arc;
+
 use backtrail_model::Text;
 pub use builder::{Builder, Outline};
 pub use clocks::Clocks;
 pub use merger::Merger;
 use serde::{Deserialize, Serialize};
 
+use crate::callees::Callees;
 use crate::cover::Cover;
 use crate::node::{Node, role};
 use crate::reduce::Budget;
@@ -30,7 +33,8 @@ use crate::reduce::Budget;
 /// A digest with more nodes than this is reduced to [`Budget::WIDE`]. Up to this size, merging loses nothing.
 const MAX_NODES: usize = 768;
 
-/// A sketch of a trace's span tree, or of one piece of it. Its size is bounded whatever the number of spans.
+/// A sketch of a trace's span tree, or of one piece of it. Its size is bounded whatever the number of spans:
+/// tens of kilobytes, and a few megabytes more for a trace with thousands of failed callees.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Digest {
     /// Sorted by [`Node::key`], with no key twice, and [settled](node::settle).
@@ -42,6 +46,8 @@ pub struct Digest {
     calls: Vec<Call>,
     /// The keys of the replies whose piece did not have their request.
     replies: Vec<u32>,
+    /// `None` until the trace has shown itself to be large. From then on it has every failed callee that `nodes` gets.
+    callees: Option<Arc<Callees>>,
 }
 
 /// Bounds on what reductions have forgotten, from which a headline knows when it cannot name the longest wait.
@@ -53,6 +59,10 @@ struct Dropped {
     callee_ns: u64,
     /// The most time that forgotten children account for in any one other span.
     children_ns: u64,
+    /// A failed callee was dropped, and is in [`Digest::callees`] unless those have overflowed.
+    has_spared_callee: bool,
+    /// A failed callee was dropped for good.
+    has_lost_callee: bool,
 }
 
 impl Dropped {
@@ -60,6 +70,8 @@ impl Dropped {
         self.wait_ns = self.wait_ns.max(other.wait_ns);
         self.callee_ns = self.callee_ns.max(other.callee_ns);
         self.children_ns = self.children_ns.max(other.children_ns);
+        self.has_spared_callee |= other.has_spared_callee;
+        self.has_lost_callee |= other.has_lost_callee;
     }
 }
 
@@ -74,7 +86,10 @@ struct Call {
 
 impl Digest {
     /// Adds what another digest of the same trace knows.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, mut other: Self) {
+        if self.callees.is_some() || other.callees.is_some() {
+            self.spare_callees().merge(other.spare_callees());
+        }
         self.nodes.extend(other.nodes);
         self.covers.extend(other.covers);
         self.dropped.merge(other.dropped);
@@ -91,6 +106,21 @@ impl Digest {
         let mut compacted = self.clone();
         compacted.reduce(Budget::STORED);
         compacted
+    }
+
+    /// The pieces that are kept beside the nodes. The first is all that the digest had until then.
+    fn spare_callees(&mut self) -> &mut Callees {
+        let mut first = Callees::default();
+        if self.callees.is_none() && self.nodes.iter().any(Node::is_failed_callee) {
+            first.keep(&postcard::to_stdvec(self).expect("a digest is plain data"), &self.nodes);
+        }
+        Arc::make_mut(self.callees.get_or_insert_with(|| first.into()))
+    }
+
+    /// Whether a failed call may have a failed callee that this digest knows nothing of.
+    fn may_lack_callee(&self) -> bool {
+        let has_overflowed = self.callees.as_ref().is_some_and(|callees| callees.has_overflowed);
+        self.dropped.has_lost_callee || self.dropped.has_spared_callee && has_overflowed
     }
 
     /// Sorts the nodes, joins those of one span, and settles them.

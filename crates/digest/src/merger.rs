@@ -4,6 +4,7 @@
 //! one cache line, where placing its nodes among the others would touch dozens.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::Deserialize;
 use serde::de::DeserializeSeed;
@@ -17,6 +18,8 @@ use crate::{Call, Digest, node};
 const MOST_UNREAD: usize = 8 << 10;
 /// The digests of a usual trace fit in this.
 const USUAL_BYTES: usize = 1536;
+/// A reduction has room for the chains of this many failed callees.
+const FEW_CALLEES: usize = 8;
 /// A chain of failures is recalled through at most this many pieces.
 const MOST_HOPS: usize = 64;
 
@@ -25,8 +28,6 @@ pub struct Merger {
     merged: Digest,
     /// Digests as postcard, end to end.
     unread: Vec<u8>,
-    /// `None` until the trace has shown itself to be large.
-    callees: Option<Box<Callees>>,
 }
 
 impl Merger {
@@ -35,17 +36,19 @@ impl Merger {
         self.unread.reserve(USUAL_BYTES.saturating_sub(self.unread.len()));
         self.unread.extend_from_slice(digest);
         if self.unread.len() > MOST_UNREAD {
-            self.callees.get_or_insert_default();
-            self.read();
+            self.merged.spare_callees();
+            self.read(true);
         }
     }
 
     /// All that has been added.
     pub fn merged(&mut self) -> &mut Digest {
-        self.read();
-        if let Some(callees) = self.callees.take() {
+        self.read(true);
+        if self.merged.nodes.iter().filter(|node| node.is_failed_callee()).nth(FEW_CALLEES).is_some() {
+            self.merged.spare_callees();
+        }
+        if let Some(callees) = self.merged.callees.clone() {
             self.recall(&callees);
-            self.callees = Some(callees);
         }
         &mut self.merged
     }
@@ -65,14 +68,15 @@ impl Merger {
             for piece in pieces {
                 self.unread.extend_from_slice(piece);
                 if self.unread.len() > MOST_UNREAD {
-                    self.read();
+                    self.read(false);
                 }
             }
-            self.read();
+            self.read(false);
         }
     }
 
-    fn read(&mut self) {
+    /// Pieces that are not new have been recalled, and so are among the callees already.
+    fn read(&mut self, is_new: bool) {
         let mut unread = &self.unread[..];
         self.merged.nodes.reserve(unread.len() / 32);
         loop {
@@ -84,8 +88,8 @@ impl Merger {
             self.merged.calls.extend(calls);
             self.merged.replies.extend(replies);
             let rest = piece.finalize().unwrap_or_default();
-            if let Some(callees) = &mut self.callees {
-                callees.keep(&unread[..unread.len() - rest.len()], &self.merged.nodes[known..]);
+            if let Some(callees) = self.merged.callees.as_mut().filter(|_| is_new) {
+                Arc::make_mut(callees).keep(&unread[..unread.len() - rest.len()], &self.merged.nodes[known..]);
             }
             unread = rest;
         }

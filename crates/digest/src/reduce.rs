@@ -125,6 +125,15 @@ impl Digest {
         if !budget.is_whole || wait_ns > least_ns {
             self.dropped.wait_ns = self.dropped.wait_ns.max(wait_ns);
         }
+        if self
+            .nodes
+            .iter()
+            .zip(&is_kept)
+            .any(|(node, is_kept)| !is_kept && node.is_failed_callee() && node.is(role::TOP))
+        {
+            self.dropped.has_spared_callee |= self.callees.is_some();
+            self.dropped.has_lost_callee |= self.callees.is_none();
+        }
         self.cover_dropped(&is_kept, budget);
         joins.iter().for_each(|&(place, parent)| self.nodes[place].parent = parent);
         let mut is_kept = is_kept.into_iter();

@@ -1,20 +1,27 @@
 //! The compact form of a digest's nodes. Each one is written as its difference from the one before.
 //!
 //! A row with no ID and no [`role::TOP`] is neither a span nor a running visit. It is a [`Cover`] if it has a parent, and
-//! otherwise the digest's [`Dropped`]. Digests that version 0.4.0 stored have no such rows.
+//! otherwise the digest's [`Dropped`]. Digests that version 0.4.0 stored have no such rows. A digest that has spared a
+//! callee ends with its [`Callees`].
 
 use std::fmt::{self, Formatter};
 
-use serde::de::{DeserializeSeed, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::callees::Callees;
 use crate::cover::{self, Cover, Stretch};
 use crate::node::{self, Failure, Node, USUAL_NODES, role};
-use crate::{Call, Digest, Dropped};
+use crate::{Digest, Dropped};
 
 /// The bit of a cover's row that holds [`Cover::has_callee`].
 const HAS_CALLEE: u8 = role::ENTRY;
+/// The bit of a row that follows a cover's, and whose duration is that cover's [`Stretch::unsure_ns`].
+const IS_UNSURE: u8 = role::CONSUMER;
+/// The bits of the row of [`Dropped`].
+const HAS_SPARED_CALLEE: u8 = role::CLIENT;
+const HAS_LOST_CALLEE: u8 = role::CALLS;
 
 /// `T` is text and `F` a failure.
 #[derive(Serialize, Deserialize)]
@@ -36,14 +43,37 @@ struct Written<T, F> {
 
 impl Serialize for Digest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (Rows(self), &self.calls, &self.replies).serialize(serializer)
+        match self.dropped.has_spared_callee {
+            true => (Rows(self), &self.calls, &self.replies, self.callees.as_deref()).serialize(serializer),
+            false => (Rows(self), &self.calls, &self.replies).serialize(serializer),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Digest {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (Read(digest), calls, replies) = <(Read, Vec<Call>, Vec<u32>)>::deserialize(deserializer)?;
-        Ok(Self { calls, replies, ..digest })
+        deserializer.deserialize_tuple(4, Whole)
+    }
+}
+
+struct Whole;
+
+impl<'de> Visitor<'de> for Whole {
+    type Value = Digest;
+
+    fn expecting(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a digest")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Digest, A::Error> {
+        let missing = || A::Error::missing_field("part of a digest");
+        let Read(mut digest) = parts.next_element()?.ok_or_else(missing)?;
+        digest.calls = parts.next_element()?.ok_or_else(missing)?;
+        digest.replies = parts.next_element()?.ok_or_else(missing)?;
+        if digest.dropped.has_spared_callee {
+            digest.callees = parts.next_element::<Option<Callees>>()?.ok_or_else(missing)?.map(Into::into);
+        }
+        Ok(digest)
     }
 }
 
@@ -54,7 +84,7 @@ impl Serialize for Rows<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Digest { nodes, covers, dropped, .. } = self.0;
         let dropped = (*dropped != Dropped::default()).then(|| dropped_row(*dropped));
-        let others: Vec<Node> = covers.iter().map(cover_row).chain(dropped).collect();
+        let others: Vec<Node> = covers.iter().flat_map(cover_rows).chain(dropped).collect();
         // Reading sorts the nodes again. In order of their start, a parent usually comes just before its child.
         let mut rows: SmallVec<[&Node; USUAL_NODES]> = nodes.iter().collect();
         rows.sort_by_key(|node| node.start_unix_ns);
@@ -63,8 +93,8 @@ impl Serialize for Rows<'_> {
     }
 }
 
-fn cover_row(Cover { parent, host, stretch, has_callee }: &Cover) -> Node {
-    Node {
+fn cover_rows(Cover { parent, host, stretch, has_callee }: &Cover) -> impl Iterator<Item = Node> {
+    let row = Node {
         parent: *parent,
         host: host.clone(),
         roles: if *has_callee { HAS_CALLEE } else { 0 },
@@ -72,12 +102,22 @@ fn cover_row(Cover { parent, host, stretch, has_callee }: &Cover) -> Node {
         duration_ns: stretch.to_ns - stretch.from_ns,
         own_ns: stretch.busy_ns,
         ..Node::default()
-    }
+    };
+    let unsure = || Node {
+        parent: 0,
+        roles: IS_UNSURE,
+        duration_ns: stretch.unsure_ns,
+        own_ns: stretch.unsure_ns,
+        ..row.clone()
+    };
+    let unsure = (stretch.unsure_ns > 0).then(unsure);
+    [row].into_iter().chain(unsure)
 }
 
-fn dropped_row(Dropped { wait_ns, callee_ns, children_ns }: Dropped) -> Node {
+fn dropped_row(Dropped { wait_ns, callee_ns, children_ns, has_spared_callee, has_lost_callee }: Dropped) -> Node {
     let duration_ns = wait_ns.saturating_add(callee_ns);
-    Node { start_unix_ns: children_ns, duration_ns, own_ns: wait_ns, ..Node::default() }
+    let roles = u8::from(has_spared_callee) * HAS_SPARED_CALLEE + u8::from(has_lost_callee) * HAS_LOST_CALLEE;
+    Node { roles, start_unix_ns: children_ns, duration_ns, own_ns: wait_ns, ..Node::default() }
 }
 
 impl Digest {
@@ -85,12 +125,21 @@ impl Digest {
         if row.id != 0 || row.is(role::TOP) {
             self.nodes.push(row);
         } else if row.parent != 0 {
-            let stretch = Stretch { from_ns: row.start_unix_ns, to_ns: row.end_unix_ns(), busy_ns: row.own_ns };
+            let stretch =
+                Stretch { from_ns: row.start_unix_ns, to_ns: row.end_unix_ns(), busy_ns: row.own_ns, unsure_ns: 0 };
             let has_callee = row.is(HAS_CALLEE);
             self.covers.push(Cover { parent: row.parent, host: row.host, stretch, has_callee });
+        } else if row.is(IS_UNSURE) {
+            let last = self.covers.last_mut().into_iter().map(|cover| &mut cover.stretch);
+            last.for_each(|stretch| stretch.set_most(stretch.busy_ns.saturating_add(row.duration_ns)));
         } else {
-            let callee_ns = row.duration_ns - row.own_ns;
-            self.dropped.merge(Dropped { wait_ns: row.own_ns, callee_ns, children_ns: row.start_unix_ns });
+            self.dropped.merge(Dropped {
+                wait_ns: row.own_ns,
+                callee_ns: row.duration_ns - row.own_ns,
+                children_ns: row.start_unix_ns,
+                has_spared_callee: row.is(HAS_SPARED_CALLEE),
+                has_lost_callee: row.is(HAS_LOST_CALLEE),
+            });
         }
     }
 }

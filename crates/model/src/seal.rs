@@ -169,6 +169,10 @@ pub struct Headline {
     pub cause: Option<Box<RootCause>>,
     /// How far the clock that gave `start_unix_ns` is ahead of the store's. Zero if it is right, or was not measured.
     pub clock_ahead_ns: i64,
+    /// The longest wait may be shorter than it says by this much.
+    pub wait_excess_ns: u64,
+    /// The cause is a call, and the failure may have begun in its callee, which was one of too many to remember.
+    pub is_cause_approximate: bool,
 }
 
 /// A span, by the names that on-call knows it by.

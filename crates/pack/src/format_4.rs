@@ -34,7 +34,7 @@ impl From<Headline> for backtrail_model::Headline {
             response_ns: headline.response_ns,
             longest_wait: headline.longest_wait,
             cause: headline.cause,
-            clock_ahead_ns: 0,
+            ..Self::default()
         }
     }
 }

@@ -9,7 +9,7 @@ pub const VERSION: u8 = 5;
 
 /// Format 4 differs only in its headline.
 #[derive(Deserialize)]
-pub struct Evidence<H = Headline> {
+pub struct Evidence<H = crate::format_6::Headline> {
     gaps: Vec<Gap>,
     triggers: Vec<TriggerNote>,
     headline: H,

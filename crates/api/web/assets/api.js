@@ -3,7 +3,8 @@
 import { setNow } from "./now.js";
 
 /** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
-/** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string}} Cause */
+/** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string,
+ *   approximate?: boolean}} Cause */
 /** @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null}} Gap */
 /**
  * @typedef {{host: string, class: string, time: string, rule: string, operation: string, error: string,
@@ -29,7 +30,7 @@ import { setNow } from "./now.js";
  * @property {string} class
  * @property {string} kind
  * @property {Cause} cause
- * @property {Site & {duration_ns: number} | null} longest_wait
+ * @property {Site & {duration_ns: number, least_ns?: number} | null} longest_wait
  */
 
 /**

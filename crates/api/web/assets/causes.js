@@ -49,9 +49,10 @@ export function causeLink(cause, href, more = "") {
 
 /**
  * What went wrong, in the words that follow the cause's service and operation.
- * @param {Pick<Cause, "basis" | "service" | "error">} cause
+ * @param {Pick<Cause, "basis" | "service" | "error" | "approximate">} cause
  */
-export function symptom({ basis, service, error }) {
+export function symptom({ basis, service, error, approximate }) {
+  if (approximate) return `${error}, or its callee`;
   if (basis === "missing") return error ? `missing (${error})` : "missing";
   return error || (basis === "wait" ? "longest wait" : service ? "" : "triggered by ID");
 }

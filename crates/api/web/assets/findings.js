@@ -73,7 +73,12 @@ export function findings(trace, tree, select) {
         cause.basis === "wait" ? "slow" : "plain",
         "Longest wait",
         ...where(wait, tree.spanAt(wait)),
-        h("small", {}, `${duration(wait.duration_ns)} of ${duration(trace.duration_ns)}`),
+        h(
+          "small",
+          {},
+          wait.least_ns !== undefined && `${duration(wait.least_ns)} to `,
+          `${duration(wait.duration_ns)} of ${duration(trace.duration_ns)}`,
+        ),
       ),
     gaps.length > 0 &&
       card(

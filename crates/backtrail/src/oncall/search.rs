@@ -105,6 +105,7 @@ pub struct Cause {
     error: String,
     pub host: Option<String>,
     pub span_id: Option<String>,
+    approximate: bool,
 }
 
 impl Cause {
@@ -114,6 +115,7 @@ impl Cause {
             ("missing", "") => format!("{place}: missing"),
             ("missing", error) => format!("{place}: missing ({error})"),
             ("wait", _) => format!("{place}: longest wait"),
+            (_, error) if self.approximate => format!("{place}: {error}, or its callee"),
             (_, "") => place,
             (_, error) => format!("{place}: {error}"),
         }
@@ -125,6 +127,7 @@ pub struct Wait {
     pub service: String,
     pub operation: String,
     pub duration_ns: u64,
+    pub least_ns: Option<u64>,
 }
 
 #[derive(Deserialize)]

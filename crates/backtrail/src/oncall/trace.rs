@@ -250,8 +250,9 @@ fn introduce(heading: &Heading, gaps: usize) -> String {
     }
     let host = summary.cause.host.as_ref().map(|host| format!(", on {host}")).unwrap_or_default();
     lines.push(format!("Cause: {}{host}", summary.cause.describe()));
-    if let Some(Wait { service, operation, duration_ns }) = &summary.longest_wait {
-        lines.push(format!("Longest wait: {} in {service} {operation}", text::duration(*duration_ns)));
+    if let Some(Wait { service, operation, duration_ns, least_ns }) = &summary.longest_wait {
+        let least = least_ns.map(|least_ns| format!("{} to ", text::duration(least_ns))).unwrap_or_default();
+        lines.push(format!("Longest wait: {least}{} in {service} {operation}", text::duration(*duration_ns)));
     }
     if let Some((first, others)) = triggers.split_first() {
         let at_least = if heading.may_have_more_triggers { "at least " } else { "" };

@@ -2,6 +2,8 @@
 
 use backtrail_digest::{Builder, Digest, Merger};
 use backtrail_model::{Basis, Class, work};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::trace::*;
 use crate::{failed_quote, kept};
@@ -98,9 +100,9 @@ fn a_digest_that_version_0_4_0_stored_gives_its_headline() {
     assert_eq!(case.headline(&stored).cause.unwrap().error, "no table");
 }
 
-/// Every lookup fails two hosts down, and the gateway gets by without all but one. Its piece comes last, and after a
-/// revision if `is_stored`.
-fn cause_among_failed_callees(is_stored: bool) -> String {
+/// Every lookup fails two hosts down, and the gateway gets by without all but one. Its piece comes last. A revision is
+/// stored before it, and after every so many pieces, unless that number is zero.
+fn cause_among_failed_callees(pieces_a_revision: usize) -> String {
     let lookup = |at: u64| {
         let tariff = server("tariffs", "get", 4 + at, 7 + at)
             .http_500()
@@ -112,51 +114,93 @@ fn cause_among_failed_callees(is_stored: bool) -> String {
     let (case, mut merger) = (kept(Class::Error, "gateway", "quote", tree), Merger::default());
     let mut visits = case.tree.visits(false);
     visits.sort_by_key(|visit| visit.source.service == "gateway");
-    for Visit { source, records, .. } in visits {
-        if is_stored && source.service == "gateway" {
-            let stored = std::mem::take(&mut merger).merged().compacted();
-            merger.merged().merge(stored);
+    for (number, Visit { source, records, .. }) in visits.into_iter().enumerate() {
+        if pieces_a_revision > 0 && (number % pieces_a_revision == 0 || source.service == "gateway") {
+            let stored = postcard::to_stdvec(&std::mem::take(&mut merger).merged().compacted()).unwrap();
+            merger.merged().merge(postcard::from_bytes(&stored).unwrap());
         }
         merger.add(&piece(&mut Builder::default(), &source, &records));
     }
-    let cause = case.headline(&merger.merged().compacted()).cause.unwrap();
+    let headline = case.headline(&merger.merged().compacted());
+    assert!(!headline.is_cause_approximate);
+    let cause = headline.cause.unwrap();
     format!("{}: {}", cause.site.service, cause.error)
 }
 
 #[test]
 fn the_cause_is_followed_into_one_of_a_thousand_failed_callees() {
-    assert_eq!(cause_among_failed_callees(false), "tariffs: no tariff");
+    assert_eq!(cause_among_failed_callees(0), "tariffs: no tariff");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: the cause stops at the call")]
-fn known_issue_the_cause_is_followed_into_one_of_a_thousand_failed_callees_of_an_earlier_revision() {
-    let cause = cause_among_failed_callees(true);
-    assert!(cause != "gateway: upstream", "KNOWN ISSUE: the cause stops at the call");
-    assert_eq!(cause, "tariffs: no tariff");
+fn the_cause_is_followed_into_one_of_a_thousand_failed_callees_of_an_earlier_revision() {
+    assert_eq!([usize::MAX, 40].map(cause_among_failed_callees), ["tariffs: no tariff"; 2]);
+}
+
+#[test]
+fn a_cause_that_stops_at_a_call_whose_callee_was_forgotten_says_so() {
+    let lookup = |at: u64| {
+        let call = call(server("rates", "lookup", 2 + at, 9 + at).failed("no tariff"));
+        if at == 500 { call.http_500() } else { call }
+    };
+    let case = kept(
+        Class::Error,
+        "gateway",
+        "quote",
+        server("gateway", "quote", 0, 1100).http_500().over((0..1000).map(lookup)),
+    );
+    let mut visits = case.tree.visits(false);
+    visits.sort_by_key(|visit| visit.source.service == "gateway");
+    // Digests that are merged directly spare no callees, as a merger that has run out of room does not.
+    let mut digest = Digest::default();
+    for Visit { source, records, .. } in visits {
+        digest.merge(postcard::from_bytes(&piece(&mut Builder::default(), &source, &records)).unwrap());
+    }
+    let headline = case.headline(&postcard::from_bytes(&postcard::to_stdvec(&digest).unwrap()).unwrap());
+    assert_eq!((&*headline.cause.unwrap().site.service, headline.is_cause_approximate), ("gateway", true));
 }
 
 /// The report's own time is 1,500 ms. Its render comes in a later piece than the queries that ran beside it.
-fn wait_beside_a_late_child_ms() -> u64 {
+/// Gives the least and the most that the headline allows.
+fn wait_beside_a_late_child_ms() -> (u64, u64) {
     let queries = (0..400).map(|at| inner("SELECT", 6 * at, 6 * at + 1));
     let tree = server("reports", "report", 0, 2500).over(queries).over([inner("render", 1800, 2500)]);
     let case = kept(Class::Slow, "reports", "report", tree);
     let Visit { source, records, .. } = &case.tree.visits(true)[0];
     let mut merger = Merger::default();
     records.chunks(400).for_each(|part| merger.add(&piece(&mut Builder::default(), source, part)));
-    let wait = case.headline(merger.merged()).longest_wait.unwrap();
+    let headline = case.headline(merger.merged());
+    let wait = headline.longest_wait.unwrap();
     assert_eq!(wait.site.operation, "report");
-    wait.duration_ns / MS
+    ((wait.duration_ns - headline.wait_excess_ns) / MS, wait.duration_ns / MS)
 }
 
 #[test]
 fn a_late_child_that_overlaps_hundreds_of_others_hides_only_one_window_of_them() {
-    let wait_ms = wait_beside_a_late_child_ms();
+    let (_, wait_ms) = wait_beside_a_late_child_ms();
     assert!((1500..=1500 + 400 / 8).contains(&wait_ms), "{wait_ms} ms");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: the wait is too long")]
-fn known_issue_a_late_child_that_overlaps_hundreds_of_others_leaves_the_exact_wait() {
-    assert_eq!(wait_beside_a_late_child_ms(), 1500, "KNOWN ISSUE: the wait is too long");
+fn a_late_child_that_overlaps_hundreds_of_others_leaves_bounds_on_the_wait() {
+    let (least_ms, most_ms) = wait_beside_a_late_child_ms();
+    assert!(least_ms <= 1500 && 1500 <= most_ms && most_ms - least_ms <= 150, "{least_ms} to {most_ms} ms");
+}
+
+#[test]
+fn the_true_wait_is_within_its_bounds_however_the_children_overlap_and_arrive() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut child = |_| (random.random_range(0..4900), random.random_range(1..12u64));
+        let children: Vec<(u64, u64)> = (0..[5, 500][seed as usize % 4 / 2]).map(&mut child).collect();
+        let idle_ms =
+            (0..5000).filter(|ms| children.iter().all(|&(at, length)| !(at..at + length).contains(ms))).count() as u64;
+        let tree = server("reports", "report", 0, 5000)
+            .over(children.iter().map(|&(at, length)| inner("SELECT", at, at + length)));
+        let case = kept(Class::Slow, "reports", "report", tree);
+        let headline = case.headline(&merged_from_pieces(&case.tree.visits(true), seed, seed % 2 == 0));
+        let most_ns = headline.longest_wait.unwrap().duration_ns;
+        assert!((most_ns - headline.wait_excess_ns..=most_ns).contains(&(idle_ms * MS)), "seed {seed}");
+        assert!(children.len() > 5 || headline.wait_excess_ns == 0, "seed {seed}");
+    }
 }
