@@ -51,6 +51,7 @@ tests:
       - {series: 'backtrail_store_disagrees{subject="clock"}', values: 1+0x30}
       - {series: 'backtrail_store_forward_rejected_spans_total', values: 0+0x30}
       - {series: 'backtrail_store_forward_expired_revisions_total', values: 0+1x30}
+      - {series: 'backtrail_store_forward_abandoned_revisions_total', values: 0+0x30}
       - {series: 'backtrail_store_forward_lag_seconds', values: 0+60x30}
       - {series: 'up{job="backtrail-stores"}', values: 0+0x30}
     promql_expr_test:

@@ -32,7 +32,8 @@ groups:
       - alert: BacktrailForwardingLoses
         expr: >-
           increase(backtrail_store_forward_rejected_spans_total[1h])
-          + increase(backtrail_store_forward_expired_revisions_total[1h]) > 0
+          + increase(backtrail_store_forward_expired_revisions_total[1h])
+          + increase(backtrail_store_forward_abandoned_revisions_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} could not forward some spans."}
       - alert: BacktrailForwardingBehind

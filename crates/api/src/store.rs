@@ -205,6 +205,9 @@ pub trait Store: Send + Sync + 'static {
     /// it can, and the next if one fails.
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable>;
 
+    /// The revisions that this node's replicas have deleted since its start, though forwarding had not passed them.
+    fn abandoned_revisions(&self) -> u64;
+
     /// Records, for every replica, that the shard's commits up to `position` have been forwarded or counted as expired.
     async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable>;
 

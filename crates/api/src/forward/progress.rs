@@ -79,5 +79,6 @@ pub(crate) async fn status(api: State<Api>) -> Json<serde_json::Value> {
     let mut status = json!(progress);
     status["enabled"] = true.into();
     status["lag_ms"] = progress.lag_ms(api.store.now_unix_us()).into();
+    status["abandoned_revisions"] = api.store.abandoned_revisions().into();
     Json(status)
 }

@@ -324,19 +324,6 @@ async fn a_revision_that_expires_while_no_node_forwards_is_counted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: it is counted nowhere")]
-async fn known_issue_a_revision_that_is_deleted_while_no_node_forwards_is_counted() {
-    let (node, config, backend) = start().await;
-    node.store.state().is_follower = true;
-    let node = node.restart(config).await;
-    node.store.expire_through(node.put(&[one(1, 0, "a")]));
-    node.store.state().is_follower = false;
-    node.put(&(2..20).map(|trace| one(trace, 0, "b")).collect::<Vec<_>>());
-    assert_eq!(taken(&backend, 18).await, ["b"; 18]);
-    assert!(node.ok("/api/v1/forwarding").await["expired_revisions"] == 1, "KNOWN ISSUE: it is counted nowhere");
-}
-
-#[tokio::test]
 #[should_panic(expected = "KNOWN ISSUE: it waits for each halving")]
 async fn known_issue_a_span_that_shares_a_request_with_one_that_hangs_is_soon_sent_alone() {
     let (node, _, backend) = start().await;

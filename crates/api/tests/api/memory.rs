@@ -223,6 +223,10 @@ impl Store for Memory {
         api.answer(shard, question).await
     }
 
+    fn abandoned_revisions(&self) -> u64 {
+        0
+    }
+
     async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable> {
         self.reach(shard)?.forwarded[shard as usize] = position;
         Ok(())

@@ -19,6 +19,7 @@ pub struct Metrics {
     pub repairs: IntCounter,
     pub failed_repairs: IntCounter,
     pub index_rebuilds: IntCounter,
+    pub unforwarded: IntCounter,
     pub missing_replicas: IntGauge,
     /// It has no value until the node is in a cluster, so that a node outside one cannot mask the others'.
     pub leaderless_groups: IntGaugeVec,
@@ -50,6 +51,10 @@ impl Metrics {
             repairs: metrics.counter("repairs_total", "Damaged log entries replaced from another replica."),
             failed_repairs: metrics.counter("failed_repairs_total", "Tries to repair an entry that found no copy."),
             index_rebuilds: metrics.counter("index_rebuilds_total", "Damaged indexes rebuilt from the log."),
+            unforwarded: metrics.counter(
+                "forward_abandoned_revisions_total",
+                "Revisions that this replica deleted before any node had forwarded or counted them.",
+            ),
             missing_replicas: metrics.gauge("missing_replicas", "The cluster's replicas that are down or behind."),
             leaderless_groups: metrics.gauge_vec(
                 "leaderless_groups",

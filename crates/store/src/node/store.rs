@@ -310,6 +310,10 @@ impl Store for Context {
         }
     }
 
+    fn abandoned_revisions(&self) -> u64 {
+        self.metrics.unforwarded.get()
+    }
+
     async fn set_forwarded(&self, shard: u32, position: u64) -> Result<(), Unavailable> {
         self.at_leader(shard, Inner::Forwarded { shard, position }).await
     }

@@ -1,9 +1,12 @@
 //! Keeps expired commits on disk until forwarding has passed them, so that whichever node leads can count them.
+//!
+//! A replica that can wait no longer counts them itself. Its peers may do so too, so that count is an upper bound.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use backtrail_node::throttled;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 
@@ -11,6 +14,7 @@ use super::Replica;
 
 /// With no word from a forwarder for this long, the shard's leader is taken to have none.
 const PATIENCE: Duration = Duration::from_secs(300);
+const COMMITS_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub struct Unforwarded {
@@ -26,10 +30,9 @@ impl Replica {
         self.unforwarded.unheard_since.lock().take();
     }
 
-    /// The last position that forwarding lets go. Room for new traces comes before the count.
+    /// The last position that forwarding lets go.
     pub(super) fn released(&self) -> u64 {
-        let is_held = self.context.forwards && !self.context.disk().is_full();
-        if is_held { self.unforwarded.released.load(Relaxed) } else { u64::MAX }
+        if self.context.forwards { self.unforwarded.released.load(Relaxed) } else { u64::MAX }
     }
 
     /// Releases what has expired, up to the first commit that has not been forwarded.
@@ -42,9 +45,34 @@ impl Replica {
             let next = self.commits(forwarded, 1).await;
             next.map_or(forwarded, |next| next.first().map_or(horizon, |commit| commit.position - 1))
         };
-        let mut unheard_since = self.unforwarded.unheard_since.lock();
-        *unheard_since = (passed < horizon).then(|| unheard_since.unwrap_or_else(Instant::now));
-        let is_given_up = unheard_since.is_some_and(|since| since.elapsed() > PATIENCE);
-        self.unforwarded.released.fetch_max(if is_given_up { horizon } else { passed }, Relaxed);
+        let unheard_since = {
+            let mut since = self.unforwarded.unheard_since.lock();
+            *since = (passed < horizon).then(|| since.unwrap_or_else(Instant::now));
+            *since
+        };
+        self.unforwarded.released.fetch_max(passed, Relaxed);
+        // Room for new traces comes before an exact count.
+        if unheard_since.is_some_and(|since| since.elapsed() > PATIENCE || self.context.disk().is_full()) {
+            self.give_up_through(horizon).await;
+        }
+    }
+
+    /// Releases the commits that forwarding has not passed, and counts their revisions. A failed read counts as one.
+    async fn give_up_through(self: &Arc<Self>, horizon: u64) {
+        let (mut after, mut revisions) = (self.unforwarded.released.load(Relaxed), 0);
+        while after < horizon {
+            let Ok(commits) = self.commits(after, COMMITS_AT_ONCE).await else {
+                revisions += 1;
+                break;
+            };
+            let expired = commits.iter().filter(|commit| commit.position <= horizon);
+            revisions += expired.map(|commit| commit.sealed.len() as u64).sum::<u64>();
+            after = commits.last().map_or(horizon, |commit| commit.position);
+        }
+        if revisions > 0 {
+            throttled!(warn, shard = self.group, revisions, "deleting expired traces that no node has forwarded");
+            self.context.metrics.unforwarded.inc_by(revisions);
+        }
+        self.unforwarded.released.fetch_max(horizon, Relaxed);
     }
 }

@@ -10,8 +10,8 @@ use crate::harness::{Cluster, SHARDS, until};
 
 const TRACES: u64 = 30;
 
-#[tokio::test]
-async fn traces_that_expire_while_no_node_forwards_them_are_counted_and_then_deleted() {
+/// Stores traces, and restarts the nodes so that these expire. Returns the segments that each node has them in.
+async fn expire_unforwarded(max_disk: Option<u64>) -> (Cluster, Vec<Vec<PathBuf>>) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.writer().store(TRACES as usize).await;
     cluster.settle().await;
@@ -26,9 +26,29 @@ async fn traces_that_expire_while_no_node_forwards_them_are_counted_and_then_del
         segments.push((0..SHARDS).flat_map(|shard| cluster.logs(node, shard)).collect());
         cluster.stores[node].config.api.forward_to = (node > 0).then(|| url.parse().unwrap());
         cluster.stores[node].config.retention = Some(Duration::from_secs(1));
+        cluster.stores[node].config.max_disk = max_disk;
     }
-    let is_deleted = |node: usize| segments[node].iter().all(|segment| !segment.exists());
     (0..3).for_each(|node| cluster.run(node));
+    (cluster, segments)
+}
+
+#[tokio::test]
+async fn a_revision_that_is_deleted_while_no_node_forwards_is_counted() {
+    let (cluster, segments) = expire_unforwarded(Some(1)).await;
+    until("the full nodes have deleted them", async || segments.iter().flatten().all(|segment| !segment.exists()))
+        .await;
+    let expired = cluster.total("forward_expired_revisions_total").await;
+    let abandoned = cluster.total("forward_abandoned_revisions_total").await;
+    assert!(
+        expired + abandoned >= TRACES && abandoned <= 2 * TRACES,
+        "{expired} expired, and {abandoned} were abandoned"
+    );
+}
+
+#[tokio::test]
+async fn traces_that_expire_while_no_node_forwards_them_are_counted_and_then_deleted() {
+    let (mut cluster, segments) = expire_unforwarded(None).await;
+    let is_deleted = |node: usize| segments[node].iter().all(|segment| !segment.exists());
     until("the first node has deleted them", async || is_deleted(0)).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.stop(0).await;
