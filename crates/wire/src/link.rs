@@ -39,6 +39,9 @@ pub const HEARTBEAT_MS: u64 = 750;
 pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+/// An agent sends no offer of a slow trace while its coordinator has this many [unread](ToAgent::OffersRead), and none of any
+/// trace at twice as many.
+pub const OFFER_WINDOW: u64 = 1024;
 /// Wall clocks that differ by less than this, beyond the error of measuring, count as the same.
 pub const SAME_WALL_TIME_US: u64 = 100_000;
 /// Among [`Hello::stock_services`], it stands for stock SDKs whose names are lost. No declared route can clear it.
@@ -143,7 +146,7 @@ impl Goodbye {
 ///
 /// The agent has pinned the trace, and offers it until a `Release` ends the pin: to the live coordinator with the
 /// highest [`backtrail_model::tier::claim`], again if that one's link ends or goes silent, and again after two
-/// seconds with no answer, doubling to 16. Offers may be repeated freely.
+/// seconds with no answer, doubling to 16. Offers may be repeated freely, within the [`OFFER_WINDOW`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub trace: TraceId,
@@ -317,6 +320,11 @@ pub enum ToAgent {
     Draining,
     /// Whether the coordinator has been at its limit lately. A link begins with `false`.
     Busy(bool),
+    /// The coordinator's core has taken this many offers from the link in all. It says so four times in each [`OFFER_WINDOW`].
+    OffersRead(u64),
+    /// The agent should itself refuse new slow and related traces of this coordinator whose [`TraceId::shed_rank`] is at
+    /// least this. A link begins with `None`.
+    Shedding(Option<u16>),
     /// The coordinator will not work with this agent, for the reason given, and closes the link.
     Rejected(Text),
     /// Another pool has registered under the host's name since this one, and has gone. The coordinator closes the link,

@@ -9,6 +9,7 @@ use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
 
 use super::pin::{Offered, Pin};
+use super::window::Window;
 use super::{Agent, Now};
 
 const PING_AFTER_MS: u64 = 300;
@@ -43,6 +44,9 @@ pub struct Link {
     pub draining: bool,
     /// It has been at its limit lately.
     pub is_busy: bool,
+    /// As in [`ToAgent::Shedding`].
+    pub shed_from: Option<u16>,
+    pub window: Window,
     /// Its socket is full, so no further records are queued ahead of answers.
     pub is_congested: bool,
     /// Until then, a large piece expects a further allowance.
@@ -248,7 +252,7 @@ impl Agent {
             self.links.tier = tier.clone();
             self.links.iter_mut().for_each(|link| link.weight = tier.weight(link.id));
             tier.members.iter().for_each(|(identity, _)| _ = self.link_to(identity.id()));
-            self.pins.touch_all();
+            self.pins.touch_offered_soon();
         }
     }
 
@@ -330,8 +334,8 @@ impl Agent {
     /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        use ToAgent::{Beat, Busy, Ping, RollCall, Tier};
-        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Beat { .. }) {
+        use ToAgent::{Beat, Busy, Ping, RollCall, Shedding, Tier};
+        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Shedding(_) | Beat { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

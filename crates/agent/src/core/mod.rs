@@ -19,6 +19,7 @@ mod renewal;
 mod report;
 mod roll_call;
 mod saved;
+mod shedding;
 mod sources;
 mod steps;
 mod stream;
@@ -29,6 +30,7 @@ mod triggers;
 mod unbegun;
 mod visits;
 mod watch;
+mod window;
 
 use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
 use backtrail_ring::Fired;
@@ -41,6 +43,7 @@ use pins::Pins;
 pub use renewal::Renewal;
 use report::Reports;
 use saved::{Changes, Totals};
+use shedding::KindTurns;
 use sources::Sources;
 use visits::Visits;
 
@@ -138,6 +141,7 @@ pub struct Agent {
     visits: Visits,
     pins: Pins,
     links: Links,
+    kind_turns: KindTurns,
     reports: Reports,
     judge: Judge,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
@@ -188,6 +192,7 @@ impl Agent {
             pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
             visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),
+            kind_turns: KindTurns::default(),
             reports: Reports::new(now.ms),
             judge: Judge::default(),
             cursors: Vec::new(),
@@ -262,8 +267,10 @@ impl Agent {
             }
             ToAgent::Busy(is_busy) => {
                 self.links[link].is_busy = is_busy;
-                self.pins.touch_all();
+                self.pins.touch_offered_soon();
             }
+            ToAgent::OffersRead(offers) => self.links[link].window.note_read(offers),
+            ToAgent::Shedding(from) => self.links[link].shed_from = from,
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}

@@ -44,9 +44,19 @@ impl Agent {
                 self.pins.set_timer(hash, due_ms);
             }
         }
+        (0..self.links.len()).for_each(|link| self.offer_waiting(link));
         debug_assert!(self.pins.touched.is_empty(), "a review touches no pin");
         self.pins.touched = touched;
         self.pins.run_timers(self.now.ms);
+    }
+
+    /// Reviews the pins that wait for the link's window, for as long as that has room.
+    fn offer_waiting(&mut self, link: usize) {
+        while let Some(hash) = self.links[link].window.next() {
+            let due_ms = self.review(hash);
+            self.pins.set_timer(hash, due_ms);
+        }
+        self.links[link].window.trim(self.pins.all.len(), |hash| self.pins.get(hash).is_some());
     }
 
     /// Returns when to look at the pin again. A change in any link has every pin looked at.
@@ -120,6 +130,10 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
         };
+        if !self.links[owner].window.has_room(pin.rank) {
+            self.links[owner].window.wait(pin.rank, pin.pending.first().map_or(0, |first| first.since_ms), hash);
+            return None;
+        }
         if let Some(former) = leaving.map(|offered| usize::from(offered.link)).filter(|&former| former != owner) {
             self.links[former].out.push(ToCoordinator::Withdrawn { trace });
         }
@@ -129,6 +143,7 @@ impl Agent {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs[..].into() };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
+            self.links[owner].window.note_sent();
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
             offer(

@@ -16,6 +16,8 @@ use crate::pool::log::Keeper;
 
 /// Timers are rounded up to this, so that a storm's pins share wake-ups.
 const TICK_MS: u64 = 50;
+/// Searches for offered pins pass at most this many pins in each millisecond on average: about a thousandth of a core.
+const SEARCHED_PER_MS: u64 = 20;
 
 /// The greatest is given up first. Every host gives up the same traces first, so that fewer are refused in all.
 type Victim = (Reverse<Rank>, u16, u64);
@@ -37,6 +39,9 @@ pub struct Pins {
     /// Stored or watched traces with work that found no room for its pin.
     pub put_off: Map<u64, PutOff>,
     timers: BinaryHeap<Reverse<(u64, u64)>>,
+    /// The offered pins are to be reviewed, and when that may next be done.
+    are_offers_stale: bool,
+    offers_search_ms: u64,
     /// Every pin at its present rank, among entries that are out of date. It is kept only while room is short.
     victims: Option<BinaryHeap<Victim>>,
     charged: usize,
@@ -56,6 +61,8 @@ impl Pins {
             given_up: BTreeMap::new(),
             put_off: new_map(key),
             timers: BinaryHeap::new(),
+            are_offers_stale: false,
+            offers_search_ms: 0,
             victims: None,
             charged: 0,
             budget,
@@ -85,9 +92,19 @@ impl Pins {
     }
 
     pub fn touch_all(&mut self) {
-        let untouched =
-            self.all.iter_mut().filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.touched, true)).then_some(hash));
+        self.touch_where(|_| true);
+    }
+
+    fn touch_where(&mut self, is_chosen: impl Fn(&Pin) -> bool) {
+        let chosen = self.all.iter_mut().inspect(step).filter(|(_, pin)| is_chosen(pin));
+        let untouched = chosen.filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.touched, true)).then_some(hash));
         self.touched.extend(untouched);
+    }
+
+    /// Has the offered pins reviewed, since their traces may be better off with another coordinator. Weights change several
+    /// times a second in an overload, so the more pins there are, the longer each search waits after the last.
+    pub fn touch_offered_soon(&mut self) {
+        self.are_offers_stale = true;
     }
 
     /// Has the pin reviewed, and saved by the next commit. Room for any growth must have been made.
@@ -204,6 +221,10 @@ impl Pins {
 
     /// Touches the pins whose time has come, and drops timers at the front that no pin still wants.
     pub fn run_timers(&mut self, now_ms: u64) {
+        if now_ms >= self.offers_search_ms && std::mem::take(&mut self.are_offers_stale) {
+            self.offers_search_ms = now_ms + self.all.len() as u64 / SEARCHED_PER_MS;
+            self.touch_where(|pin| pin.offered.is_some() || !pin.pending.is_empty());
+        }
         while let Some(&Reverse((due_ms, hash))) = self.timers.peek() {
             if let Some(pin) = self.get_mut(hash).filter(|pin| pin.due_ms == Some(due_ms)) {
                 if due_ms > now_ms {
@@ -217,7 +238,9 @@ impl Pins {
     }
 
     pub fn deadline_ms(&self) -> Option<u64> {
-        if self.touched.is_empty() { self.timers.peek().map(|&Reverse((due_ms, _))| due_ms) } else { Some(0) }
+        let timer_ms = self.timers.peek().map(|&Reverse((due_ms, _))| due_ms);
+        let search_ms = self.are_offers_stale.then_some(self.offers_search_ms);
+        if self.touched.is_empty() { timer_ms.into_iter().chain(search_ms).min() } else { Some(0) }
     }
 
     /// Gives up the heaviest pins of lower ranks until the rest are well within the budget, or else this one.

@@ -49,6 +49,9 @@ impl Agent {
             self.totals.ledger[class as usize].merged += 1;
             return;
         }
+        if self.sheds(trace, hash, class, &cause) {
+            return self.refuse(trace, class, RefusalReason::Overload, 1);
+        }
         let rank = cause.rank(class);
         let most = if cause.related_to.is_none() { MOST_PENDING } else { MOST_PENDING_RELATED };
         if self.pins.get(hash).is_some_and(|pin| pin.pending.len() >= most) && self.repeat(trace, hash, rank) {

@@ -1,14 +1,19 @@
 //! Admission: one [`Limit`] on the work in hand, and one order, the [`Queue`]'s, for the traces that must wait.
 //!
 //! A trace that waits is pinned on every host by its fingerprint, so only its bytes are delayed. It is refused only when
-//! the queue is full, the budget for such [`Holds`] is spent, or a host has no room for its pin.
+//! the queue has no [`Room`], the budget for such [`Holds`] is spent, or a host has no room for its pin. In a flood the agents
+//! do most of the refusing, as [`Shedding`] tells them.
 
 mod holds;
 mod limit;
 mod offers;
 mod queue;
+mod room;
+mod shedding;
 
 pub(crate) use holds::{Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
 pub(crate) use offers::Offers;
 pub(crate) use queue::{Admission, Place, Queue};
+pub(crate) use room::{Drain, Room};
+pub(crate) use shedding::Shedding;

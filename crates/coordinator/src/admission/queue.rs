@@ -97,6 +97,12 @@ impl Queue {
         kinds.next_newer_than(now - DEADLINE).or_else(|| kinds.next_newer_than(LONG_AGO))
     }
 
+    /// The share of a common kind's slow traces that [`Self::admit`] takes.
+    pub(crate) fn slow_share(&self, free: usize, room: usize) -> f64 {
+        let free = free + self.0[Rank::Related as usize].len;
+        (free as f64 / room.div_ceil(RATIONED_SHARE).max(1) as f64).min(1.0)
+    }
+
     /// Decides on a new trace, when `free` of `room` places are left.
     pub(crate) fn admit(&mut self, trace: TraceId, place: Place, free: usize, room: usize) -> Admission {
         let rationed = room.div_ceil(RATIONED_SHARE);

@@ -77,6 +77,9 @@ impl Coordinator {
         if read.is_answering {
             fleet[host].link.iter_mut().for_each(|link| link.heard_at = *now);
         }
+        if let Some(message) = fleet[host].link.as_mut().and_then(|link| link.count_offers(read.offers)) {
+            fleet.send(host, message);
+        }
         Some(Sender { host, generation: fleet[host].generation, epoch_tag: fleet[host].info.epoch.tag() })
     }
 
@@ -86,6 +89,7 @@ impl Coordinator {
             (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
             self.is_draining.then_some(ToAgent::Draining),
             self.busy_until.map(|_| ToAgent::Busy(true)),
+            self.shedding.shed_from().map(|from| ToAgent::Shedding(Some(from))),
         ];
         news.into_iter().flatten().for_each(|message| self.common.fleet.send(host, message));
     }

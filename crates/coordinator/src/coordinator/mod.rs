@@ -17,7 +17,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
 use self::delay::Delay;
 use self::report::Report;
-use crate::admission::Limit;
+use crate::admission::{Limit, Room, Shedding};
 use crate::fleet::{Absences, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS, Part};
@@ -39,6 +39,8 @@ pub struct Coordinator {
     is_sharing: bool,
     links: Links,
     limit: Limit,
+    room: Room,
+    shedding: Shedding,
     /// How long this period's commits have taken.
     commits: Vec<Time>,
     delay: Delay,
@@ -74,6 +76,8 @@ impl Coordinator {
             threads: None,
             is_sharing: false,
             links: Links::default(),
+            room: Room::default(),
+            shedding: Shedding::default(),
             commits: Vec::new(),
             delay: Delay::default(),
             tier: Arc::default(),
@@ -98,7 +102,7 @@ impl Coordinator {
             links: self.links.len() as u64,
             hosts: self.common.fleet.len() as u64,
             limit_bytes: self.limit.bytes(),
-            is_shedding: self.common.now - self.refused_at < SILENCE,
+            is_shedding: self.common.now - self.refused_at < SILENCE || self.shedding.shed_from().is_some(),
             round_trip_us: self.limit.round_trip() as u64,
             commit_us: self.limit.commit() as u64,
             delay_us: self.delay.expected() as u64,

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use backtrail_model::Class;
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::StoreReply;
 
 use super::Coordinator;
-use crate::admission::{Load, PERIOD};
+use crate::admission::{Drain, Load, PERIOD};
 use crate::fleet::{Revisit, quantile};
-use crate::ids::{part_of_ticket, part_of_trace};
+use crate::ids::{PARTS, part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
 use crate::time::{DELIVERY, SILENCE};
@@ -29,6 +30,7 @@ impl Coordinator {
             self.chores_at = now + PERIOD;
             self.do_chores();
             self.announce_load();
+            self.announce_shedding();
         }
         let mut woken = Vec::new();
         self.common.rounds.tick(&mut self.common.fleet, now, &mut woken);
@@ -60,6 +62,13 @@ impl Coordinator {
         self.commits.clear();
         self.delay.note(&load, &self.stats, *now);
         self.limit.end_period(load);
+        let drain = Drain {
+            backlog: self.stats.backlog as usize,
+            stored_per_s: self.delay.traces_per_s(),
+            has_committed: load.commit.is_some(),
+            are_hosts_delayed: self.limit.are_hosts_delayed(),
+        };
+        self.room.end_period(drain, *now);
         let Stats { traces, backlog, rolled, held, .. } = self.stats;
         let (limit, weight, stored) = (self.limit.bytes(), self.weight, self.stats.revisions());
         tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
@@ -94,6 +103,13 @@ impl Coordinator {
         self.busy_until = if is_at_limit { Some(now + SILENCE) } else { self.busy_until.filter(|&until| now < until) };
         if self.busy_until.is_some() != was_busy {
             self.common.fleet.broadcast(&ToAgent::Busy(!was_busy));
+        }
+    }
+
+    fn announce_shedding(&mut self) {
+        let admitted_share = self.parts.iter().map(|part| part.budget.slow_share).sum::<f64>() / PARTS as f64;
+        if self.shedding.end_period(admitted_share, self.stats.refused[Class::Slow as usize]) {
+            self.common.fleet.broadcast(&ToAgent::Shedding(self.shedding.shed_from()));
         }
     }
 

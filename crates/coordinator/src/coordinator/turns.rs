@@ -40,7 +40,7 @@ impl Coordinator {
         for hit in self.common.rounds.hits.drain(..) {
             self.parts[part_of_ticket(hit.ticket)].input.errands.push(Errand::Hit(hit));
         }
-        let turn = |part: &mut Part| part.take_turn(&self.common, self.limit.bytes(), decides);
+        let turn = |part: &mut Part| part.take_turn(&self.common, self.limit.bytes(), self.room.traces(), decides);
         match self.threads.as_ref().filter(|_| is_much) {
             Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
             None => self.parts.iter_mut().for_each(turn),

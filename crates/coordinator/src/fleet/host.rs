@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use backtrail_model::{Epoch, HostId, HostInfo, Text};
 use backtrail_proof::Answer;
-use backtrail_wire::link::{Goodbye, Losses, RollAnswer, ToAgent};
+use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 
 use super::PROMPT;
 use super::clock::RemoteClock;
@@ -31,6 +31,8 @@ pub(crate) struct Link {
     pub heard_at: Time,
     /// The messages that it has lately been sent, which is its share of this coordinator's work.
     pub traffic: usize,
+    /// The offers that it has made.
+    offers: u64,
     /// How long the last ping took, and when it was answered.
     pub round_trip: Time,
     pub ponged_at: Time,
@@ -61,11 +63,20 @@ impl Link {
             opened_at: now,
             heard_at: now,
             traffic: 0,
+            offers: 0,
             round_trip: 0,
             ponged_at: now,
             slow_at: LONG_AGO,
             rounds,
         }
+    }
+
+    /// Counts offers that the core has taken. Returns the message that moves the agent's window, if one is due.
+    pub(crate) fn count_offers(&mut self, count: u32) -> Option<ToAgent> {
+        let quarters = |offers| offers / (OFFER_WINDOW / 4);
+        let before = self.offers;
+        self.offers += u64::from(count);
+        (quarters(self.offers) > quarters(before)).then_some(ToAgent::OffersRead(self.offers))
     }
 
     /// Whether the host has lately been slow to answer, or has been heard while it was.

@@ -41,6 +41,7 @@ pub(crate) struct Read {
     /// How many of [`Inbound::messages`] are its own.
     pub messages: usize,
     pub is_answering: bool,
+    pub offers: u32,
     pub pieces: u32,
     pub record_bytes: u32,
 }

@@ -113,7 +113,10 @@ impl LinkIntake {
                 let part = part_of_ticket(parcel.label.ticket);
                 (part, Item::Piece(self.unpack(parcel, part, sorter)?))
             }
-            Received::Message(ToCoordinator::Offer(offer)) => (part_of_trace(offer.trace), Item::Offer(offer)),
+            Received::Message(ToCoordinator::Offer(offer)) => {
+                read.offers += 1;
+                (part_of_trace(offer.trace), Item::Offer(offer))
+            }
             Received::Message(ToCoordinator::GaveUp { trace, rank }) => {
                 (part_of_trace(trace), Item::GaveUp(trace, rank))
             }

@@ -102,6 +102,8 @@ impl Turn<'_> {
     pub(super) fn do_chores(&mut self, has_new_links: bool) {
         self.recently.stored.age(self.shared.now);
         self.recently.refused.age(self.shared.now);
+        let (free, room) = self.room();
+        self.budget.slow_share = self.budget.queue.slow_share(free, room);
         if has_new_links {
             let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {

@@ -188,11 +188,11 @@ impl Turn<'_> {
         collection.is_recheck = true;
     }
 
-    /// The places that are free for a new trace, and how many there are, by whichever is short: memory or fingerprints.
-    fn room(&self) -> (usize, usize) {
+    /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
+    pub(super) fn room(&self) -> (usize, usize) {
         let of = |room: usize, used: usize| (room.saturating_sub(used), room);
         let in_memory = of(self.shared.settings.max_traces.div_ceil(PARTS), self.table.len());
-        in_memory.min(of(most_held(self.shared.fleet.len()), self.budget.queue.len()))
+        in_memory.min(of(self.most_queued.min(most_held(self.shared.fleet.len())), self.budget.queue.len()))
     }
 
     /// The trace's collection, or the answer to an offer that gets none.

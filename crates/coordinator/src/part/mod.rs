@@ -104,6 +104,8 @@ pub(crate) struct Budget {
     usual_bytes: u64,
     /// Some trace has waited for the limit since this was last cleared.
     pub was_blocked: bool,
+    /// The share of slow traces that it admitted at its last chores.
+    pub slow_share: f64,
 }
 
 /// Aligned so that no two parts write to one cache line.
@@ -125,6 +127,8 @@ struct Turn<'a> {
     budget: &'a mut Budget,
     /// This part's share of the limit on work in hand.
     limit_bytes: u64,
+    /// And of the room for traces that wait.
+    most_queued: usize,
     /// How many more offers it may read.
     offers_left: usize,
     shared: Shared<'a>,
@@ -133,7 +137,7 @@ struct Turn<'a> {
 impl Part {
     pub(crate) fn new(number: usize) -> Self {
         let (recently, input, output, stats) = Default::default();
-        let budget = Budget { usual_bytes: USUAL_BYTES, ..Budget::default() };
+        let budget = Budget { usual_bytes: USUAL_BYTES, slow_share: 1.0, ..Budget::default() };
         Self { table: Table::new(number), recently, budget, input, output, stats }
     }
 
@@ -152,10 +156,11 @@ impl Part {
     }
 
     /// Takes its input, and then if `decides` advances the collections that are due.
-    pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, decides: bool) {
+    pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, most_queued: usize, decides: bool) {
         let Self { table, recently, budget, input, output, stats } = self;
         let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
-        let mut turn = Turn { table, recently, budget, limit_bytes, offers_left: DECISIONS_PER_TURN, shared };
+        let (most_queued, offers_left) = (most_queued.div_ceil(PARTS), DECISIONS_PER_TURN);
+        let mut turn = Turn { table, recently, budget, limit_bytes, most_queued, offers_left, shared };
         input.items = 0;
         input.errands.retain(|errand| !turn.take_early_hit(errand));
         let mut shares = input.shares.drain(..);

@@ -4,6 +4,7 @@ mod clocks;
 mod history;
 mod kills;
 mod offers;
+mod overload;
 mod pods;
 mod ranks;
 mod redaction;

@@ -1,0 +1,107 @@
+//! What an agent sends and spends while its coordinators are behind.
+
+use std::sync::Arc;
+
+use backtrail_model::tier::{Identity, Tier};
+use backtrail_model::work::steps_of;
+use backtrail_wire::link::OFFER_WINDOW;
+
+use super::*;
+
+const WINDOW: usize = OFFER_WINDOW as usize;
+
+/// Its one link is number 0.
+fn with_one_coordinator() -> Rig {
+    let mut rig = Rig::new(64 << 20);
+    (1..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    rig
+}
+
+fn fire_all(rig: &mut Rig, traces: std::ops::Range<u64>, class: Class) {
+    let triggers: Vec<_> = traces.map(|trace| fired(trace, class)).collect();
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+}
+
+#[test]
+fn a_coordinator_that_reads_nothing_is_offered_one_window_however_often_it_falls_silent() {
+    let mut rig = with_one_coordinator();
+    fire_all(&mut rig, 1..5_000, Class::Slow);
+    for _ in 0..10 {
+        rig.paused[0] = true;
+        rig.wait(2_000);
+        rig.paused[0] = false;
+        rig.receive(0, ToAgent::Pong);
+    }
+    assert_eq!(rig.offers().len(), WINDOW);
+}
+
+#[test]
+fn errors_pass_a_window_full_of_slow_traces_and_every_trace_is_offered_as_it_moves() {
+    let mut rig = with_one_coordinator();
+    fire_all(&mut rig, 1..3_001, Class::Slow);
+    fire_all(&mut rig, 3_001..5_001, Class::Error);
+    let mut offers = rig.offers();
+    assert_eq!(offers.len(), 2 * WINDOW);
+    for _ in 0..3 {
+        rig.receive(0, ToAgent::OffersRead(offers.len() as u64));
+        offers.extend(rig.offers());
+    }
+    let classes: Vec<_> = offers.iter().map(|(_, offer)| trigger_of(offer).class).collect();
+    assert_eq!(classes[WINDOW..WINDOW + 2_000], [Class::Error; 2_000]);
+    let traces: std::collections::BTreeSet<_> = offers.iter().map(|(_, offer)| offer.trace).collect();
+    assert_eq!((offers.len(), traces.len()), (5_000, 5_000));
+}
+
+#[test]
+fn changing_weights_cost_no_more_with_ten_times_the_waiting_traces() {
+    let steps = |traces: u64| {
+        let mut rig = Rig::new(64 << 20);
+        let held: Vec<u64> = (1..=traces).collect();
+        rig.record(&held.iter().map(|&trace| span(trace, 0, 30)).collect::<Vec<_>>());
+        rig.receive(0, roll_call(&[], &held));
+        assert_eq!(rig.agent.status().pins, traces);
+        let identity = Identity { name: "coordinator".into(), address: "here".into() };
+        steps_of(|| {
+            for version in 1..=200 {
+                let members = vec![(identity.clone(), version as u8 % 100)];
+                rig.receive(0, ToAgent::Tier(Arc::new(Tier { version, members })));
+                rig.receive(1, ToAgent::Busy(version % 2 == 0));
+                rig.wait(50);
+            }
+        })
+    };
+    let (few, many) = (steps(2_000), steps(20_000));
+    assert!(few > 0 && many <= 2 * few, "{few} steps, and {many} with ten times the pins");
+}
+
+#[test]
+fn a_shedding_coordinators_slow_traces_are_refused_and_counted_where_they_fire() {
+    let mut rig = with_one_coordinator();
+    rig.receive(0, ToAgent::Shedding(Some(1 << 14)));
+    fire_all(&mut rig, 1..2_001, Class::Slow);
+    let offered: Vec<_> = rig.offers().into_iter().map(|(_, offer)| offer.trace).collect();
+    assert!((400..600).contains(&offered.len()), "{}", offered.len());
+    assert!(offered.iter().filter(|trace| trace.shed_rank() >= 1 << 14).count() <= 1);
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 2_000 - offered.len() as u64);
+    assert_eq!(rig.agent.status().pins, offered.len() as u64);
+
+    rig.receive(0, ToAgent::Shedding(None));
+    fire_all(&mut rig, 2_001..2_101, Class::Slow);
+    assert_eq!(rig.offers().len(), 100);
+}
+
+#[test]
+fn shedding_spares_errors_rare_kinds_and_traces_that_are_being_collected() {
+    let mut rig = with_one_coordinator();
+    rig.receive(0, ToAgent::Shedding(Some(0)));
+    fire_all(&mut rig, 1..101, Class::Slow);
+    assert_eq!(rig.offers().len(), 1);
+
+    rig.fire(101, Class::Error);
+    let cause = Cause { operation: "rare".into(), ..Cause::default() };
+    rig.ingest(Batch { triggers: &[Fired { cause, ..fired(102, Class::Slow) }], ..Batch::new(PROCESS) });
+    rig.ask(0, 103, Class::Error);
+    rig.fire(103, Class::Slow);
+    let offered: Vec<_> = rig.offers().into_iter().map(|(_, offer)| offer.trace).collect();
+    assert_eq!(offered, [id(101), id(102), id(103)]);
+}
