@@ -1,0 +1,60 @@
+# An overload that ends
+
+## The problem
+
+After a minute at three times its capacity, version 0.5.0 could stop storing for good. Ten minutes after such a load the coordinators still stored nothing, errors included, and had grown to 5 GB each.
+The set-up that shows it has 120 hosts, 3 coordinators and 6 store nodes on seven cores, with one more for the applications. They play 4,000 traces/s, then 27,000 for a minute, and then 4,000 again.
+
+## What it was
+
+The first guess, from a profile of the dead state, was a loop of repeated offers in the coordinator. That loop is real, but it is the second half. Sampling every node's metrics each five seconds showed the first:
+
+| seconds | stored a second, by one coordinator | its queue | its limit | round trip to hosts | offers read a second |
+| --- | --- | --- | --- | --- | --- |
+| 15, calm | 700 to 1,100 | 0 | 268 MB | 0.1 s | 1,500 |
+| 47 | 800 | 92,000 | 8 MB | 0.2 s | 15,700 |
+| 78, as the load ends | 310 | 170,000 | 5 MB | 0.2 s | 5,400 |
+| 95 | 360 | 130,000 | 4 MB | 1.4 s | 3,900 |
+| 128 | 2 | 279,000 | 4 MB | 0.8 s | 38,400 |
+
+The rate fell long before any offer was repeated. A profile of all the cores at 60 s gave 60% to the agents and their deciding loop, and 6% to the coordinators' link and part threads. `Agent::advance` alone had 14%.
+
+1. **A backlog cost CPU in every second.** Each new table of weights, and each `Busy`, had an agent review all its pins. Weights change four times a second in an overload, and an agent had 50,000 pins.
+2. **The limit answered by starving the only work that shortens a backlog.** It shrinks when hosts answer late, and assumes that the work in hand is the cause. Here the cause was the waiting traces, so it sank to its floor of 4 MB and stayed.
+3. **Nothing bounded the backlog in time.** At 120 hosts the queue had room for 333,000 traces, which is two minutes of work for a healthy coordinator.
+4. **Then the offers ran away.** A late pong makes an agent take its coordinator for silent and offer everything to another. A pong makes it offer everything again. Nothing limited that, so the further behind a coordinator was, the more it was sent.
+   A turn of over 0.5 s also counts as a stall, after which a coordinator seals nothing until it has read the roster again. That would explain a rate of exactly zero; I read it in the code, and did not observe it.
+
+## What changed
+
+| change | by itself |
+| --- | --- |
+| A change of weights has only the offered pins reviewed, and searches pass at most 20,000 pins a second. | 200 tables and 200 `Busy` messages beside 20,000 pins took 8,000,000 steps. They now take no more than twice what they take beside 2,000. |
+| A link carries at most 1,024 offers that the coordinator's core has not taken, and 1,024 more for errors. | A coordinator that fell silent ten times was sent 54,989 offers for 4,999 traces. It is now sent 1,024. |
+| The queue holds what can be stored in 10 s, and at least 20,000. | In a model of the queue, ten minutes at three times the capacity leave nine seconds of work. An outage of the store still refuses nothing. |
+| Agents refuse slow traces by the hash threshold that their coordinator announces, with a margin of a half. | In the run below, a coordinator read 4,000 to 7,000 offers a second of the 10,800 that fired for it. |
+
+The first two rows are from the agent's unit tests, with and without the change. I did not run the whole storm with each change alone.
+
+| one run each, on a machine that other work shared | 0.5.0 | all four |
+| --- | --- | --- |
+| Stored a second in the overload's second half, all coordinators | about 1,500 | 5,000 to 7,800 |
+| Errors whole in 10 s, after the first ten seconds of it | never finished | 95 to 99% |
+| The queue after the load | still growing when the run was stopped, 100 s later | empty 50 s later |
+| A coordinator's heap | 2.4 GB and growing | 1.1 GB |
+| `overload-all --hosts 60`, which flags every request: errors whole in 10 s | 89.5% | 99.99% |
+| The same: stored a second in the overload; agents' cores | 4,550; 4.5 | 6,490; 3.0 |
+
+**Ten seconds of the latest rate was too much room.** My first version used the half-second rate that weighs coordinators. Traces that wait for a first export are stored in bursts, the room kept each burst's peak, and
+the queue stood at 80,000. The storm in the second table's first four rows had that version. The room now follows a three-second mean.
+
+## Options that I did not take
+
+- **Stop reading the sockets when the core is behind.** Pieces and pongs share those sockets with offers, so it would stall the work that ends the overload, and make the coordinator look silent.
+- **Drop offers on the link threads.** It bounds the core's turn, but an error whose offer is dropped waits 2 s, and misses its pins.
+- **Count unanswered offers as the window.** It needs no new message. But an agent forgets an offer when its link falls silent, so each silence would open a new window, and a trace that waits for a retry would hold a place.
+- **Let agents shed errors too.** Shedding by hash alone would refuse a rare kind of error as readily as the flood. The queue knows the kinds, so errors stay with it.
+
+## What is left
+
+The overload now ends, but it is not yet held well. A few pins still take just over 2 s as it begins, some errors are late in its first ten seconds, and the limit still swings. The lab's `fleet-overload` measures those.
