@@ -30,9 +30,9 @@ spec:
             - agent
             - --config=/etc/backtrail/agent.toml
             - --data-dir=/pool
-            - --http=0.0.0.0:7410
-            - --otlp-grpc=0.0.0.0:4317
-            - --otlp-http=0.0.0.0:4318
+            - --http=[::]:7410
+            - --otlp-grpc=[::]:4317
+            - --otlp-http=[::]:4318
             - --otlp-open
           ports:
             - {name: https, containerPort: 7410}
@@ -58,6 +58,8 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - name: BACKTRAIL_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           volumeMounts:
             - {name: settings, mountPath: /etc/backtrail, readOnly: true}
             - {name: pool, mountPath: /pool}

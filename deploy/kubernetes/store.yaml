@@ -34,6 +34,12 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector: {matchLabels: {app: backtrail-store}}
+      # The scheduler would place no pod on a node without the label if this were required.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: backtrail-store}}
       volumes:
         - {name: settings, secret: {secretName: store, defaultMode: 0440}}
       containers:
@@ -46,6 +52,8 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - name: BACKTRAIL_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: BACKTRAIL_ADVERTISE, value: "$(BACKTRAIL_NAME).store.backtrail.svc:7430"}
           volumeMounts:
             - {name: settings, mountPath: /etc/backtrail, readOnly: true}

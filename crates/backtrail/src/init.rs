@@ -20,7 +20,7 @@ const NODE_TOKEN: &str = "node.token";
 const METRICS_TOKEN: &str = "metrics.token";
 const KEY_FILE: &str = "cluster.key";
 /// The settings that say which node a folder is for, and that another folder must not inherit.
-const OWN_SETTINGS: [&str; 4] = ["name", "listen", "http", "advertise"];
+const OWN_SETTINGS: [&str; 5] = ["name", "zone", "listen", "http", "advertise"];
 /// The settings that depend on a node's machine, which a node that is listed again keeps.
 const MACHINE_SETTINGS: [&str; 6] = ["data-dir", "max-disk", "threads", "memory", "warm-memory", "max-traces"];
 /// In `authority/`: the addresses that the last run named.
@@ -30,13 +30,14 @@ const STORE_PORT: u16 = 7430;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The store nodes, as other nodes dial them; three or more survive the loss of one
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...")]
+    /// The store nodes, as other nodes dial them; three or more survive the loss of one, and three or more zones the
+    /// loss of a zone
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT][@ZONE],...")]
     #[arg(value_parser = |text: &str| Place::parse(text, STORE_PORT))]
     stores: Vec<Place>,
 
     /// The coordinators, as agents dial them
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT],...")]
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST[:PORT][@ZONE],...")]
     #[arg(value_parser = |text: &str| Place::parse(text, COORDINATOR_PORT))]
     coordinators: Vec<Place>,
 
@@ -63,11 +64,15 @@ pub struct Args {
 struct Place {
     host: String,
     port: u16,
+    zone: Option<String>,
 }
 
 impl Place {
     fn parse(text: &str, usual_port: u16) -> Result<Self, String> {
-        let text = text.trim();
+        let (text, zone) = match text.trim().split_once('@') {
+            Some((text, zone)) => (text, Some(parse::name(zone).map_err(|advice| format!("for the zone, {advice}"))?)),
+            None => (text.trim(), None),
+        };
         let place = match (text.parse::<IpAddr>(), text.parse::<SocketAddr>(), text.split_once(':')) {
             (Ok(ip), ..) => Some((ip.to_string(), usual_port)),
             (_, Ok(address), _) => Some((address.ip().to_string(), address.port())),
@@ -75,7 +80,7 @@ impl Place {
             (.., None) => parse::name(text).ok().zip(Some(usual_port)),
         };
         let (host, port) = place.filter(|(_, port)| (1..u16::MAX).contains(port)).ok_or("give a host, or host:port")?;
-        Ok(Self { host, port })
+        Ok(Self { host, port, zone })
     }
 
     fn with_port(&self, port: u16) -> String {
@@ -87,13 +92,13 @@ impl Place {
     }
 
     /// A node that is dialled on loopback stays there. Any other listens on every interface, since the address that
-    /// peers dial may belong to a gateway.
+    /// peers dial may belong to a gateway. A name may lead to either version of IP, and `[::]` takes both.
     fn bound(&self, port: u16) -> String {
         match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => self.with_port(port),
-            Ok(IpAddr::V6(_)) => format!("[::]:{port}"),
+            Ok(IpAddr::V4(_)) => format!("0.0.0.0:{port}"),
             _ if self.host == "localhost" => format!("127.0.0.1:{port}"),
-            _ => format!("0.0.0.0:{port}"),
+            _ => format!("[::]:{port}"),
         }
     }
 
@@ -139,6 +144,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             let mut settings =
                 vec![("listen", place.bound(place.port).into()), ("http", place.bound(place.port + 1).into())];
             settings.push(("advertise", place.dialled().into()));
+            settings.extend(place.zone.as_deref().map(|zone| ("zone", zone.into())));
             if role == Role::Store {
                 hosts.extend_from_slice(&web_names);
                 settings.push(("peers", dialled(&args.stores)));
@@ -247,7 +253,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Only store nodes get the token that reads traces. An operator's changes to the file are kept, other than to
-    /// its lists of nodes, and a new folder [inherits](Self::inherit) them.
+    /// its lists of nodes and to a zone that this run names, and a new folder [inherits](Self::inherit) them.
     fn write_node(
         &self,
         role: Role,
@@ -278,7 +284,7 @@ impl<'a> Cluster<'a> {
         for (key, value) in settings {
             let present = table.get(key).or(table.get(&key.replace('-', "_")));
             // A list that names anything else, such as a DNS name for every coordinator, is the operator's.
-            if present.is_none_or(|present| present.as_array().is_some_and(is_own_list)) {
+            if key == "zone" || present.is_none_or(|present| present.as_array().is_some_and(is_own_list)) {
                 table.insert(key.into(), value);
             }
         }
@@ -321,7 +327,7 @@ impl<'a> Cluster<'a> {
         };
         let mut table = read_settings(&from.join(format!("{role}.toml")))?;
         // Agents that share a folder also share its `http`.
-        table.retain(|key, _| !OWN_SETTINGS.contains(&key) || (role == Role::Agent && key != "name"));
+        table.retain(|key, _| !OWN_SETTINGS.contains(&key) || (role == Role::Agent && key == "http"));
         for file in table.values().filter_map(Value::as_str) {
             let (source, copy) = (from.join(file), to.join(file));
             if source.is_file() && !copy.exists() {

@@ -39,6 +39,11 @@ pub struct NodeConfig {
     #[arg(long, env = "BACKTRAIL_NAME", value_parser = parse::name)]
     pub name: Option<String>,
 
+    /// The availability zone: nodes that can fail together. The store spreads its replicas over three or more. An empty
+    /// name means none
+    #[arg(long, env = "BACKTRAIL_ZONE", value_name = "NAME", value_parser = parse::zone)]
+    pub zone: Option<String>,
+
     /// Where to serve HTTP. Off loopback it is HTTPS, and needs --tls-dir and --token-file
     /// [default: 127.0.0.1, port 7410 for an agent, 7421 for a coordinator, 7431 for a store]
     #[arg(long, env = "BACKTRAIL_HTTP", value_name = "IP:PORT", value_parser = parse::listen_address)]

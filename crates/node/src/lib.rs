@@ -41,7 +41,7 @@ pub use http::HttpServer;
 pub use metrics::Metrics;
 pub use node::Node;
 pub use prometheus;
-pub use security::{Incoming, Listener, Peer, Security};
+pub use security::{Incoming, Listener, Peer, Security, bind};
 pub use stream::Stream;
 pub use throttle::Throttle;
 pub use tls::api_client_config;

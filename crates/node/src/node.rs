@@ -20,6 +20,7 @@ use crate::{HttpServer, Metrics, NodeConfig, Role, Security};
 #[derive(Clone, Debug)]
 pub struct Node {
     pub name: String,
+    pub zone: Option<String>,
     pub cluster_key: ClusterKey,
     pub security: Security,
     pub metrics: Metrics,
@@ -47,7 +48,13 @@ impl Node {
         let metrics = Metrics::new(role);
         let build = metrics.gauge_vec("build_info", "Always 1, labelled with the release.", &["version"]);
         build.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
+        let zone = config.zone.clone().filter(|zone| !zone.is_empty());
+        if let Some(zone) = &zone {
+            let info = metrics.gauge_vec("zone_info", "Always 1, labelled with the node's zone.", &["zone"]);
+            info.with_label_values(&[zone]).set(1);
+        }
         Ok(Self {
+            zone,
             name: config.name.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
             cluster_key: config.cluster_key,
             security: Security::new(config.tls_dir.as_deref(), role).context("--tls-dir")?,

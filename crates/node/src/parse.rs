@@ -55,6 +55,11 @@ pub fn name(text: &str) -> Result<String, String> {
     Err("give up to 253 letters, digits, '-', '_' and '.', starting with a letter or digit".into())
 }
 
+/// A zone's name. It may be empty, which is what Kubernetes gives for a label that a pod lacks.
+pub fn zone(text: &str) -> Result<String, String> {
+    if text.is_empty() { Ok(String::new()) } else { name(text) }
+}
+
 pub fn cluster_key(text: &str) -> Result<ClusterKey, String> {
     u64::from_str_radix(text.trim(), 16).map(ClusterKey).map_err(|_| "give up to 16 hex digits".into())
 }

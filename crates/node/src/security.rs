@@ -1,7 +1,7 @@
 //! Connections between nodes: plain TCP on loopback, or mutual TLS anywhere.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -200,9 +200,16 @@ fn tune(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_nodelay(true)
 }
 
-pub(crate) fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+/// `[::]` means every address of either version of IP, whatever the system's default, and also on a kernel without IPv6.
+pub fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let (socket, address) = match address.is_ipv6().then(TcpSocket::new_v6) {
+            None => (TcpSocket::new_v4()?, address),
+            Some(Err(_)) if address.ip().is_unspecified() => {
+                (TcpSocket::new_v4()?, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+            }
+            Some(socket) => (socket.and_then(|it| SockRef::from(&it).set_only_v6(false).map(|()| it))?, address),
+        };
         socket.set_reuseaddr(true)?;
         // Accepted sockets inherit the options.
         tune(SockRef::from(&socket))?;

@@ -115,7 +115,7 @@ impl Intake {
                 "{flag} {address} is not a loopback address, and whoever reaches it could add spans with no token: \
                  if only this host's own containers can, add --otlp-open"
             );
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address} ({flag})"))
+            backtrail_node::bind(address).context(flag)
         };
         let grpc = bind(config.otlp_grpc, "--otlp-grpc").await?;
         let http = bind(config.otlp_http, "--otlp-http").await?;

@@ -29,6 +29,8 @@ pub struct Entry {
     /// The log's length before this run.
     #[serde(skip)]
     pub log_start: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Where other nodes dial it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub listen: Option<String>,

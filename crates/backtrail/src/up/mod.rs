@@ -39,6 +39,10 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     stores: Option<u16>,
 
+    /// The number of zones, named zone-0, zone-1 and so on. Each role's nodes take them in turn
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    zones: Option<u16>,
+
     /// The size of each agent's pool, in /dev/shm
     #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse::size)]
     pool_size: u64,

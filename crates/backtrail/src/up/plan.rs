@@ -103,7 +103,7 @@ impl<'a> Planner<'a> {
             ("--data-dir", &data_dir.display()),
             ("--peers", &list(&self.identity.stores)),
         ];
-        let node = self.node(Role::Store, store_name(index), http, &flags);
+        let node = self.node(Role::Store, index, store_name(index), http, &flags);
         Ok(Entry { listen: Some(listen.to_string()), data_dir: Some(data_dir), ..node })
     }
 
@@ -111,7 +111,7 @@ impl<'a> Planner<'a> {
         let (listen, http) = (self.ports.next()?, self.ports.next()?);
         let flags: [(_, &dyn Display); _] =
             [("--listen", &listen), ("--advertise", &listen), ("--stores", &list(&self.identity.stores))];
-        let node = self.node(Role::Coordinator, format!("coordinator-{index}"), http, &flags);
+        let node = self.node(Role::Coordinator, index.into(), format!("coordinator-{index}"), http, &flags);
         Ok(Entry { listen: Some(listen.to_string()), ..node })
     }
 
@@ -126,14 +126,14 @@ impl<'a> Planner<'a> {
             ("--otlp-grpc", &grpc),
             ("--otlp-http", &otlp_http),
         ];
-        let mut node = self.node(Role::Agent, name, http, &flags);
+        let mut node = self.node(Role::Agent, index.into(), name, http, &flags);
         if let Some(rules) = &self.args.rules {
             node.command.extend(["--rules".into(), std::path::absolute(rules)?.display().to_string()]);
         }
         Ok(Entry { data_dir: Some(data_dir), otlp_grpc: Some(url(grpc)), otlp_http: Some(url(otlp_http)), ..node })
     }
 
-    fn node(&self, role: Role, name: String, http: SocketAddr, flags: &[(&str, &dyn Display)]) -> Entry {
+    fn node(&self, role: Role, index: usize, name: String, http: SocketAddr, flags: &[(&str, &dyn Display)]) -> Entry {
         let tls_dir = self.dir.join("tls").join(role.name()).display().to_string();
         let mut all: Vec<(&str, &dyn Display)> = vec![("--name", &name), ("--cluster-key", &self.identity.cluster_key)];
         all.extend(self.args.tls.then_some(("--tls-dir", &tls_dir as _)));
@@ -143,13 +143,15 @@ impl<'a> Planner<'a> {
         if has_tokens {
             all.extend([("--token-file", &api_token as _), ("--read-token-file", &read_token as _)]);
         }
+        let zone = zone_of(self.args, index);
+        all.extend(zone.as_ref().map(|zone| ("--zone", zone as _)));
         let warm_memory = format!("{}KiB", u64::from(self.args.hosts) * WARM_KIB_PER_HOST);
         all.extend((role != Role::Agent).then_some(("--warm-memory", &warm_memory as _)));
         let mut node = self.process(role.name(), &name, http, &[&all, flags].concat());
         node.command.extend(has_tokens.then(|| "--trust-own-user".into()));
         let extra = [&self.args.agent_flags, &self.args.coordinator_flags, &self.args.store_flags][role as usize];
         node.command.extend(extra.iter().flat_map(|words| &words.0).cloned());
-        node
+        Entry { zone, ..node }
     }
 
     fn process(&self, role: &str, name: &str, http: SocketAddr, flags: &[(&str, &dyn Display)]) -> Entry {
@@ -199,6 +201,11 @@ fn resume(dir: &Path, stores: Option<u16>, ports: &mut Ports) -> anyhow::Result<
         })?;
     }
     Ok(identity)
+}
+
+/// The zone of a role's node with this index.
+fn zone_of(args: &Args, index: usize) -> Option<String> {
+    args.zones.map(|zones| format!("zone-{}", index % usize::from(zones)))
 }
 
 fn store_name(index: usize) -> String {

@@ -133,6 +133,27 @@ fn running_init_again_keeps_each_nodes_folder_the_secrets_and_the_operators_sett
 }
 
 #[test]
+fn init_gives_each_node_its_own_zone_and_listens_on_both_versions_of_ip_for_a_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let init =
+        |stores| output(backtrail(&["init", "--coordinators", "z@east", "--stores", stores, "--dir"]).arg(dir.path()));
+    let setting = |folder: &str, key: &str| {
+        let file = dir.path().join(format!("{folder}/{}.toml", folder.split('-').next().unwrap()));
+        let table: toml::Table = std::fs::read_to_string(file).unwrap().parse().unwrap();
+        table.get(key).map_or("none", |value| value.as_str().unwrap()).to_owned()
+    };
+    let folders = ["store-0", "store-1", "store-2", "coordinator-0"];
+    init("a@east,10.0.0.1:9000@west").unwrap();
+    init("a,10.0.0.1:9000@north,c").unwrap();
+    assert_eq!(folders.map(|folder| setting(folder, "zone")), ["east", "north", "none", "east"]);
+    assert_eq!(
+        folders.map(|folder| setting(folder, "listen")),
+        ["[::]:7430", "0.0.0.0:9000", "[::]:7430", "[::]:7420"]
+    );
+    assert!(init("a@").unwrap_err().contains("for the zone"));
+}
+
+#[test]
 fn a_name_that_init_refuses_changes_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let init = |more: &[&str]| {
