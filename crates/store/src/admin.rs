@@ -10,6 +10,7 @@ use backtrail_node::{Role, Security, parse};
 use tokio::time::sleep;
 
 use crate::DEFAULT_SHARDS;
+use crate::Zones;
 use crate::layout::{Layout, REPLICAS};
 use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::node_id;
@@ -91,8 +92,9 @@ async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
     }
     let live = view.live();
     let founders: Vec<_> = live.iter().map(|(_, status)| status.address.clone()).collect();
+    let zones: Zones = live.iter().filter_map(|(_, it)| Some((it.address.clone(), it.zone.clone()?))).collect();
     let tell_all = |start| {
-        let bootstrap = Inner::Bootstrap { founders: founders.clone(), shards, start };
+        let bootstrap = Inner::Bootstrap { founders: founders.clone(), zones: zones.clone(), shards, start };
         let request = Message::new(&Request::from(bootstrap), []);
         futures::future::join_all(live.iter().map(move |(peer, _)| peer.control.call::<()>(request.clone(), PATIENCE)))
     };

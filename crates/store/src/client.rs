@@ -96,7 +96,7 @@ impl StoreClient {
         });
         shared.view.export_metrics(&node.metrics);
         shared.spawn(shared.clone().dispatch());
-        shared.spawn(shared.clone().listen(node.name.as_str().into()));
+        shared.spawn(shared.clone().listen(node.name.as_str().into(), node.zone.as_deref().map(Text::from)));
         (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }
 
@@ -351,16 +351,19 @@ impl Shared {
     }
 
     /// Keeps a call open to each live store node, through which it asks whether traces are being collected.
-    async fn listen(self: Arc<Self>, name: Text) {
+    async fn listen(self: Arc<Self>, name: Text, zone: Option<Text>) {
         let (client, heard) = (rand::random(), Arc::new(Mutex::new(HashSet::default())));
         loop {
             for (peer, status) in self.view.live() {
                 if heard.lock().insert(status.address.clone()) {
-                    let (shared, heard, name) = (self.clone(), heard.clone(), name.clone());
+                    let (shared, heard, name, zone) = (self.clone(), heard.clone(), name.clone(), zone.clone());
                     self.spawn(async move {
                         let request = || {
                             let weight = shared.weight.load(Relaxed);
-                            Message::new(&Request::AwaitQueries { client, name: name.clone(), weight }, [])
+                            Message::new(
+                                &Request::AwaitQueries { client, name: name.clone(), zone: zone.clone(), weight },
+                                [],
+                            )
                         };
                         while let Ok((queries, _)) = peer.control.call(request(), PATIENCE).await {
                             shared.pass_on(&peer, queries);

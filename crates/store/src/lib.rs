@@ -4,7 +4,7 @@
 //! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
 //! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
 //!
-//! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `space`, `delays`, `hearing` and `steering` hold the decisions, and do no I/O.
+//! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `zones`, `space`, `delays`, `hearing` and `steering` hold the decisions, and do no I/O.
 
 pub mod admin;
 mod agreement;
@@ -32,10 +32,12 @@ pub mod shard;
 mod space;
 mod steering;
 mod view;
+mod zones;
 
 pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};
-pub use node::{WallClock, bootstrap, run};
+pub use node::{WallClock, bootstrap, bootstrap_in_zones, run};
+pub use zones::Zones;
 
 use backtrail_api::{Unavailable, blocking};
 

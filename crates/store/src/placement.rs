@@ -12,8 +12,10 @@ use backtrail_model::Class;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::Lead;
 use crate::raft::{Group, LogId};
 use crate::view::{Peer, View};
+use crate::zones::Exposure;
 
 /// Where a pack was committed as a body, and when by the nodes' agreed clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub fn choose_shard(view: &View, home: Group) -> Option<Group> {
     // What the home shard refuses for lack of room would be kept for nothing.
     view.lead(home).is_none_or(|lead| lead.admits == Some(Class::Slow)).then_some(())?;
     let can_help = |peer: Arc<Peer>| !peer.is_avoided() && peer.fresh().is_some_and(|status| status.disk.is_roomy());
-    let able = (0..layout.shards()).filter(|&shard| view.lead(shard).is_some() && live(shard).all(can_help));
+    // While a store spreads itself over its zones, a shard that is spread already must not depend on one that is not.
+    let is_safe = |lead: Lead| lead.exposure < Exposure::Data || !layout.spread().is_full();
+    let able = (0..layout.shards()).filter(|&shard| view.lead(shard).is_some_and(is_safe) && live(shard).all(can_help));
     able.choose(&mut rand::rng())
 }

@@ -26,6 +26,7 @@ use crate::raft::{Group, LogId, Types, Vote};
 use crate::shard::Horizon;
 use crate::space::Disk;
 use crate::view::Sightings;
+use crate::zones::{Exposure, Zones};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -46,7 +47,7 @@ pub enum Request {
     /// Nothing. It goes to every node, which keeps it in memory.
     Notes { refusals: Vec<Refusal>, thresholds: Option<Vec<Threshold>> },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
-    AwaitQueries { client: u64, name: Text, weight: u8 },
+    AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8 },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
     Answers(Vec<(u64, Option<AwaitedHosts>)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
@@ -109,6 +110,7 @@ pub enum Inner {
     Fleet,
     Bootstrap {
         founders: Vec<String>,
+        zones: Zones,
         shards: u32,
         start: bool,
     },
@@ -200,6 +202,7 @@ impl From<Appended> for AppendResult<Types> {
 pub struct Status {
     pub name: String,
     pub address: String,
+    pub zone: Option<String>,
     /// Drawn at random by each process.
     pub process: u64,
     pub cluster: Option<ClusterId>,
@@ -266,8 +269,10 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lead {
-    /// The number of members that have what was committed a moment ago.
-    pub current: usize,
+    /// The members that have what was committed a moment ago.
+    pub current: BTreeSet<u64>,
+    /// Of the voters, to the loss of a zone.
+    pub exposure: Exposure,
     /// The lowest class for which a majority of the voters have room.
     pub admits: Option<Class>,
     /// The membership in the testimony is committed, and is the one that the layout asks for.

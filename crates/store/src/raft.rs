@@ -10,7 +10,7 @@ use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Claims, Filed, FormerSync, Tally};
-use crate::layout::{FormerLayout, Layout};
+use crate::layout::{FormerLayout, Layout, UnzonedLayout};
 use crate::placement::Body;
 use crate::shard::Horizon;
 
@@ -91,7 +91,8 @@ pub enum Note {
     RemoveHost(backtrail_model::HostId),
     /// Stands in for an entry that was damaged on every replica, and may have held traces.
     Lost,
-    Layout(Layout),
+    /// As 0.5.0 wrote a layout.
+    UnzonedLayout(UnzonedLayout),
     /// The group was founded anew at this entry's date, and may have lost entries from before it.
     Refounded,
     /// The commits of these claims were lost before they were counted.
@@ -100,6 +101,7 @@ pub enum Note {
     Void(u64),
     /// The leader's queue has dropped refusals that their shards had not taken.
     RefusalsDropped,
+    Layout(Layout),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -56,6 +56,8 @@ pub struct Usage {
     pub log_bytes: Vec<u64>,
     /// It has lacked room for slow traces for as long as a silent node is waited for.
     pub is_crowded: bool,
+    /// It has run for less time than a silent node is waited for.
+    pub has_just_started: bool,
 }
 
 /// Which moves the disks allow. `places` are a layout's, with the moves that have been chosen so far.
@@ -73,6 +75,7 @@ struct Node {
     held: Vec<f64>,
     is_crowded: bool,
     is_full: bool,
+    has_just_started: bool,
 }
 
 impl Space {
@@ -88,6 +91,7 @@ impl Space {
                 held: (0..groups).map(held).collect(),
                 is_crowded: usage.is_crowded,
                 is_full: usage.disk.is_full(),
+                has_just_started: usage.has_just_started,
             }
         };
         let nodes: BTreeMap<_, _> = nodes.into_iter().map(|(address, usage)| (address, node(usage))).collect();
@@ -130,6 +134,10 @@ impl Space {
     /// The bytes that have to be copied to give the node the group.
     pub fn lacking(&self, address: &String, group: usize) -> u64 {
         (self.sizes[group] - self.nodes.get(address).map_or(0.0, |node| node.held[group])) as u64
+    }
+
+    pub fn has_just_started(&self, address: &String) -> bool {
+        self.nodes.get(address).is_some_and(|node| node.has_just_started)
     }
 
     pub fn has_room(&self, places: &[Vec<String>], address: &String, group: usize) -> bool {

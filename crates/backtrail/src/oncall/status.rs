@@ -28,11 +28,32 @@ pub struct Args {
 #[serde(default)]
 struct Cluster {
     stores: Vec<Store>,
+    zones: Vec<Zone>,
     coordinators: Vec<Coordinator>,
     down_coordinators: Vec<Coordinator>,
     missing_replicas: u64,
     leaderless_groups: u64,
     retention_seconds: u64,
+}
+
+#[derive(Deserialize)]
+struct Zone {
+    name: String,
+    can_be_lost: bool,
+    groups_at_risk: u64,
+    groups_stalled: u64,
+}
+
+impl Zone {
+    /// What its loss would cost.
+    fn cost(&self) -> String {
+        match (self.groups_at_risk, self.groups_stalled) {
+            _ if self.can_be_lost => "yes".into(),
+            (0, 0) => "NO: no other zone has a coordinator".into(),
+            (0, groups) => format!("NO: {} would stop storing", count(groups, "group")),
+            (groups, _) => format!("NO: {} could lose traces", count(groups, "group")),
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -46,6 +67,7 @@ struct Coordinator {
 struct Store {
     name: Option<String>,
     address: String,
+    zone: Option<String>,
     up: bool,
     standing: String,
     replicas: u32,
@@ -155,12 +177,29 @@ fn nodes(cluster: &Cluster) -> String {
         lines += &format!("WARNING: {replicas} missing, {groups} unable to store\n");
     }
     lines.extend(cluster.stores.iter().map(|store| store.warnings(cluster)));
+    lines += &zones(cluster);
     let weighed =
         |coordinator: &Coordinator| format!("{} (weight {})", harmless(&coordinator.name), coordinator.weight);
     let coordinators: Vec<_> = cluster.coordinators.iter().map(weighed).collect();
     let names = if coordinators.is_empty() { "NONE, so nothing is collected".into() } else { coordinators.join(", ") };
     let down = cluster.down_coordinators.iter().map(|coordinator| format!("; {} is DOWN", harmless(&coordinator.name)));
     format!("{lines}\nCoordinators: {names}{}\n", down.collect::<String>())
+}
+
+fn zones(cluster: &Cluster) -> String {
+    if cluster.zones.is_empty() {
+        return String::new();
+    }
+    let stores = |zone: Option<&String>| {
+        let stores = cluster.stores.iter().filter(|store| store.zone.as_ref() == zone);
+        stores.map(|store| store.name.as_deref().unwrap_or(&store.address)).collect::<Vec<_>>().join(", ")
+    };
+    let row = |zone: &Zone| [zone.name.clone(), stores(Some(&zone.name)), zone.cost()];
+    let mut lines = format!("\n{}", table(["ZONE", "STORES", "CAN BE LOST"], cluster.zones.iter().map(row)));
+    if !stores(None).is_empty() {
+        lines += &format!("WARNING: no --zone is set on {}\n", harmless(&stores(None)));
+    }
+    lines
 }
 
 fn hosts(mut hosts: Vec<Host>, most: usize) -> String {
@@ -231,4 +270,25 @@ fn a_coordinator_that_stopped_calling_is_named() {
     let store = json!({"address": "a", "up": true, "standing": "", "replicas": 1, "leads": 1, "waiting": 0});
     let cluster = json!({"stores": [store], "coordinators": [{"name": "c0", "weight": 35}], "down_coordinators": [{"name": "c1"}]});
     assert!(nodes(&Cluster::deserialize(&cluster).unwrap()).ends_with("Coordinators: c0 (weight 35); c1 is DOWN\n"));
+}
+
+#[test]
+fn each_zone_says_what_its_loss_would_cost() {
+    let store = |address: &str, zone: Option<&str>| json!({"address": address, "zone": zone, "up": true, "standing": "", "replicas": 1, "leads": 1, "waiting": 0});
+    let zone = |name: &str, can_be_lost: bool, at_risk: u64, stalled: u64| json!({"name": name, "can_be_lost": can_be_lost, "groups_at_risk": at_risk, "groups_stalled": stalled});
+    let cluster = json!({
+        "stores": [store("s0", Some("a")), store("s1", Some("a")), store("s2", None)],
+        "zones": [zone("a", false, 1, 2), zone("b", false, 0, 2), zone("c", false, 0, 0), zone("d", true, 0, 0)],
+    });
+    let shown = zones(&Cluster::deserialize(&cluster).unwrap());
+    let lines: Vec<_> =
+        shown.lines().skip(2).map(|line| line.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
+    let expected = [
+        "a s0, s1 NO: 1 group could lose traces",
+        "b NO: 2 groups would stop storing",
+        "c NO: no other zone has a coordinator",
+        "d yes",
+        "WARNING: no --zone is set on s2",
+    ];
+    assert_eq!(lines, expected);
 }

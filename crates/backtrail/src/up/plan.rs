@@ -46,8 +46,8 @@ impl<'a> Planner<'a> {
         let program = std::env::current_exe()?.to_str().context("this program's path is not UTF-8")?.into();
         let mut ports = Ports::new(HostId::of(dir.to_str().context("the folder's path is not UTF-8")?).0)?;
         let identity = match dir.join(IDENTITY_FILE).exists() {
-            true => resume(dir, args.stores, &mut ports)?,
-            false => found(dir, args.stores.unwrap_or(DEFAULT_STORES), &mut ports)?,
+            true => resume(dir, args, &mut ports)?,
+            false => found(dir, args, args.stores.unwrap_or(DEFAULT_STORES), &mut ports)?,
         };
         if args.tls {
             let authority = Authority::open_or_create(&dir.join("tls"))?;
@@ -164,9 +164,10 @@ impl<'a> Planner<'a> {
 
 /// Only a new cluster's stores are bootstrapped. A store whose folder is removed later has lost its disk, and must
 /// not vote as if it had never been asked to keep anything.
-fn found(dir: &Path, stores: u16, ports: &mut Ports) -> anyhow::Result<Identity> {
+fn found(dir: &Path, args: &Args, stores: u16, ports: &mut Ports) -> anyhow::Result<Identity> {
     let stores: Vec<_> = (0..stores).map(|_| ports.next_lasting()).collect::<Result<_, _>>()?;
     let addresses: Vec<_> = stores.iter().map(ToString::to_string).collect();
+    let zones = addresses.iter().cloned().zip((0..).map_while(|index| zone_of(args, index))).collect();
     for (index, address) in addresses.iter().enumerate() {
         let data_dir = dir.join(store_name(index));
         ensure!(
@@ -174,7 +175,7 @@ fn found(dir: &Path, stores: u16, ports: &mut Ports) -> anyhow::Result<Identity>
             "{} is there without {IDENTITY_FILE}: remove it or choose another --dir",
             data_dir.display()
         );
-        backtrail_store::bootstrap(&data_dir, address, &addresses, backtrail_store::DEFAULT_SHARDS)?;
+        backtrail_store::bootstrap_in_zones(&data_dir, address, &addresses, &zones, backtrail_store::DEFAULT_SHARDS)?;
     }
     let identity =
         Identity { version: IDENTITY_VERSION, cluster_key: format!("{:016x}", rand::random::<u64>()), stores };
@@ -182,16 +183,16 @@ fn found(dir: &Path, stores: u16, ports: &mut Ports) -> anyhow::Result<Identity>
     Ok(identity)
 }
 
-fn resume(dir: &Path, stores: Option<u16>, ports: &mut Ports) -> anyhow::Result<Identity> {
+fn resume(dir: &Path, args: &Args, ports: &mut Ports) -> anyhow::Result<Identity> {
     let identity: Identity = read_json(&dir.join(IDENTITY_FILE))?;
     let (shown, count) = (dir.display(), identity.stores.len());
     ensure!(identity.version == IDENTITY_VERSION, "{shown} was made by another release: choose another --dir");
     ensure!(
-        stores.is_none_or(|stores| usize::from(stores) == count),
+        args.stores.is_none_or(|stores| usize::from(stores) == count),
         "{shown} holds a cluster of {count} store nodes: leave --stores out, or choose another --dir"
     );
     if !(0..count).any(|index| dir.join(store_name(index)).exists()) {
-        return found(dir, count as u16, ports);
+        return found(dir, args, count as u16, ports);
     }
     for address in &identity.stores {
         ports.take(address.port()).with_context(|| {

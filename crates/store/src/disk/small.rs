@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of the data folder's format.
-pub const VERSION: u8 = 3;
-/// Files of this version differ only in `cluster`.
+pub const VERSION: u8 = 4;
+/// Files from this version on differ only in `cluster`.
 const OLDEST_VERSION: u8 = 2;
 
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {

@@ -45,8 +45,8 @@ impl Context {
                 self.take_hearsay(layout_version, members, named);
                 plain(self.status(layout_version))
             }
-            Request::Inner(Inner::Bootstrap { founders, shards, start }) if is_store => {
-                plain(Box::pin(self.bootstrap(founders, shards, start)).await?)
+            Request::Inner(Inner::Bootstrap { founders, zones, shards, start }) if is_store => {
+                plain(Box::pin(self.bootstrap(founders, zones, shards, start)).await?)
             }
             _ if is_foreign || caller.is_none() => {
                 Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
@@ -66,8 +66,8 @@ impl Context {
                 thresholds.into_iter().for_each(|thresholds| *self.notes.thresholds.lock() = thresholds);
                 plain(())
             }
-            Request::AwaitQueries { client, name, weight } => {
-                plain(self.notes.await_queries(client, name, weight, self.now_us()).await)
+            Request::AwaitQueries { client, name, zone, weight } => {
+                plain(self.notes.await_queries(client, name, zone, weight, self.now_us()).await)
             }
             Request::Answers(answers) => {
                 self.notes.take_answers(answers);

@@ -39,6 +39,7 @@ const RESERVE_BYTES: u64 = 64 << 20;
 pub struct Context {
     pub name: String,
     pub address: String,
+    zone: Option<String>,
     pub id: u64,
     pub key: ClusterKey,
     pub data_dir: PathBuf,
@@ -90,6 +91,7 @@ impl Context {
             id: node_id(&address),
             view: View::start(dialer, Some((address.clone(), readers.clone())), &config.peers),
             address,
+            zone: node.zone.clone(),
             key: node.cluster_key,
             data_dir: config.data_dir.clone(),
             lock,
@@ -207,6 +209,7 @@ impl Context {
         Status {
             name: self.name.clone(),
             address: self.address.clone(),
+            zone: self.zone.clone(),
             process: self.process,
             cluster: layout.as_ref().map(|layout| layout.cluster),
             joined,

@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::log::{Limits, Log};
 use crate::disk::{self, small};
-use crate::layout::{FormerLayout, Layout};
+use crate::layout::{FormerLayout, Layout, UnzonedLayout};
 use crate::raft::{Group, founding_entry, log_id};
 use crate::view::Sightings;
+use crate::zones::Zones;
 
 const MAX_SHARDS: u32 = 256;
 /// A folder that has logs is refused without its owner, so two files hold it. Older versions read only the first.
@@ -31,7 +32,7 @@ pub struct Owner {
     pub layout: Layout,
     /// See [`super::members::Members::declared`].
     pub declared: BTreeMap<String, u64>,
-    /// A file may end before them, or before the [`Stamp`] that follows them.
+    /// A file of version 3 may end before them, or before the [`Stamp`] that follows them.
     pub sightings: Sightings,
     /// The file is not the one that the node wrote, or was written while the node still doubted such a copy.
     #[serde(skip)]
@@ -93,8 +94,12 @@ impl Owner {
         let actual = Stamp::of(&path.metadata()?);
         let stamped =
             |(owner, stamp): (Self, Option<Stamp>)| Self { is_copy: stamp.is_some_and(|it| it != actual), ..owner };
+        let unzoned = |(address, joined, layout, declared, sightings, stamp): (_, _, UnzonedLayout, _, _, _)| {
+            stamped((Self { address, joined, layout: layout.into(), declared, sightings, is_copy: false }, stamp))
+        };
         let owner = match version {
-            small::VERSION => postcard::from_bytes(&[&bytes[..], &[0; 2]].concat()).map(stamped),
+            small::VERSION => postcard::from_bytes(&bytes).map(stamped),
+            3 => postcard::from_bytes(&[&bytes[..], &[0; 2]].concat()).map(unzoned),
             _ => postcard::from_bytes(&bytes).map(former),
         };
         Ok(Some((owner.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?, version)))
@@ -116,16 +121,32 @@ fn has_entries(dir: &Path) -> bool {
 ///
 /// A node never does this by itself, so one whose folder is lost comes back empty and is rebuilt from the others.
 pub fn bootstrap(data_dir: &Path, address: &str, founders: &[String], shards: u32) -> anyhow::Result<()> {
+    bootstrap_in_zones(data_dir, address, founders, &Zones::new(), shards)
+}
+
+/// As [`bootstrap`], for founders that will run in these zones. The cluster is spread over them from its first entry.
+pub fn bootstrap_in_zones(
+    data_dir: &Path,
+    address: &str,
+    founders: &[String],
+    zones: &Zones,
+    shards: u32,
+) -> anyhow::Result<()> {
     if Owner::load(data_dir)?.is_some() {
         return Ok(());
     }
-    found(data_dir, lock(data_dir)?, address, &founding_layout(address, founders, shards)?)
+    found(data_dir, lock(data_dir)?, address, &founding_layout(address, founders, zones, shards)?)
 }
 
-pub(super) fn founding_layout(address: &str, founders: &[String], shards: u32) -> anyhow::Result<Layout> {
+pub(super) fn founding_layout(
+    address: &str,
+    founders: &[String],
+    zones: &Zones,
+    shards: u32,
+) -> anyhow::Result<Layout> {
     ensure!((1..=MAX_SHARDS).contains(&shards), "a cluster has 1 to {MAX_SHARDS} shards");
     ensure!(founders.iter().any(|founder| founder == address), "{address} is not among the founders");
-    Ok(Layout::founding(founders, shards))
+    Ok(Layout::founding_in(founders, zones, shards))
 }
 
 /// The folder must not be in use by a cluster. What an earlier try with other founders left in it is removed.

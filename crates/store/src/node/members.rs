@@ -17,6 +17,7 @@ use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::raft::{Group, Note, node_id};
 use crate::replica::Replica;
+use crate::zones::Zones;
 use crate::{blocking, unavailable};
 
 /// After an outage every node has long been silent, and they come back one by one. So the fleet's leader gives none up
@@ -350,6 +351,7 @@ impl Context {
                 continue;
             }
             next.take_in(&status.address, joined);
+            next.set_zone(&status.address, status.zone.as_ref());
         }
         next.members.retain(|address, standing| {
             let seen = self.view.peer(address).seen();
@@ -412,6 +414,11 @@ impl Context {
         if is_up(&address) && next.active().filter(|other| is_up(other)).count() < REPLICAS {
             return Ok(Err(format!("that would leave fewer than {REPLICAS} live nodes: start its replacement first")));
         }
+        if is_up(&address) && layout.spread().is_full() && !next.spread().is_full() {
+            return Ok(Err(
+                "that would leave only two zones: start its replacement first, or else stop it first".into()
+            ));
+        }
         let uncounted = self.view.live().into_iter().find(|(_, status)| !status.has_counted_bytes());
         next.place(&self.space(&layout));
         if is_up(&address) && next.places.iter().zip(&layout.places).any(|(next, now)| next.len() < now.len()) {
@@ -429,11 +436,12 @@ impl Context {
     pub(super) async fn bootstrap(
         self: Arc<Self>,
         founders: Vec<String>,
+        zones: Zones,
         shards: u32,
         start: bool,
     ) -> Result<(), Unavailable> {
         let _changing = self.changing_layout.lock().await;
-        let layout = folder::founding_layout(&self.address, &founders, shards).map_err(unavailable)?;
+        let layout = folder::founding_layout(&self.address, &founders, &zones, shards).map_err(unavailable)?;
         match self.view.layout() {
             Some(present) if present.cluster.has_origin_of(layout.cluster) => return Ok(()),
             Some(_) => return Err(unavailable(format!("{} is already in a cluster", self.name))),

@@ -17,6 +17,7 @@ mod store;
 mod tally;
 mod upkeep;
 mod watched;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +29,7 @@ use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
 pub use clock::WallClock;
 pub use context::Context;
-pub use folder::bootstrap;
+pub use folder::{bootstrap, bootstrap_in_zones};
 use futures::future::{join_all, try_join_all};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -67,6 +68,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     }
     context.view.export_metrics(&node.metrics);
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
+    metrics::export_zones(&node.metrics, Arc::downgrade(&context));
 
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));

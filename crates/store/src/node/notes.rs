@@ -55,6 +55,7 @@ pub struct Notes {
 
 struct Coordinator {
     name: Text,
+    zone: Option<Text>,
     weight: u8,
     called: Instant,
     queries: Vec<(u64, TraceId)>,
@@ -100,6 +101,12 @@ impl Notes {
         names
     }
 
+    /// The zone of each coordinator that is in touch.
+    pub fn coordinator_zones(&self) -> Vec<Option<Text>> {
+        let coordinators = self.coordinators.lock();
+        coordinators.values().filter(|known| known.called.elapsed() < GONE).map(|known| known.zone.clone()).collect()
+    }
+
     pub fn coordinators_heard(&self) -> Vec<(Text, u64)> {
         self.heard.lock().iter().map(|(name, &unix_us)| (name.clone(), unix_us)).collect()
     }
@@ -126,13 +133,20 @@ impl Notes {
         self.coordinators.lock().values().filter(|coordinator| coordinator.called.elapsed() < GONE).count()
     }
 
-    pub async fn await_queries(&self, client: u64, name: Text, weight: u8, now_unix_us: u64) -> Vec<(u64, TraceId)> {
+    pub async fn await_queries(
+        &self,
+        client: u64,
+        name: Text,
+        zone: Option<Text>,
+        weight: u8,
+        now_unix_us: u64,
+    ) -> Vec<(u64, TraceId)> {
         self.heard.lock().insert(name.clone(), now_unix_us);
         self.called.lock().insert(name.clone(), Instant::now());
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
             coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
-            let new = || Coordinator { name, weight, called, queries: Vec::new(), wake: Arc::default() };
+            let new = || Coordinator { name, zone, weight, called, queries: Vec::new(), wake: Arc::default() };
             let known = coordinators.entry(client).or_insert_with(new);
             (known.weight, known.called) = (weight, called);
             known.wake.clone()
@@ -204,7 +218,7 @@ fn a_silent_coordinator_is_listed_by_a_node_that_only_heard_of_it_until_a_day_ha
 #[tokio::test(start_paused = true)]
 async fn a_peer_whose_clock_is_ahead_does_not_keep_a_retired_coordinator_awaited() {
     let notes = Notes::default();
-    notes.await_queries(1, "present".into(), 1, crate::unix_us()).await;
+    notes.await_queries(1, "present".into(), None, 1, crate::unix_us()).await;
     notes.merge_heard([("retired".into(), u64::MAX)], crate::unix_us());
     assert!(!notes.lacks_coordinator());
 }

@@ -343,6 +343,7 @@ impl Store for Context {
             json!({
                 "name": seen.status.as_ref().map(|status| &status.name),
                 "address": address,
+                "zone": layout.zones.get(address),
                 "up": fresh.is_some(),
                 "standing": standing,
                 "abandoned": layout.is_abandoned(address),
@@ -370,7 +371,7 @@ impl Store for Context {
                 "nodes": nodes,
                 "voters": voters(group),
                 "leader": self.view.leader(group).map(|leader| leader.address.clone()),
-                "current": self.view.lead(group).map_or(0, |lead| lead.current),
+                "current": self.view.lead(group).map_or(0, |lead| lead.current.len()),
                 "settled": self.view.lead(group).is_some_and(|lead| lead.is_settled),
             })
         });
@@ -382,6 +383,7 @@ impl Store for Context {
             "id": layout.cluster.to_string(),
             "stores": stores.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),
+            "zones": self.zone_outlooks(&layout),
             "coordinators": coordinators.collect::<Vec<_>>(),
             "down_coordinators": down.collect::<Vec<_>>(),
             "missing_replicas": self.missing_replicas(&layout),

@@ -111,9 +111,9 @@ impl Context {
         let usage = |(peer, status): (Arc<Peer>, Arc<Status>)| {
             let log_bytes = status.replicas.iter().map(|one| one.as_ref().map_or(0, |one| one.log_bytes)).collect();
             let is_crowded = peer.seen().had_room.elapsed() > self.rebuild_after;
-            status
-                .has_counted_bytes()
-                .then(|| (status.address.clone(), Usage { disk: status.disk, log_bytes, is_crowded }))
+            let has_just_started = Duration::from_millis(status.uptime_ms) < self.rebuild_after;
+            let usage = Usage { disk: status.disk, log_bytes, is_crowded, has_just_started };
+            status.has_counted_bytes().then(|| (status.address.clone(), usage))
         };
         Space::new(self.view.live().into_iter().filter_map(usage), layout.places.len())
     }
@@ -125,7 +125,8 @@ impl Context {
             let runs = |node: &&String| {
                 self.view.peer(node).fresh().is_some_and(|one| one.replica(group).is_some_and(|one| one.is_running))
             };
-            let current = self.view.lead(group).map_or_else(|| nodes.iter().filter(runs).count(), |lead| lead.current);
+            let current =
+                self.view.lead(group).map_or_else(|| nodes.iter().filter(runs).count(), |lead| lead.current.len());
             layout.wanted_replicas().saturating_sub(current)
         });
         missing.sum()

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Replica;
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
-use crate::steering::{Health, Role, Seat, Step, next_step};
+use crate::steering::{Health, Role, Seat, Step, exposure, next_step};
 
 /// A leader that no quorum has answered for this long takes no more work.
 const QUORUM_SILENCE: Duration = Duration::from_secs(2);
@@ -117,13 +117,16 @@ impl Replica {
         let is_placed = |seat: &Seat| seat.rank.is_some() && seat.role == Some(Role::Voter) && is_current(&seat);
         let is_committed = *self.log.membership_at(u64::MAX).log_id() <= self.applied();
         let is_settled = is_committed && seats.values().all(is_placed);
-        Some(Lead { current: seats.values().filter(is_current).count(), admits: self.admits(0), is_settled })
+        let current = seats.values().filter(is_current).map(|seat| seat.id).collect();
+        let exposure = exposure(seats.values().filter(|seat| seat.role == Some(Role::Voter)));
+        Some(Lead { current, exposure, admits: self.admits(0), is_settled })
     }
 
     /// By address.
     fn seats(&self) -> BTreeMap<String, Seat> {
         let membership = self.log.membership_at(u64::MAX);
-        let places = self.context.places(self.group);
+        let layout = self.context.view.layout();
+        let places = layout.as_ref().map(|layout| layout.succession(self.group)).unwrap_or_default();
         let lately = self.leading.applied.lock().front().map_or(self.applied().index(), |(_, applied)| *applied);
         let seat = |address: &String| {
             let (id, rank) = (node_id(address), places.iter().position(|place| place == address));
@@ -131,7 +134,9 @@ impl Replica {
             let health = if id == self.context.id { Health::Steady } else { self.health(address, lately) };
             let peer = self.context.view.peer(address);
             let (is_full, is_slow) = (peer.fresh().is_some_and(|status| status.disk.is_full()), peer.is_slow());
-            (address.clone(), Seat { id, rank, role: membership.get_node(&id).map(|_| role), health, is_full, is_slow })
+            let zone = layout.as_ref().and_then(|layout| layout.zones.get(address).cloned());
+            let role = membership.get_node(&id).map(|_| role);
+            (address.clone(), Seat { id, zone, rank, role, health, is_full, is_slow })
         };
         membership.nodes().map(|(_, node)| &node.addr).chain(&places).map(seat).collect()
     }
@@ -221,7 +226,7 @@ impl Replica {
         }
         let step = match &membership.get_joint_config()[..] {
             [_, interrupted] => Step::SetVoters(interrupted.clone()),
-            _ => next_step(self.context.id, &seats.values().copied().collect::<Vec<_>>())?,
+            _ => next_step(self.context.id, &seats.values().cloned().collect::<Vec<_>>())?,
         };
         let named = |ids: &BTreeSet<u64>| -> Vec<&String> {
             seats.iter().filter(|(_, seat)| ids.contains(&seat.id)).map(|(address, _)| address).collect()

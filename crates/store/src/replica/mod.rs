@@ -38,7 +38,7 @@ use tokio_util::sync::CancellationToken;
 use crate::disk::index::Index;
 use crate::disk::log::Log;
 use crate::fleet::Fleet;
-use crate::layout::{FormerLayout, Layout};
+use crate::layout::{FormerLayout, Layout, UnzonedLayout};
 use crate::node::Context;
 use crate::protocol::ReplicaStatus;
 use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, membership_of};
@@ -95,7 +95,8 @@ pub struct FleetState {
 impl FleetState {
     /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
     fn encode(&self) -> Vec<u8> {
-        crate::encode(&(&self.fleet, None::<FormerLayout>, &self.fleet.books, &self.layout, &self.fleet.books.unnamed))
+        let (former, unzoned) = (None::<FormerLayout>, None::<UnzonedLayout>);
+        crate::encode(&(&self.fleet, former, &self.fleet.books, unzoned, &self.fleet.books.unnamed, &self.layout))
     }
 
     fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -105,10 +106,14 @@ impl FleetState {
             (state.fleet.books, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            (state.layout, rest) = postcard::take_from_bytes(rest)?;
+            let (unzoned, after) = postcard::take_from_bytes::<Option<UnzonedLayout>>(rest)?;
+            (state.layout, rest) = (unzoned.map(Layout::from), after);
         }
         if !rest.is_empty() {
-            state.fleet.books.unnamed = postcard::from_bytes(rest)?;
+            (state.fleet.books.unnamed, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.layout = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -208,6 +213,7 @@ impl Replica {
                 self.fleet.lock().fleet.trigger(trace, &related, sequence, command.unix_us)
             }
             Note::FormerLayout(layout) => self.apply_layout(layout.into()),
+            Note::UnzonedLayout(layout) => self.apply_layout(layout.into()),
             Note::Layout(layout) => self.apply_layout(layout),
             Note::Refounded => {}
         }

@@ -116,7 +116,7 @@ async fn fetch_base(context: &Context, group: Group, position: u64) -> Option<Ba
 
 /// Whether two other replicas are current, or the only other voter has all that may have been committed here.
 async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
-    if context.view.lead(group).is_some_and(|lead| lead.current >= 2) {
+    if context.view.lead(group).is_some_and(|lead| lead.current.len() >= 2) {
         return true;
     }
     let dir = context.group_dir(group);

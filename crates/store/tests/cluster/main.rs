@@ -20,3 +20,4 @@ mod slow;
 mod space;
 mod upgrade;
 mod writer;
+mod zones;

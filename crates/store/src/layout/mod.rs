@@ -1,22 +1,26 @@
 //! Which store nodes there are, and which of them should hold each group.
 
-use std::cmp::Reverse;
+mod former;
+mod plan;
+#[cfg(test)]
+mod zone_tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::former::{FormerLayout, UnzonedLayout};
 use crate::cluster_id::ClusterId;
 use crate::raft::Group;
 use crate::space::Space;
+use crate::zones::{Spread, Zones};
 
 pub const REPLICAS: usize = 3;
 /// At most this many lost nodes stay listed after their replicas have moved. Any other returns only with an empty folder.
 const MAX_LOST: usize = 64;
 /// The layout remembers this many nodes that were removed or abandoned, the latest ones.
 const MAX_BARS: usize = 256;
-/// The fleet's group weighs one. It counts for less than a shard, so that shards are spread evenly wherever it lies.
-const SHARD_WEIGHT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,33 +57,26 @@ pub struct Layout {
     pub unnamed: BTreeSet<String>,
     /// The members that have not been seen to save a layout of this era. Any other in an earlier era was rolled back.
     pub in_earlier_era: BTreeSet<String>,
-}
-
-/// A layout as versions before 0.5.0 wrote it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FormerLayout {
-    version: u64,
-    members: BTreeMap<String, Standing>,
-    places: Vec<Vec<String>>,
-}
-
-impl From<FormerLayout> for Layout {
-    fn from(FormerLayout { version, members, places }: FormerLayout) -> Self {
-        let cluster = ClusterId::migrated(places.len().saturating_sub(1) as u32);
-        Self::new(cluster, version, members, places)
-    }
+    /// The zone that each member last gave as its own.
+    pub zones: Zones,
 }
 
 impl Layout {
     fn new(cluster: ClusterId, version: u64, members: BTreeMap<String, Standing>, places: Vec<Vec<String>>) -> Self {
-        let (bars, retention, unnamed, in_earlier_era) = <_>::default();
-        Self { cluster, version, members, places, bars, retention, unnamed, in_earlier_era }
+        let (bars, retention, unnamed, in_earlier_era, zones) = <_>::default();
+        Self { cluster, version, members, places, bars, retention, unnamed, in_earlier_era, zones }
     }
 
+    #[cfg(test)]
     pub fn founding(addresses: &[String], shards: u32) -> Self {
+        Self::founding_in(addresses, &Zones::new(), shards)
+    }
+
+    pub fn founding_in(addresses: &[String], zones: &Zones, shards: u32) -> Self {
         let members: BTreeMap<_, _> = addresses.iter().map(|address| (address.clone(), Standing::Active)).collect();
         let cluster = ClusterId::founded(&members.keys().collect::<Vec<_>>(), shards);
         let mut layout = Self::new(cluster, 1, members, vec![Vec::new(); shards as usize + 1]);
+        layout.zones = zones.clone();
         layout.place(&Space::empty(addresses, shards as usize + 1));
         layout
     }
@@ -156,6 +153,13 @@ impl Layout {
         }
     }
 
+    pub fn set_zone(&mut self, address: &str, zone: Option<&String>) {
+        match zone {
+            Some(zone) => self.zones.insert(address.into(), zone.clone()),
+            None => self.zones.remove(address),
+        };
+    }
+
     pub fn remove(&mut self, address: &str) {
         self.members.insert(address.into(), Standing::Leaving);
         self.bar(address, self.is_abandoned(address));
@@ -198,102 +202,22 @@ impl Layout {
         nodes
     }
 
-    /// Places the replicas on the members: as evenly as the disks allow, with as few bytes moved as that takes.
+    /// A zone counts until its last node is removed. So a zone that is lost keeps its seats, and nothing is rebuilt in
+    /// their place. Abandoned zones stop counting only if a single zone is left, where each group needs a second replica.
+    pub fn spread(&self) -> Spread<'_> {
+        let members = || self.members.keys().filter(|node| !self.is_leaving(node));
+        let left = Spread::new(&self.zones, members().filter(|node| !self.is_abandoned(node)));
+        if left.zone_count <= 1 { left } else { Spread::new(&self.zones, members()) }
+    }
+
+    /// Places the replicas on the members.
     pub fn place(&mut self, space: &Space) {
-        let active: Vec<&String> = self.active().collect();
-        let mut places = self.places.clone();
-        places.iter_mut().for_each(|nodes| nodes.retain(|node| active.contains(&node)));
-        let idlest = |places: &[Vec<String>], group: usize, fits: Fits| {
-            let able = active.iter().filter(|node| !places[group].contains(node) && fits(space, places, node, group));
-            able.min_by_key(|node| {
-                (
-                    load(places, node) / SHARD_WEIGHT,
-                    space.lacking(node, group),
-                    overlap(places, node, group),
-                    load(places, node),
-                )
-            })
-            .map(|node| String::clone(node))
-        };
-        // A node that is being removed still has its replica, so no disk need give up its room to grow for that.
-        let is_leaving = |group: usize| self.having(Standing::Leaving).any(|node| self.places[group].contains(node));
-        let for_lacking = |places: &[Vec<String>], group: usize| {
-            let tight = || idlest(places, group, Space::can_rebuild).filter(|_| !is_leaving(group));
-            idlest(places, group, Space::has_room).or_else(tight)
-        };
-        // Every group gets a second replica before any gets a third. The fleet's is small, and every shard depends on it.
-        let fleet_first = [places.len() - 1].into_iter().chain(0..places.len() - 1);
-        let every_group = |replicas| fleet_first.clone().map(move |group| (group, replicas));
-        let has_sole_replica = places.iter().any(|nodes| nodes.len() == 1);
-        for (group, replicas) in every_group(2).filter(|_| has_sole_replica).chain(every_group(REPLICAS)) {
-            while let Some(node) = for_lacking(&places, group).filter(|_| places[group].len() < replicas) {
-                places[group].push(node);
-            }
-        }
-        for group in 0..places.len() {
-            for seat in 0..places[group].len() {
-                if space.needs_relief(&places, &places[group][seat])
-                    && let Some(node) = idlest(&places, group, Space::has_room)
-                {
-                    places[group][seat] = node;
-                }
-            }
-        }
-        while let Some((group, seat, to)) = most_evening_move(&places, &active, space) {
-            places[group][seat] = to.clone();
-        }
-        let mut leads = BTreeMap::<String, usize>::new();
-        for (nodes, before) in places.iter_mut().zip(&self.places) {
-            nodes.sort_by_key(|node| leads.get(node).copied());
-            if let Some(leader) = nodes.first() {
-                *leads.entry(leader.clone()).or_default() += 1;
-            }
-            let lost = self.having(Standing::Lost).filter(|node| before.contains(node) && !self.is_abandoned(node));
-            nodes.extend(lost.take(REPLICAS - nodes.len()).cloned());
-        }
-        self.places = places;
+        self.places = plan::plan(self, space);
         let forgotten: Vec<_> =
             self.having(Standing::Lost).filter(|node| !self.is_placed(node)).skip(MAX_LOST).cloned().collect();
         self.members.retain(|node, _| !forgotten.contains(node));
+        self.zones.retain(|node, _| self.members.contains_key(node));
     }
-}
-
-/// Whether, with these places, the node at an address can take a group.
-type Fits = fn(&Space, &[Vec<String>], &String, usize) -> bool;
-
-fn weight(places: &[Vec<String>], group: usize) -> usize {
-    if group + 1 == places.len() { 1 } else { SHARD_WEIGHT }
-}
-
-fn load(places: &[Vec<String>], node: &String) -> usize {
-    (0..places.len()).filter(|&group| places[group].contains(node)).map(|group| weight(places, group)).sum()
-}
-
-/// How often the node already shares a group with this group's nodes. Mixing them spreads the work of a node that is slow
-/// or lost over all the others.
-fn overlap(places: &[Vec<String>], node: &String, group: usize) -> usize {
-    places.iter().filter(|nodes| nodes.contains(node)).flatten().filter(|other| places[group].contains(other)).count()
-}
-
-/// A group, a seat in it and that seat's new node. Of moves that gain as much, it is the one that copies the least.
-fn most_evening_move<'a>(
-    places: &[Vec<String>],
-    active: &[&'a String],
-    space: &Space,
-) -> Option<(usize, usize, &'a String)> {
-    let loads: BTreeMap<_, _> = active.iter().map(|node| (*node, load(places, node))).collect();
-    let mut moves = Vec::new();
-    for (group, nodes) in places.iter().enumerate() {
-        for (seat, from) in nodes.iter().enumerate() {
-            for to in active.iter().filter(|to| loads[from] > loads[*to] + weight(places, group) && !nodes.contains(to))
-            {
-                moves.push((Reverse(loads[from] - loads[to]), space.lacking(to, group), group, seat, *to));
-            }
-        }
-    }
-    moves.sort();
-    let mut moves = moves.into_iter().map(|(_, _, group, seat, to)| (group, seat, to));
-    moves.find(|&(group, seat, to)| space.may_even_out(places, &places[group][seat], to, group))
 }
 
 #[cfg(test)]
@@ -353,7 +277,7 @@ mod tests {
             let bytes = |nodes: &Vec<String>| u64::from(nodes.contains(address)) * self.shard_bytes;
             let log_bytes: Vec<_> = self.held[..12].iter().map(bytes).collect();
             let disk = Disk { used: log_bytes.iter().sum(), capacity: self.capacities[node] };
-            Usage { disk, log_bytes, is_crowded: disk.admits() != Some(Class::Slow) }
+            Usage { disk, log_bytes, is_crowded: disk.admits() != Some(Class::Slow), has_just_started: false }
         }
 
         /// Follows the layout until it stops changing, and returns the number of shards on each node.
