@@ -14,6 +14,7 @@ tests:
       - {series: 'backtrail_agent_coordinators_connected', values: 2+0x30}
       - {series: 'backtrail_agent_coordinators_silent', values: 1+0x30}
       - {series: 'backtrail_store_missing_replicas', values: 0+0x25 13+0x4}
+      - {series: 'backtrail_store_zone_can_be_lost{store_zone="the-only-one"}', values: 0+0x30}
       - {series: 'backtrail_store_leaderless_groups{instance="a"}', values: 13+0x30}
       - {series: 'backtrail_store_leaderless_groups{instance="b"}', values: 0+0x30}
     promql_expr_test:
@@ -43,6 +44,8 @@ tests:
       - {series: 'backtrail_agent_coordinators_silent', values: 2+0x30}
       - {series: 'backtrail_agent_rules_rejected', values: 1+0x30}
       - {series: 'backtrail_store_missing_replicas', values: 13+0x30}
+      - {series: 'backtrail_store_zone_can_be_lost{store_zone="a"}', values: 0+0x30}
+      - {series: 'backtrail_store_zone_can_be_lost{store_zone="b"}', values: 1+0x30}
       - {series: 'backtrail_store_leaderless_groups', values: 1+0x30}
       - {series: 'backtrail_store_disk_used_bytes', values: 75+0x30}
       - {series: 'backtrail_store_disk_capacity_bytes', values: 100+0x30}
@@ -68,6 +71,7 @@ tests:
           - {labels: '{alertname="BacktrailAgentCutOff"}', value: 1}
           - {labels: '{alertname="BacktrailRulesRejected"}', value: 1}
           - {labels: '{alertname="BacktrailReplicasMissing"}', value: 1}
+          - {labels: '{alertname="BacktrailZoneCannotBeLost"}', value: 1}
           - {labels: '{alertname="BacktrailShardStalled"}', value: 1}
           - {labels: '{alertname="BacktrailDiskFilling"}', value: 1}
           - {labels: '{alertname="BacktrailDiskDamaged"}', value: 1}

@@ -72,6 +72,13 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} replicas are down or behind."}
+      - alert: BacktrailZoneCannotBeLost
+        expr: >-
+          max by (store_zone) (backtrail_store_zone_can_be_lost) == 0
+          and on () count(count by (store_zone) (backtrail_store_zone_can_be_lost)) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The loss of zone {{ $labels.store_zone }} would lose traces, or stop storing them."}
       - alert: BacktrailShardStalled
         expr: min(backtrail_store_leaderless_groups) > 0
         for: 1m

@@ -67,12 +67,14 @@ import { setNow } from "./now.js";
 /**
  * @typedef {{name: string | null, address: string, up: boolean, standing: string, replicas: number, leads: number, waiting: number,
  *   disk_used_bytes: number | null, disk_capacity_bytes: number | null, admits: string | null,
- *   disagrees?: string[]}} Store
+ *   disagrees?: string[], zone?: string | null}} Store
  */
+
+/** @typedef {{name: string, can_be_lost: boolean, groups_at_risk: number, groups_stalled: number}} Zone */
 
 /**
  * @typedef {{now: string, stores?: Store[], coordinators?: {name: string}[], down_coordinators?: {name: string, silent_ms: number}[],
- *   missing_replicas?: number, leaderless_groups?: number}} Cluster
+ *   missing_replicas?: number, leaderless_groups?: number, zones?: Zone[]}} Cluster
  */
 
 /** @typedef {{fired: number, merged: number, stored: number, refused: number, pending: number}} Counts */

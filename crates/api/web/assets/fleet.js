@@ -9,7 +9,7 @@ import { keepFresh, whileInUse } from "./live.js";
 import { now } from "./now.js";
 import { ledgerPlot } from "./plot.js";
 
-/** @import { Classes, Cluster, Host, Sample, Store } from "./api.js" */
+/** @import { Classes, Cluster, Host, Sample, Store, Zone } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string, stretches: {from: string | null, to: string}[]}[]}} Ledger */
 /** @typedef {{service: string, operation: string, slow_ns: number, samples: number}} Threshold */
@@ -169,7 +169,31 @@ function ledgerPanel(ledger, samples, width) {
 
 /** @param {Cluster} cluster */
 function nodePanels(cluster) {
-  return [storesPanel(cluster), coordinatorsPanel(cluster)];
+  return [storesPanel(cluster), coordinatorsPanel(cluster), ...(cluster.zones?.length ? [zonesPanel(cluster)] : [])];
+}
+
+/** @param {Cluster} cluster */
+function zonesPanel({ zones = [], stores = [] }) {
+  /** @param {string | null} zone */
+  const storesIn = (zone) =>
+    stores
+      .filter((store) => store.zone === zone)
+      .map((store) => store.name ?? store.address)
+      .join(", ");
+  /** @param {Zone} zone */
+  const outlook = ({ can_be_lost: canBeLost, groups_at_risk: atRisk, groups_stalled: stalled }) => {
+    if (canBeLost) return badge("up", "yes");
+    if (atRisk) return badge("error", `no: ${count(atRisk, "group")} could lose traces`);
+    const cost = stalled ? `${count(stalled, "group")} would stop storing` : "no other zone has a coordinator";
+    return badge("slow", `no: ${cost}`);
+  };
+  const rows = zones.map((zone) => [zone.name, storesIn(zone.name), outlook(zone)]);
+  return panel(
+    "Zones",
+    "",
+    storesIn(null) !== "" && warning(`No zone is set on ${storesIn(null)}.`),
+    table(["Zone", "Store nodes", "Can be lost"], rows),
+  );
 }
 
 /** @param {Cluster} cluster */

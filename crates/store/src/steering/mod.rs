@@ -68,14 +68,14 @@ struct Group<'a> {
     voters: Vec<&'a Seat>,
 }
 
-/// A seat that gets a vote, and one that loses its own. Raft's joint consensus does both at once.
-type Change<'a> = (Option<&'a Seat>, Option<&'a Seat>);
+/// A seat that gets a vote, and those that lose theirs. Raft's joint consensus does it all at once.
+type Change<'a> = (Option<&'a Seat>, Vec<&'a Seat>);
 
 impl<'a> Group<'a> {
     /// Two live voters commit just as three do with one gone, and either can then restart without hearing from it.
     fn demote(&self) -> Option<Step> {
         let is_gone = |seat: &&Seat| seat.health == Health::Gone && seat.id != self.me && self.voters.len() >= REPLICAS;
-        let changes = self.voters.iter().copied().filter(is_gone).map(|gone| (None, Some(gone)));
+        let changes = self.voters.iter().copied().filter(is_gone).map(|gone| (None, vec![gone]));
         self.safest(changes, Exposure::Writes.max(exposure(self.voters.iter().copied())))
     }
 
@@ -87,16 +87,20 @@ impl<'a> Group<'a> {
         };
         // A third voter adds to a quorum's chances even while it is behind. Any other must have caught up.
         let least = if self.voters.len() == REPLICAS - 1 { Health::Behind } else { Health::Current };
-        let additions = learners(least).map(|learner| (learner, None));
+        let additions = learners(least).map(|learner| (learner, Vec::new()));
         let swaps =
-            learners(Health::Current).flat_map(|learner| self.spares().map(move |spare| (learner, Some(spare))));
+            learners(Health::Current).flat_map(|learner| self.spares().map(move |spare| (learner, vec![spare])));
         self.safest(additions.chain(swaps), self.most_exposure())
     }
 
+    /// Spare voters go one by one, or together if each alone would tip the balance of the zones.
     fn retire(&self) -> Option<Step> {
         let is_settled = |seat: &Seat| seat.role == Some(Role::Voter) && seat.health >= Health::Current;
-        (self.voters.len() > REPLICAS || self.placed().all(is_settled)).then_some(())?;
-        self.safest(self.spares().map(|spare| (None, Some(spare))), self.most_exposure())
+        let are_all_placed = self.placed().all(is_settled);
+        (self.voters.len() > REPLICAS || are_all_placed).then_some(())?;
+        let together = Some(self.spares().collect::<Vec<_>>()).filter(|spares| are_all_placed && !spares.is_empty());
+        let removals = self.spares().map(|spare| vec![spare]).chain(together);
+        self.safest(removals.map(|spares| (None, spares)), self.most_exposure())
     }
 
     fn hand_over(&self) -> Option<Step> {
@@ -116,9 +120,9 @@ impl<'a> Group<'a> {
 
     /// The first step of a change, and the exposure that the change leads to.
     fn step(&self, (add, remove): Change<'a>) -> Option<(Exposure, Step)> {
-        let kept = self.voters.iter().copied().filter(|seat| remove.is_none_or(|removed| removed.id != seat.id));
+        let kept = self.voters.iter().copied().filter(|seat| remove.iter().all(|removed| removed.id != seat.id));
         let voters: Vec<_> = kept.chain(add).collect();
-        let step = if remove.is_some_and(|seat| seat.id == self.me) {
+        let step = if remove.iter().any(|seat| seat.id == self.me) {
             Step::HandOver(self.heirs().min_by_key(|seat| seat.rank)?.id)
         } else {
             // The new voters must be able to commit at once.
