@@ -31,7 +31,8 @@ pub struct Config {
     #[arg(long = "address", env = "BACKTRAIL_ADDRESS", value_name = "ADDRESS", value_delimiter = ',')]
     pub addresses: Vec<String>,
 
-    /// A TOML file of trigger rules and attributes to redact, read again whenever it changes
+    /// A TOML file of trigger rules and attributes to redact, read again whenever it changes [default: the
+    /// rules.toml beside --config, if there is one]
     #[arg(long, env = "BACKTRAIL_RULES", value_name = "FILE")]
     pub rules: Option<PathBuf>,
 

@@ -13,6 +13,7 @@ use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
 use crate::credentials::{API_TOKEN, READ_TOKEN};
+use crate::settings::RULES_FILE;
 use crate::up::manifest::{read_json, write_json};
 
 /// Guards an agent's or a coordinator's own HTTP port. Each folder has a different one.
@@ -288,7 +289,18 @@ impl<'a> Cluster<'a> {
                 table.insert(key.into(), value);
             }
         }
+        if role == Role::Agent && !table.contains_key("rules") && !dir.join(RULES_FILE).exists() {
+            self.write_rules(&dir)?;
+        }
         write_settings(role, &path, &table)
+    }
+
+    /// A host's own folder starts with the shared folder's rules, and that one with rules that hide credentials.
+    fn write_rules(&self, dir: &Path) -> anyhow::Result<()> {
+        let shared = self.dir.join("agent").join(RULES_FILE);
+        let rules =
+            if shared.exists() { &std::fs::read_to_string(shared)? } else { include_str!("default-rules.toml") };
+        write_private(&dir.join(RULES_FILE), rules)
     }
 
     fn was_listed(&self, address: &String) -> bool {

@@ -16,6 +16,8 @@ use toml::de::{DeTable, DeValue};
 use crate::process::LogArgs;
 
 const CONFIG: &str = "config";
+/// An agent's rules, if its settings name none and this file lies beside them.
+pub const RULES_FILE: &str = "rules.toml";
 
 #[derive(clap::Args)]
 pub struct NodeArgs<C: clap::Args> {
@@ -125,7 +127,17 @@ impl Settings<'_> {
                 ));
             }
         }
+        self.default_to_rules_beside(path);
         true
+    }
+
+    fn default_to_rules_beside(&mut self, config: &Path) {
+        let is_unset =
+            |arg: &Arg| long(arg) == "rules" && self.source(arg).is_none() && !self.in_file.contains(&"rules");
+        let rules = config.with_file_name(RULES_FILE);
+        if self.role.get_arguments().any(is_unset) && rules.symlink_metadata().is_ok() {
+            self.flags.extend(["--rules".into(), rules.into()]);
+        }
     }
 
     fn take(&mut self, key: &str, value: &Spanned<DeValue>, folder: &Path) -> Result<(), String> {

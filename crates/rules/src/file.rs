@@ -96,6 +96,10 @@ enum Spans {
 }
 
 impl Rules {
+    pub fn redacts(&self) -> bool {
+        !self.redact.is_empty()
+    }
+
     pub fn parse(text: &str) -> Result<Self, RulesError> {
         if text.trim().is_empty() {
             return Err(RulesError::Empty);

@@ -58,11 +58,16 @@ fn a_cluster_from_init_stores_a_trace_that_nothing_on_an_agents_host_can_read() 
     let recorder = Recorder::builder("till").data_dir(dir.path().join("pool")).build().unwrap();
     eventually(|| holds(recorder.is_attached(), "no agent"));
     let id = TraceId::from(7);
-    recorder.visit("pay", Inbound::root(id)).fail("declined");
+    let mut visit = recorder.visit("pay", Inbound::root(id));
+    visit.attribute("http.request.header.authorization", "Bearer hunter2").attribute("till.lane", "express");
+    visit.fail("declined");
+    drop(visit);
 
     let url = format!("http://{host}:15431");
     let shown = eventually(|| output(&mut command(&format!("trace {id} --url {url} --credentials oncall"))));
     assert!(shown.contains("till pay on till-7: declined"), "{shown}");
+    let whole = output(&mut command(&format!("trace {id} --json --url {url} --credentials oncall"))).unwrap();
+    assert!(whole.contains("express") && !whole.contains("hunter2"), "{whole}");
     assert!(output(&mut command(&format!("trace {id} --url {url}"))).unwrap_err().contains("needs its token"));
     let over_https = output(&mut command(&format!("status --url https://{host}:15431 --credentials oncall")));
     assert!(over_https.unwrap_err().contains("serves plain http"));
