@@ -21,8 +21,8 @@ At first an abandon reached the disk only through the layout. A test that restar
 
 **Tests.** `membership.rs` in the store's cluster tests.
 
-**Open.** A node that is *killed* and restarts beside a silent voter still waits for it. It cannot show that its disk is current, and the
-silent node may hold the only other copy of what it acknowledged. The test is `known_issue_a_node_that_is_killed_beside_a_silent_one_stalls_writes`.
+**Left open then, and closed by [receipts](../killed-beside-a-silent-node.md).** A node that is *killed* and restarts beside a silent voter still waits for it. It cannot show that its disk is current, and the
+silent node may hold the only other copy of what it acknowledged.
 
 Three ways out were weighed. Each would trade the stall for a possible loss or a wider stall, so none was built.
 

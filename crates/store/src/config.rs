@@ -28,6 +28,11 @@ pub struct Config {
     #[arg(long, env = "BACKTRAIL_DATA_DIR", value_name = "DIR")]
     pub data_dir: PathBuf,
 
+    /// A folder in memory for one small file, by which a node that was killed shows that its disk is current. It must
+    /// outlive the process, and never be copied or restored
+    #[arg(long, env = "BACKTRAIL_RUN_DIR", value_name = "DIR", default_value = "/dev/shm")]
+    pub run_dir: PathBuf,
+
     /// Store nodes to contact first. The rest of the cluster is learned from them. A cluster of one node takes in only
     /// a node that is named here
     #[arg(long, env = "BACKTRAIL_PEERS", value_name = "HOST:PORT", value_delimiter = ',')]

@@ -26,6 +26,7 @@ mod past;
 mod placement;
 mod protocol;
 mod raft;
+mod receipts;
 mod replica;
 mod rpc;
 pub mod shard;

@@ -61,7 +61,7 @@ impl<'a> Planner<'a> {
 
     pub fn plan(&mut self, memory: &Path) -> anyhow::Result<Manifest> {
         let stores: Vec<_> =
-            (0..self.identity.stores.len()).map(|index| self.store(index)).collect::<Result<_, _>>()?;
+            (0..self.identity.stores.len()).map(|index| self.store(index, memory)).collect::<Result<_, _>>()?;
         let coordinators: Vec<_> =
             (0..self.args.coordinators).map(|index| self.coordinator(index)).collect::<Result<_, _>>()?;
         let addresses = list(coordinators.iter().flat_map(|coordinator| &coordinator.listen));
@@ -94,13 +94,14 @@ impl<'a> Planner<'a> {
         self.ports.usual(usual, is_first && self.args.dir.is_none())
     }
 
-    fn store(&mut self, index: usize) -> anyhow::Result<Entry> {
+    fn store(&mut self, index: usize, memory: &Path) -> anyhow::Result<Entry> {
         let (listen, data_dir) = (self.identity.stores[index], self.dir.join(store_name(index)));
         let http = self.port(Role::Store.default_http_port(), index == 0)?;
         let flags: [(_, &dyn Display); _] = [
             ("--listen", &listen),
             ("--advertise", &listen),
             ("--data-dir", &data_dir.display()),
+            ("--run-dir", &memory.display()),
             ("--peers", &list(&self.identity.stores)),
         ];
         let node = self.node(Role::Store, index, store_name(index), http, &flags);

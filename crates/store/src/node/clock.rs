@@ -49,10 +49,15 @@ impl WallClock {
     }
 
     /// The time since the machine booted, which nothing can set.
-    fn steady_us(&self) -> i64 {
+    pub(crate) fn steady_us(&self) -> i64 {
         let now = clock_gettime(ClockId::Boottime);
         (now.tv_sec + self.skipped_s.load(Relaxed)) * 1_000_000 + now.tv_nsec / 1000
     }
+}
+
+/// Empty if the kernel does not give it.
+pub fn boot_id() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 /// What a node keeps of the agreed time, also across restarts.
@@ -77,7 +82,7 @@ pub struct TimeMemory {
 impl TimeMemory {
     /// Nothing tells for how long a machine was off, so the time across a reboot counts as none.
     pub fn load(data_dir: &Path, clock: &WallClock) -> Self {
-        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let boot_id = boot_id();
         let saved: Self = small::load(&data_dir.join(TIME_FILE)).ok().flatten().unwrap_or_default();
         let now_us = clock.steady_us();
         if !boot_id.is_empty() && saved.boot_id == boot_id && saved.saved_us <= now_us {

@@ -26,6 +26,7 @@ use crate::gathering::Gathering;
 use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
 use crate::raft::{Group, node_id};
+use crate::receipts::Receipts;
 use crate::replica::Replica;
 use crate::rpc::Dialer;
 use crate::space::Disk;
@@ -44,6 +45,7 @@ pub struct Context {
     pub key: ClusterKey,
     pub data_dir: PathBuf,
     pub lock: Arc<File>,
+    pub receipts: Arc<Receipts>,
     /// Tells this process from another that has the same address.
     pub process: u64,
     /// This node's own setting and clock, which are only its opinion.
@@ -90,6 +92,7 @@ impl Context {
             name: node.name.clone(),
             id: node_id(&address),
             view: View::start(dialer, Some((address.clone(), readers.clone())), &config.peers),
+            receipts: Receipts::open(&config.run_dir, &address, config.wall_clock.clone()).into(),
             address,
             zone: node.zone.clone(),
             key: node.cluster_key,
@@ -122,6 +125,11 @@ impl Context {
             api: <_>::default(),
             router: <_>::default(),
         })
+    }
+
+    /// Whether the data folder shows that it is a copy.
+    pub fn is_restored(&self) -> bool {
+        self.members.is_restored.load(Relaxed)
     }
 
     /// Whether the delays that the nodes measure point to this one.

@@ -27,7 +27,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
-pub use clock::WallClock;
+pub use clock::{WallClock, boot_id};
 pub use context::Context;
 pub use folder::{bootstrap, bootstrap_in_zones};
 use futures::future::{join_all, try_join_all};

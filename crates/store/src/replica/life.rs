@@ -123,6 +123,7 @@ impl Replica {
         self.wait_until_writable(*failed_bytes).await;
         *failed_bytes = 0;
         self.hear(opened).await?;
+        self.begin_receipt();
         let raft = self.start_raft().await?;
         let steering = async {
             loop {
@@ -201,6 +202,7 @@ impl Replica {
             }
             self.sample_progress(is_leader);
             self.release_entries();
+            self.renew_receipt();
             if context.view.leader(self.group).is_some() {
                 led = Instant::now();
             } else {

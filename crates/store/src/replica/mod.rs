@@ -15,6 +15,7 @@ mod pipeline;
 mod refusals;
 mod rejoin;
 mod repair;
+mod resume;
 mod room;
 mod storage;
 #[cfg(test)]

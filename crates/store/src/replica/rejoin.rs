@@ -31,11 +31,13 @@ use crate::view::Peer;
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
 /// Voters that start within this many seconds of each other share one new generation.
 const STARTS_TOGETHER_S: u64 = 5;
+/// A hearing that takes longer gives way to a receipt.
+const RESUME_AFTER: Duration = Duration::from_millis(500);
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Joined {
-    generation: Mutex<Generation>,
+    pub(super) generation: Mutex<Generation>,
     /// In this generation the replica has been the only voter, and the only one that the layout asked for.
     was_alone: AtomicBool,
 }
@@ -88,7 +90,12 @@ impl Replica {
         let (context, began) = (&self.context, Instant::now());
         let (mut since, mut is_second_hearing) = (opened, false);
         loop {
-            match self.finding(since) {
+            let finding = self.finding(since);
+            let is_overdue = matches!(finding, Finding::Waiting(_)) && began.elapsed() > RESUME_AFTER;
+            if is_overdue && let Some(receipt) = self.honoured_receipt(opened) {
+                return self.resume(receipt).await;
+            }
+            match finding {
                 Finding::Join { ref membership, .. } if self.awaits_hearsay(membership) => sleep(BEAT / 8).await,
                 Finding::Join { vote, floor, membership } => match self.check_descent().await {
                     Some(latest) => return self.join(latest, vote, floor, membership).await,
@@ -124,7 +131,7 @@ impl Replica {
     }
 
     /// The live node whose log ends latest, and that log's generation.
-    fn best_log(&self) -> Option<(Generation, Arc<Peer>)> {
+    pub(super) fn best_log(&self) -> Option<(Generation, Arc<Peer>)> {
         let logs = self.context.view.live().into_iter();
         let logs = logs.filter_map(|(peer, status)| Some((status.replica(self.group)?.testimony.last, peer)));
         logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (Generation::of_entry(last), peer))

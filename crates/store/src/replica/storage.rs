@@ -84,17 +84,27 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.0.log.save_vote(*vote).await
+        self.0.log.save_vote(*vote).await?;
+        self.0.context.receipts.update(self.0.group, |receipt| receipt.vote = Some(vote.leader_id));
+        Ok(())
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()> {
-        self.0.log.append(entries.into_iter().collect(), || flushed.io_completed(Ok(())));
+        let entries: Vec<_> = entries.into_iter().collect();
+        let (receipts, group, last) =
+            (self.0.context.receipts.clone(), self.0.group, entries.last().map(|it| it.log_id));
+        self.0.log.append(entries, move || {
+            receipts.update(group, |receipt| receipt.last = receipt.last.max(last));
+            flushed.io_completed(Ok(()));
+        });
         self.0.appended.notify_waiters();
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.0.log.truncate(last.next_index()).await
+        self.0.log.truncate(last.next_index()).await?;
+        self.0.context.receipts.update(self.0.group, |receipt| receipt.last = last);
+        Ok(())
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
@@ -135,6 +145,7 @@ impl RaftStateMachine<Types> for Storage {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {
         let (replica, base) = (self.0.clone(), base(meta, state.clone()));
         blocking(move || replica.log.save_base(base)).await?;
+        self.0.context.receipts.update(self.0.group, |receipt| receipt.last = receipt.last.max(meta.last_log_id));
         if self.0.index.is_some() {
             self.0.skipped_to.fetch_max(meta.last_log_id.index().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
         }

@@ -45,6 +45,7 @@ struct Running {
 pub struct Cluster {
     pub stores: Vec<Store>,
     pub dir: tempfile::TempDir,
+    run_dir: tempfile::TempDir,
     ip: Ipv4Addr,
     settings: fn(&mut Config),
     http: reqwest::Client,
@@ -58,7 +59,8 @@ impl Cluster {
         // An address of its own keeps the cluster's ports free while a node is down.
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap();
-        let mut cluster = Self { stores: Vec::new(), dir: tempfile::tempdir().unwrap(), ip, settings, http };
+        let [dir, run_dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut cluster = Self { stores: Vec::new(), dir, run_dir, ip, settings, http };
         (0..count).for_each(|_| _ = cluster.add());
         let peers = cluster.addresses();
         cluster.stores.iter_mut().for_each(|store| store.config.peers = peers.clone());
@@ -91,6 +93,7 @@ impl Cluster {
             listen,
             advertise: Some(advertise.to_string()),
             data_dir: self.dir.path().join(format!("store-{node}")),
+            run_dir: self.run_dir.path().into(),
             peers: self.addresses(),
             retention: Some(Duration::from_secs(3600)),
             max_disk: None,

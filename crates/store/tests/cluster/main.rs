@@ -12,6 +12,7 @@ mod known_limits;
 mod ledger;
 mod membership;
 mod old_disks;
+mod receipts;
 mod relay;
 mod restore;
 mod room;

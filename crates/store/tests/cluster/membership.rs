@@ -247,19 +247,6 @@ async fn a_node_that_is_stopped_beside_a_silent_one_comes_back_without_it() {
     writer.store(10).await;
 }
 
-/// It cannot show that its disk is current, and the silent node may have the only other copy of what it acknowledged.
-#[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a crash beside a silent node stalls writes")]
-async fn known_issue_a_node_that_is_killed_beside_a_silent_one_stalls_writes() {
-    let mut cluster = Cluster::start(3, |_| {}).await;
-    let mut writer = cluster.writer();
-    cluster.cut(2, true);
-    cluster.crash(1).await;
-    cluster.run(1);
-    let stored = tokio::time::timeout(Duration::from_secs(10), writer.store(10)).await;
-    assert!(stored.is_ok(), "KNOWN ISSUE: a crash beside a silent node stalls writes");
-}
-
 #[tokio::test]
 async fn a_lost_nodes_replicas_are_rebuilt_on_the_others_without_an_operator() {
     let mut cluster = Cluster::start(4, |config| config.rebuild_after = Duration::from_secs(2)).await;

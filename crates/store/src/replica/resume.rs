@@ -1,0 +1,61 @@
+//! Going on by a [receipt](crate::receipts), when a voter that the replica should hear is silent.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Instant;
+
+use openraft::LogIdOptionExt;
+
+use super::Replica;
+use crate::raft::{Vote, node_id};
+use crate::receipts::Receipt;
+
+impl Replica {
+    /// The receipt that this replica had when it was `opened`, if its disk has all of it and going on would be of use.
+    pub(super) fn honoured_receipt(&self, opened: Instant) -> Option<Receipt> {
+        let receipt = self.context.receipts.read(self.group, opened.elapsed())?;
+        let is_purged = receipt.last.index() <= self.log.purged().index();
+        let has_last = is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last));
+        let is_whole = has_last && self.log.vote().map(|vote| vote.leader_id) == receipt.vote;
+        let is_outdated = self.best_log().is_some_and(|(latest, _)| latest > receipt.generation);
+        let is_copy = self.context.is_restored();
+        (is_whole && !is_outdated && !is_copy && self.has_quorum_in_reach()).then_some(receipt)
+    }
+
+    /// Whether this replica and other live voters with logs are a majority.
+    fn has_quorum_in_reach(&self) -> bool {
+        let live = self.context.view.live().into_iter().map(|(_, status)| status);
+        let with_logs = live.filter(|status| status.replica(self.group).is_some_and(|it| it.testimony.last.is_some()));
+        let in_reach: BTreeSet<_> = with_logs.map(|status| node_id(&status.address)).collect();
+        let membership = self.log.testimony().membership;
+        let is_majority = |voters: &BTreeSet<u64>| 2 * voters.intersection(&in_reach).count() > voters.len();
+        membership.voter_ids().count() > 1 && membership.get_joint_config().iter().all(is_majority)
+    }
+
+    pub(super) async fn resume(&self, receipt: Receipt) -> io::Result<()> {
+        tracing::info!(
+            group = self.group,
+            "the disk has all that this replica acknowledged, so it awaits no silent voter"
+        );
+        *self.floor.lock() = receipt.floor;
+        *self.joined.generation.lock() = receipt.generation;
+        // A leader sends entries before it has synced them, so it never leads again in a term that it led before.
+        match self.log.vote().filter(|vote| vote.leader_id.node_id == self.context.id) {
+            Some(vote) => self.log.save_vote(Vote { committed: false, ..vote }).await,
+            None => Ok(()),
+        }
+    }
+
+    /// For a replica that has just joined its group.
+    pub(super) fn begin_receipt(&self) {
+        let (floor, generation) = (*self.floor.lock(), *self.joined.generation.lock());
+        let vote = self.log.vote().map(|vote| vote.leader_id);
+        self.context.receipts.begin(self.group, Receipt { vote, last: self.log.last(), floor, generation });
+    }
+
+    /// Keeps the receipt valid while nothing is written.
+    pub(super) fn renew_receipt(&self) {
+        let floor = *self.floor.lock();
+        self.context.receipts.update(self.group, |receipt| receipt.floor = floor);
+    }
+}

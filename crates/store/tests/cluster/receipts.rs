@@ -1,0 +1,51 @@
+//! A node that is killed beside a silent one goes on by its receipts, and only if its disk has all that they name.
+
+use futures::future::join_all;
+
+use crate::harness::{Cluster, SHARDS, copy, until};
+
+/// Each node leads a group, so the killed one and the silent one each lead one too.
+#[tokio::test]
+async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.cut(2, true);
+    cluster.crash(1).await;
+    cluster.run(1);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
+    assert!(stored.is_ok(), "writes have stalled");
+    cluster.check(&[0, 1], &writer.stored).await;
+    cluster.cut(2, false);
+    cluster.settle().await;
+    cluster.check(&[2], &writer.stored).await;
+}
+
+/// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
+#[tokio::test]
+async fn a_disk_that_lacks_what_its_receipt_names_waits_for_the_silent_node() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    cluster.stop(1).await;
+    let old = cluster.dir.path().join("old");
+    copy(&cluster.data(1), &old);
+    cluster.run(1);
+    cluster.settle().await;
+    cluster.cut(0, true);
+    writer.store(30).await;
+    cluster.crash_together(&[1, 2]).await;
+    for group in (0..SHARDS).map(|shard| format!("group-{shard}")) {
+        copy(&old.join(&group), &cluster.data(1).join(&group));
+    }
+    cluster.cut(0, false);
+    cluster.run(1);
+    let waiting = async || cluster.describe(1).await["waiting"].as_u64();
+    until("its replicas are open", async || waiting().await >= Some(SHARDS.into())).await;
+    // No shard has a quorum, so each of these waits for longer than a receipt and an election would take.
+    let reads = join_all(writer.stored.keys().map(|&trace| cluster.try_read(0, trace))).await;
+    assert!(reads.iter().all(|read| matches!(read, Ok(_) | Err((503, _)))), "{reads:?}");
+    let groups = cluster.voters().await;
+    assert_eq!(groups[..SHARDS as usize], [0; SHARDS as usize], "a shard has a leader");
+    cluster.run(2);
+    cluster.check(&[0, 1, 2], &writer.stored).await;
+}

@@ -1,0 +1,38 @@
+# A node that is killed beside a silent one
+
+## The problem
+
+A replica that starts hears every other voter first, because its disk may be old ([old-and-empty-disks.md](old-and-empty-disks.md)).
+If C is silent and still has its vote when B is killed, B waits for C, and A alone cannot take C's vote away. Writes stall until
+C is back or abandoned. With zones this matters more: in the first 30 s of a zone's outage, every group has a silent voter.
+
+## Why the protocol alone cannot mend it
+
+Say C led, and committed an entry with B that A never got. Whether B's disk is current or a copy from just before that entry,
+A and B see exactly the same. In one case they should go on, and in the other going on loses an acknowledged trace. So the evidence has to
+be outside B's disk, and has to be written before each acknowledgement.
+
+| where the evidence is | verdict |
+| --- | --- |
+| The leader saw B die within its lease | Rejected earlier. It rests on clocks, and says nothing of groups that B or C led. |
+| B tells A of each entry before it acknowledges | Every commit would wait for all three nodes. |
+| The folder's inodes, or the mount's ID | A volume's snapshot keeps the inodes, and some file systems roll back without a new mount. |
+| Take a silent node's vote sooner | It only narrows the window. |
+| **A file in B's `/dev/shm`** | Chosen. It outlives the process, and no copy or snapshot of the data folder includes it. |
+
+## Receipts
+
+After each sync, and before Raft is told of it, a replica writes its vote and its last entry to its slot of that file. That is one `pwrite` of 256 bytes
+to memory beside an `fdatasync`. A replica whose hearing has not ended after half a second, and whose disk has all of its receipt, goes on as
+Raft's ordinary crash recovery would. Anything else hears every voter, as before.
+
+- **The receipt also holds the floor.** A wiped node that has joined and is killed while it catches up has all that it acknowledged since, but still must not back a short log.
+- **The log must hold the receipt's very entry.** Reaching a higher log ID is not enough: a copy can end in an entry of a later term that a new leader has since replaced.
+- **It begins no generation.** A disk that is known to be current has no other history, and a new generation would depose a healthy leader.
+- **It is valid for a minute of the boot clock.** A node can move to another machine, run there, and be started again on the first from its old folder. The receipt there
+  would match that folder. All of that would have to happen within a minute, with the other holder of its newest entries silent. No other replica can rule it out, since each may have been cut off.
+
+## What remains
+
+A *reboot* beside a silent voter still waits, since it cannot be told from a machine that was restored from a snapshot. So does a pod that is replaced, as opposed to a container that is
+restarted. A clean shutdown first has the silent node lose its vote, so this takes a loss of power in the 30 s before that happens by itself.
