@@ -11,6 +11,7 @@ tests:
       - {series: 'backtrail_coordinator_revisions_total{verdict="partial"}', values: 0+5x30}
       - {series: 'backtrail_agent_history_seconds', values: 4+0x30}
       - {series: 'backtrail_agent_evicting', values: 0+0x30}
+      - {series: 'backtrail_store_fleet_hosts{state="silent"}', values: 0+0x25 1+0x4}
       - {series: 'backtrail_agent_coordinators_connected', values: 2+0x30}
       - {series: 'backtrail_agent_coordinators_silent', values: 1+0x30}
       - {series: 'backtrail_store_missing_replicas', values: 0+0x25 13+0x4}
@@ -39,6 +40,8 @@ tests:
       - {series: 'backtrail_coordinator_revisions_total{verdict="partial"}', values: 0+10x30}
       - {series: 'backtrail_agent_history_seconds', values: 4+0x30}
       - {series: 'backtrail_agent_evicting', values: 1+0x30}
+      - {series: 'backtrail_store_fleet_hosts{state="silent"}', values: 1+0x30}
+      - {series: 'backtrail_store_roster_unconfirmed', values: 1+0x30}
       - {series: 'backtrail_agent_dropped_records_total', values: 0+1x30}
       - {series: 'backtrail_agent_coordinators_connected', values: 2+0x30}
       - {series: 'backtrail_agent_coordinators_silent', values: 2+0x30}
@@ -67,6 +70,8 @@ tests:
           - {labels: '{alertname="BacktrailForwardingBehind"}', value: 1}
           - {labels: '{alertname="BacktrailPartialTraces"}', value: 1}
           - {labels: '{alertname="BacktrailShortHistory"}', value: 1}
+          - {labels: '{alertname="BacktrailHostsSilent"}', value: 1}
+          - {labels: '{alertname="BacktrailRosterUnconfirmed"}', value: 1}
           - {labels: '{alertname="BacktrailRecordsDropped"}', value: 1}
           - {labels: '{alertname="BacktrailAgentCutOff"}', value: 1}
           - {labels: '{alertname="BacktrailRulesRejected"}', value: 1}

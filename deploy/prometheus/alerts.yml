@@ -47,6 +47,16 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value | humanizePercentage }} of stored revisions have gaps."}
+      - alert: BacktrailHostsSilent
+        expr: max(backtrail_store_fleet_hosts{state="silent"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} hosts are silent, so traces are unverified."}
+      - alert: BacktrailRosterUnconfirmed
+        expr: max(backtrail_store_roster_unconfirmed) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The restored roster has not been confirmed, so traces are unverified."}
       - alert: BacktrailShortHistory
         expr: backtrail_agent_history_seconds < 20 and backtrail_agent_evicting == 1
         for: 5m

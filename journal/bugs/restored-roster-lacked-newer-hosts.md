@@ -12,7 +12,7 @@
 
 **Cost.** A coordinator that joins a running cluster seals nothing in its first 2 s.
 
-**Still open** for a newer host that stays silent: `known_issue_a_host_that_is_down_across_a_restore_of_the_store_is_not_missed`. The promises had been reworded to put such a host outside the roster, and a review put the old words back.
+**It stayed open** for a newer host that stays silent, until [the inventory](../inventory.md) took the first way below. The promises had been reworded to put such a host outside the roster, and a review put the old words back.
 Only the lost part of the store knew of the host, so nothing can name it. Two ways to doubt it were weighed, and neither was tried:
 
 - A gap with no host in every trace after a restore. Nothing would end it but a new command by which the operator vouches for the roster, and a volume's snapshot does not show as a restore.

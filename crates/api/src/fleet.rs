@@ -16,6 +16,7 @@ use crate::{Api, Fleet, FleetHost, Stretch};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const SAMPLES: usize = 720;
+const STATES: [&str; 3] = ["up", "silent", "departed"];
 /// An idle agent reports every 10 s, and its report takes a while to be committed.
 pub const SILENT_AFTER_MS: u64 = 15_000;
 
@@ -25,21 +26,38 @@ pub(crate) struct History {
     /// With their times, oldest first.
     samples: Mutex<VecDeque<(u64, Ledger)>>,
     /// From a sample or from a request, so that the metrics are never behind what the node has answered.
-    latest: Mutex<Option<Ledger>>,
+    latest: Mutex<Option<Figures>>,
+}
+
+#[derive(Clone, Copy)]
+struct Figures {
+    ledger: Ledger,
+    /// For each of [`STATES`].
+    hosts: [usize; STATES.len()],
+    is_unconfirmed: bool,
 }
 
 impl History {
     fn note(&self, fleet: &Fleet) -> Ledger {
-        *self.latest.lock().expect("no holder panics").insert(total(fleet))
+        let hosts = STATES.map(|wanted| fleet.hosts.iter().filter(|host| state(host) == wanted).count());
+        let figures = Figures { ledger: total(fleet), hosts, is_unconfirmed: fleet.is_unconfirmed };
+        self.latest.lock().expect("no holder panics").insert(figures).ledger
     }
 
     /// No agent counts a refusal of the API's triggers, or of those that a lost pool had pending.
     pub(crate) fn export(self: Arc<Self>, metrics: &Metrics) {
         let help = "The whole fleet's refused triggers. It falls when a refused trace is stored after all.";
         let refused = metrics.gauge_vec("ledger_refused_triggers", help, &["class", "reason"]);
+        let hosts =
+            metrics.gauge_vec("fleet_hosts", "The fleet's hosts. Every trace lists each silent one.", &["state"]);
+        let unconfirmed = metrics.gauge("roster_unconfirmed", "1 after a restore, until the roster is confirmed.");
         metrics.on_scrape(move || {
-            let latest = *self.latest.lock().expect("no holder panics");
-            for (class, reason, count) in latest.into_iter().flat_map(refusals_by_reason) {
+            let Some(latest) = *self.latest.lock().expect("no holder panics") else { return };
+            for (state, count) in STATES.into_iter().zip(latest.hosts) {
+                hosts.with_label_values(&[state]).set(count as i64);
+            }
+            unconfirmed.set(latest.is_unconfirmed.into());
+            for (class, reason, count) in refusals_by_reason(latest.ledger) {
                 refused.with_label_values(&[class.name(), reason.name()]).set(count as i64);
             }
         });
@@ -144,7 +162,7 @@ pub(crate) async fn history(api: State<Api>) -> Json<Value> {
     Json(json!({"samples": samples}))
 }
 
-fn state(host: &FleetHost) -> &'static str {
+pub(crate) fn state(host: &FleetHost) -> &'static str {
     match host.report_age_ms {
         _ if host.entry.departed && !host.entry.may_be_serving => "departed",
         Some(..=SILENT_AFTER_MS) => "up",
@@ -183,7 +201,10 @@ pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
             "pending": count(Counts::pending),
         })
     };
-    Ok(Json(json!({"hosts": sorted_fleet(&api).await?.hosts.iter().map(show).collect::<Value>()})))
+    let fleet = sorted_fleet(&api).await?;
+    api.history.note(&fleet);
+    let hosts: Value = fleet.hosts.iter().map(show).collect();
+    Ok(Json(json!({"hosts": hosts, "roster_confirmed": !fleet.is_unconfirmed})))
 }
 
 pub(crate) async fn thresholds(api: State<Api>) -> Result<Json<Value>, Failure> {

@@ -6,6 +6,7 @@ mod error;
 mod fleet;
 mod forward;
 mod head;
+mod inventory;
 mod json;
 mod otlp;
 mod params;
@@ -30,6 +31,7 @@ use bytes::Bytes;
 pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
+pub use inventory::Declaration;
 pub use reader::blocking;
 pub use search::SearchBytes;
 pub use store::{
@@ -94,6 +96,8 @@ impl Api {
             .route("/api/v1/ledger/history", get(fleet::history))
             .route("/api/v1/fleet", get(fleet::hosts))
             .route("/api/v1/fleet/removals", post(fleet::remove))
+            .route("/api/v1/fleet/confirmation", post(inventory::confirm_roster))
+            .route("/api/v1/inventory", get(inventory::get).put(inventory::put))
             .route("/api/v1/thresholds", get(fleet::thresholds))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))

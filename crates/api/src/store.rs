@@ -153,6 +153,10 @@ pub struct Fleet {
     /// The counts of triggers that came through the API.
     pub api: Ledger,
     pub thresholds: Vec<Threshold>,
+    /// The hosts that are declared to exist.
+    pub inventory: Option<std::collections::BTreeSet<Text>>,
+    /// The roster may lack hosts, until an operator confirms it.
+    pub is_unconfirmed: bool,
 }
 
 /// A store node. Only `replicas`, `losses`, `commits` and `disk_bytes` are about this node alone; the
@@ -216,6 +220,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// Commits that a host has left the fleet. It joins again if its agent is heard.
     async fn remove_host(&self, host: HostId) -> Result<(), Unavailable>;
+
+    /// Commits an operator's word on which hosts exist.
+    async fn declare(&self, declaration: crate::Declaration) -> Result<(), Unavailable>;
 
     /// At most a few seconds stale.
     async fn fleet(&self) -> Result<Fleet, Unavailable>;

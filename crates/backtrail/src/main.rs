@@ -48,6 +48,8 @@ enum Command {
     Status(oncall::status::Args),
     /// Take a silent host out of the fleet, once its machine is known to be gone
     RemoveHost(oncall::remove_host::Args),
+    /// Show or declare which hosts exist
+    Inventory(oncall::inventory::Args),
     /// Write the configuration and certificates for a real cluster
     Init(init::Args),
     /// Run a host's agent, which keeps the host's recent spans in memory
@@ -131,6 +133,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Search(args) => process::block_on(one_thread(), oncall::search::run(args)),
         Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
         Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
+        Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
         Command::RemoveHost(args) => process::block_on(one_thread(), oncall::remove_host::run(args)),
         Command::Demo(args) => process::block_on(one_thread(), demo::serve(args)),
         Command::Init(args) => init::run(&args),

@@ -52,6 +52,8 @@ pub struct RosterEntry {
     pub follows_goodbye: bool,
     /// The [`HostStatus::sequence`] of its present pool's last report. A change in this alone makes no new roster.
     pub status_sequence: u64,
+    /// It has no agent in the fleet, and only a declaration says that it exists, or that it did until it departed.
+    pub is_declared: bool,
 }
 
 impl RosterEntry {
@@ -59,9 +61,11 @@ impl RosterEntry {
     pub const OTHERS: &str = "(other silent hosts)";
     /// The name of the entry that stands for the hosts that left long ago. It is dated by the last of them.
     pub const LEFT: &str = "(hosts that left)";
+    /// The name of the entry that stands for the hosts that a restored roster may lack.
+    pub const UNCONFIRMED: &str = "(hosts that the roster may lack)";
 
     pub fn stands_for_many(name: &str) -> bool {
-        [Self::OTHERS, Self::LEFT].contains(&name)
+        [Self::OTHERS, Self::LEFT, Self::UNCONFIRMED].contains(&name)
     }
 }
 

@@ -1,6 +1,6 @@
 //! The fleet's state: the roster, the ledger and manual triggers.
 //!
-//! [`Fleet`] is replicated, and changes only by [`Fleet::sync`], [`Fleet::trigger`] and [`Fleet::tally`].
+//! [`Fleet`] is replicated, and changes only by [`Fleet::sync`], [`Fleet::trigger`], [`Fleet::tally`] and an operator's word.
 //! [`Dispatcher`] lives on the leader alone, and may be lost at any time.
 
 mod absences;
@@ -9,6 +9,7 @@ mod balancer;
 mod books;
 mod dispatcher;
 mod format_3;
+mod inventory;
 #[cfg(test)]
 mod ledger_tests;
 mod refused;
@@ -18,6 +19,7 @@ mod unnamed;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
+pub use backtrail_api::Declaration;
 use backtrail_api::FleetHost;
 use backtrail_model::{
     Cause, Class, Counts, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry,
@@ -31,6 +33,7 @@ use self::books::{API, Books};
 pub use self::books::{Answer, Claims, MemoryShard, Question, Questions, Tally};
 pub use self::dispatcher::Dispatcher;
 pub use self::format_3::FormerSync;
+use self::inventory::Inventory;
 use self::refused::Origin;
 pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 
@@ -70,6 +73,8 @@ pub struct Fleet {
     pub(crate) books: Books,
     #[serde(skip)]
     absences: Absences,
+    #[serde(skip)]
+    pub(crate) inventory: Inventory,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,24 +133,32 @@ impl Fleet {
         self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
         sync.statuses.iter().for_each(|report| self.report(report));
-        for id in &sync.departed {
-            // The goodbye dates the departure, since the host's last report may not have come with it.
-            if let Some(host) = self.hosts.get_mut(id).filter(|host| !host.deregistered) {
-                (host.deregistered, host.heard_clock_ms) = (true, self.clock_ms);
-                self.roster_changes += 1;
-            }
-        }
+        sync.departed.iter().for_each(|&id| _ = self.deregister(id));
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
         if self.clock_ms / 1000 != second {
             self.expire();
+            self.follow_inventory(unix_ms);
             self.absences.forget_old(self.clock_ms);
         }
     }
 
+    /// Returns whether the host was in the fleet. This moment dates its departure, since its last report may not have come.
+    fn deregister(&mut self, id: HostId) -> bool {
+        let Some(host) = self.hosts.get_mut(&id).filter(|host| !host.deregistered) else { return false };
+        (host.deregistered, host.heard_clock_ms) = (true, self.clock_ms);
+        self.roster_changes += 1;
+        true
+    }
+
     /// Takes an operator's word that the host is gone. Unlike a goodbye, that does not make its last report final.
     pub fn remove_host(&mut self, id: HostId, unix_ms: u64) {
-        let is_in_fleet = self.hosts.get(&id).is_some_and(|host| !host.deregistered);
-        self.sync(&Sync { departed: vec![id], ..Sync::default() }, unix_ms);
+        self.sync(&Sync::default(), unix_ms);
+        self.strike_from_inventory(id);
+        self.take_out(id, unix_ms);
+    }
+
+    fn take_out(&mut self, id: HostId, unix_ms: u64) {
+        let is_in_fleet = self.deregister(id);
         if let Some(host) = self.hosts.get_mut(&id).filter(|_| is_in_fleet) {
             match std::mem::replace(&mut host.expired, true) {
                 true => self.books.prolong((id, host.info.epoch), unix_ms),
@@ -172,7 +185,7 @@ impl Fleet {
     /// The hosts that can have a part in a trace that is still being collected.
     fn roster(&self) -> Vec<RosterEntry> {
         // A host is heard as it leaves.
-        let heard_ms_ago = |host: &Host| self.clock_ms.saturating_sub(host.heard_clock_ms + LONGEST_STEP_MS);
+        let heard_ms_ago = |host: &Host| self.at_least_ms_ago(host.heard_clock_ms);
         let dated = |host: &Host| RosterEntry {
             departed_ms_ago: heard_ms_ago(host),
             has_said_goodbye: host.has_said_goodbye(&self.books),
@@ -185,15 +198,23 @@ impl Fleet {
             departed: true,
             ..RosterEntry::default()
         };
-        let (mut expired, others): (Vec<&Host>, Vec<&Host>) = self.hosts.values().partition(|it| it.may_be_serving());
+        let known = self.hosts.iter().filter(|(id, _)| !self.inventory.speaks_for(**id)).map(|(_, host)| host);
+        let (mut expired, others): (Vec<&Host>, Vec<&Host>) = known.partition(|it| it.may_be_serving());
         expired.sort_by_key(|host| Reverse(host.heard_clock_ms));
-        let unlisted = (expired.len() > MOST_EXPIRED_LISTED)
+        let mut expected = self.expected_entries();
+        let declared: Vec<_> = expected.by_ref().take(MOST_EXPIRED_LISTED).chain(self.excused_entries()).collect();
+        let unlisted = (expired.len() > MOST_EXPIRED_LISTED || expected.next().is_some())
             .then(|| RosterEntry { may_be_serving: true, ..stand_in(RosterEntry::OTHERS) });
         let (others, left): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| heard_ms_ago(it) < DEPARTED_LISTED_MS);
-        let left = left.into_iter().map(heard_ms_ago).min();
+        let left = left.into_iter().map(heard_ms_ago).chain(self.long_excused_ms_ago()).min();
         let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
         let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(dated);
-        others.into_iter().map(dated).chain(listed).chain(unlisted).chain(left).collect()
+        others.into_iter().map(dated).chain(listed).chain(declared).chain(unlisted).chain(left).collect()
+    }
+
+    /// The fleet's clock may be a step behind when it dates something.
+    fn at_least_ms_ago(&self, clock_ms: u64) -> u64 {
+        self.clock_ms.saturating_sub(clock_ms + LONGEST_STEP_MS)
     }
 
     /// Never zero.
@@ -225,6 +246,7 @@ impl Fleet {
             host.retired = add(host.retired, self.books.retire((id, epoch), status.ledger));
         }
         self.books.resume((id, info.epoch));
+        self.inventory.arrive(id);
         (host.info, host.deregistered, host.expired, host.heard_clock_ms) = (info.clone(), false, false, self.clock_ms);
         self.roster_changes += u64::from(before != Some(host.entry()));
     }
@@ -345,9 +367,14 @@ impl Fleet {
             let ledger = self.books.correct((id, host.info.epoch), host.status.ledger);
             let ledger = if host.expired { close(ledger) } else { ledger };
             let lost = host.lost.iter().map(|(epoch, status)| close(self.books.correct((id, *epoch), status.ledger)));
+            let is_declared = self.inventory.is_expected(id);
             FleetHost {
                 abrupt_losses: host.abrupt_losses,
-                entry: host.entry(),
+                entry: RosterEntry {
+                    is_declared,
+                    may_be_serving: is_declared || host.may_be_serving(),
+                    ..host.entry()
+                },
                 status: HostStatus { ledger, ..host.status.clone() },
                 lost: lost.fold(host.retired, add),
                 unknown: host.pools().filter_map(|(epoch, _)| self.books.unknown((id, epoch))).collect(),
@@ -356,12 +383,14 @@ impl Fleet {
         });
         // A pool can store a trace and die before it is registered.
         let unlisted = self.books.accounts.iter().filter(|(origin, _)| !self.is_listed(**origin));
-        backtrail_api::Fleet {
+        let mut view = backtrail_api::Fleet {
             hosts: hosts.collect(),
             forgotten: unlisted.map(|(_, account)| account.correct(Ledger::default())).fold(self.forgotten, add),
             api: self.books.correct(API, self.api),
-            thresholds: Vec::new(),
-        }
+            ..backtrail_api::Fleet::default()
+        };
+        self.show_inventory(&mut view);
+        view
     }
 
     fn is_listed(&self, (id, epoch): Origin) -> bool {

@@ -123,6 +123,7 @@ pub enum Inner {
     /// A `fleet::Answer`, from the shard's leader.
     Tally(Group, Question),
     RemoveHost(HostId),
+    Declare(backtrail_api::Declaration),
     /// Whether the group has this entry, from a replica whose log has reached that generation.
     Holds(Group, LogId, Generation),
     /// Whether the body's shard went on without it.

@@ -102,6 +102,7 @@ pub enum Note {
     /// The leader's queue has dropped refusals that their shards had not taken.
     RefusalsDropped,
     Layout(Layout),
+    Declare(backtrail_api::Declaration),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -6,6 +6,7 @@ mod compat;
 mod filters;
 mod fleet;
 mod forward;
+mod inventory;
 mod kinds;
 mod memory;
 mod output;

@@ -242,6 +242,15 @@ impl Store for Memory {
         Ok(())
     }
 
+    async fn declare(&self, declaration: backtrail_api::Declaration) -> Result<(), Unavailable> {
+        let fleet = &mut self.reach(0)?.fleet;
+        fleet.is_unconfirmed = declaration == backtrail_api::Declaration::RosterInDoubt;
+        if let backtrail_api::Declaration::Inventory(hosts) = declaration {
+            fleet.inventory = Some(hosts);
+        }
+        Ok(())
+    }
+
     async fn fleet(&self) -> Result<Fleet, Unavailable> {
         Ok(self.reach(0)?.fleet.clone())
     }

@@ -95,6 +95,10 @@ impl Client {
         Ok(self.send(path, |url| self.http.post(url).json(body)).await?.error_for_status()?)
     }
 
+    pub async fn put(&self, path: &str, body: &serde_json::Value) -> anyhow::Result<Response> {
+        Ok(self.send(path, |url| self.http.put(url).json(body)).await?.error_for_status()?)
+    }
+
     pub async fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> anyhow::Result<T> {
         decode(self.get(path, query).await?.error_for_status()?).await
     }

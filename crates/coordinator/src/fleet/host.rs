@@ -256,7 +256,7 @@ impl Host {
     }
 
     pub(super) fn lose(&mut self, epoch: Epoch) {
-        if epoch != self.info.epoch && !self.lost_epochs.contains(&epoch) {
+        if epoch != self.info.epoch && epoch != Epoch::default() && !self.lost_epochs.contains(&epoch) {
             self.lost_epochs.push(epoch);
             self.after_goodbye = None;
             self.lost_epochs.drain(..self.lost_epochs.len().saturating_sub(LOST_EPOCHS_KEPT));

@@ -138,7 +138,7 @@ impl Fleet {
         let host = &mut self[index];
         host.barred_epochs.clone_from(&entry.lost_epochs);
         host.is_forgotten = false;
-        if entry.may_be_serving && host.link.is_none() {
+        if entry.may_be_serving && !entry.is_declared && host.link.is_none() {
             host.silent_since = Some(now - millis(entry.departed_ms_ago));
         }
         let has_said_goodbye = host.departure.as_ref().is_some_and(|departure| departure.farewell.is_some());
@@ -160,7 +160,8 @@ impl Fleet {
             let at = if entry.may_be_serving { NEVER } else { now - millis(entry.departed_ms_ago) };
             let known = host.departure.take().filter(|known| !is_ours_lost && known.at != NEVER);
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
-            let known = known.filter(|_| entry.info.name != RosterEntry::LEFT);
+            // A declaration that the host exists is newer than its goodbye.
+            let known = known.filter(|_| entry.info.name != RosterEntry::LEFT && !entry.is_declared);
             host.departure =
                 stays.then(|| known.unwrap_or(Departure { at, farewell: None, is_orderly: entry.has_said_goodbye }));
             // It is sent no rounds from now on, so its next link must get all that are still watched.

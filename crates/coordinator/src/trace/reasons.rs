@@ -16,7 +16,7 @@
 use std::cell::OnceCell;
 
 use backtrail_model::work::step;
-use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, Text};
+use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, RosterEntry, Text};
 use backtrail_proof::{Answer, Begin, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
 use compact_str::format_compact;
 use foldhash::{HashMap, HashSet};
@@ -217,7 +217,7 @@ impl<'a> Reasons<'a> {
                 let detail = match cause {
                     Doubt::Crashed => self.lost_pool(host),
                     Doubt::Evicted => Text::const_new("lost records that may have been of this request"),
-                    _ => Text::const_new("did not answer the roll call, so it may hold spans that this trace lacks"),
+                    _ => Text::const_new(self.silence(host)),
                 };
                 let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
                 named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
@@ -280,6 +280,18 @@ impl<'a> Reasons<'a> {
 
     fn answer(&self, host: HostId) -> Option<&Answer> {
         self.roll?.answer(host)
+    }
+
+    fn silence(&self, id: HostId) -> &'static str {
+        match self.common.fleet.get(id).map(|host| &host.info) {
+            Some(info) if info.name == RosterEntry::UNCONFIRMED => {
+                "the store was restored and its roster had not been confirmed, so a host that it lacks may hold spans"
+            }
+            Some(info) if info.epoch == Epoch::default() && !RosterEntry::stands_for_many(&info.name) => {
+                "is in the inventory and its agent has never connected, so it may hold spans that this trace lacks"
+            }
+            _ => "did not answer the roll call, so it may hold spans that this trace lacks",
+        }
     }
 
     /// A loss is dated by the host's next pool, which may be from long after the request.

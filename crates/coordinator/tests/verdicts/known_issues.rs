@@ -169,23 +169,6 @@ fn known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_runn
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a restored roster")]
-fn known_issue_a_host_that_is_down_across_a_restore_of_the_store_is_not_missed() {
-    let first_verdict = |is_restored: bool| {
-        let mut rig = Rig::on_defaults(3);
-        let (entry, trail) = rig.pair(Via::Queue);
-        rig.visit(2, entry, &trail);
-        rig.kill(2);
-        rig.roster.retain(|entry| !is_restored || entry.info.name != "host-2");
-        rig.roster.iter_mut().for_each(|entry| entry.status_sequence = 1);
-        rig.replace_coordinator();
-        rig.collect(0, 7100).remove(0)
-    };
-    assert_eq!(first_verdict(false), "2 spans, host-2 unverified");
-    assert_ne!(first_verdict(true), "2 spans", "KNOWN ISSUE: a restored roster lacks a host that has a visit");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: the wait")]
 fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
     let verdict = crate::exports::verdict_after_ten_seconds(4200);

@@ -8,6 +8,7 @@ mod duties;
 mod exports;
 mod flow;
 mod headlines;
+mod inventory;
 mod known_issues;
 mod limits;
 mod losses;

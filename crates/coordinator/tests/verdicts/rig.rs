@@ -564,6 +564,7 @@ impl Rig {
     fn register(&mut self, info: HostInfo) {
         match self.roster.iter_mut().find(|entry| entry.info.name == info.name) {
             Some(entry) if entry.lost_epochs.contains(&info.epoch) => return,
+            Some(entry) if entry.is_declared => *entry = RosterEntry { info, ..RosterEntry::default() },
             Some(entry) => {
                 entry.lost_epochs.extend(Some(entry.info.epoch).filter(|&epoch| epoch != info.epoch));
                 entry.info = info;

@@ -42,7 +42,7 @@ impl Absences {
 }
 
 impl Host {
-    fn is_away(&self, clock_ms: u64) -> bool {
+    pub(super) fn is_away(&self, clock_ms: u64) -> bool {
         !self.deregistered && clock_ms - self.heard_clock_ms >= AWAY_MS
     }
 

@@ -142,6 +142,7 @@ impl Context {
                 plain(hosts.into_iter().map(|host| state.fleet.host_name(host)).collect::<Vec<_>>())
             }
             Inner::RemoveHost(host) => plain(self.fleet_replica()?.propose(&Note::RemoveHost(host)).await?),
+            Inner::Declare(declaration) => plain(self.fleet_replica()?.propose(&Note::Declare(declaration)).await?),
             Inner::Fleet => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;

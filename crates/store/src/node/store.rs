@@ -326,6 +326,10 @@ impl Store for Context {
         self.at_leader(self.layout()?.fleet_group(), Inner::RemoveHost(host)).await
     }
 
+    async fn declare(&self, declaration: backtrail_api::Declaration) -> Result<(), Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::Declare(declaration)).await
+    }
+
     async fn fleet(&self) -> Result<Fleet, Unavailable> {
         let fleet = self.at_leader(self.layout()?.fleet_group(), Inner::Fleet).await?;
         Ok(Fleet { thresholds: self.notes.thresholds.lock().clone(), ..fleet })

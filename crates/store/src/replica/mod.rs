@@ -96,8 +96,8 @@ pub struct FleetState {
 impl FleetState {
     /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
     fn encode(&self) -> Vec<u8> {
-        let (former, unzoned) = (None::<FormerLayout>, None::<UnzonedLayout>);
-        crate::encode(&(&self.fleet, former, &self.fleet.books, unzoned, &self.fleet.books.unnamed, &self.layout))
+        let (Self { fleet, layout }, former, unzoned) = (self, None::<FormerLayout>, None::<UnzonedLayout>);
+        crate::encode(&(fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory))
     }
 
     fn decode(bytes: &[u8]) -> postcard::Result<Self> {
@@ -114,7 +114,10 @@ impl FleetState {
             (state.fleet.books.unnamed, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            state.layout = postcard::from_bytes(rest)?;
+            (state.layout, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.fleet.inventory = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -203,6 +206,7 @@ impl Replica {
             Note::Expire(horizon) => self.expiring.advance(horizon),
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
+            Note::Declare(declaration) => self.fleet.lock().fleet.declare(declaration, command.unix_us / 1000),
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
             Note::RefusalsDropped => self.fleet.lock().fleet.books.unnamed.lose(command.unix_us / 1000),
