@@ -70,11 +70,12 @@ impl Context {
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
 
-    /// The value of the response's [`REPLY_HEADER`](crate::REPLY_HEADER). It is `None` unless the request carried
-    /// a signed trail, so that none leaves the fleet. `listening_on` is this server's own `host:port`, or empty.
+    /// The value of the response's [`REPLY_HEADER`](crate::REPLY_HEADER). It names hosts only if the request
+    /// carried a signed trail, so that none is named outside the fleet. `listening_on` is this server's own
+    /// `host:port`, or empty.
     #[inline(always)]
     pub fn reply_trail(&self, listening_on: &str) -> Option<HeaderText<MAX_REPLY_LEN>> {
-        let visit = self.visit.as_ref().filter(|visit| visit.is_signed)?;
+        let visit = self.visit.as_ref().filter(|visit| visit.is_signed || visit.is_stray)?;
         let mut text = Some(HeaderText::default());
         write_reply_trail(visit, listening_on, text.as_mut()?);
         text
@@ -83,6 +84,9 @@ impl Context {
 
 /// It writes in place, since returning the text would copy all its room.
 fn write_reply_trail(visit: &Visit, listening_on: &str, text: &mut HeaderText<MAX_REPLY_LEN>) {
+    if visit.is_stray {
+        return trail::write_stray_back(text, &visit.echo, visit.trace);
+    }
     let served = visit.was_served.load(Ordering::Relaxed).then(|| visit.served.try_lock().ok()).flatten();
     let served = served.as_ref().map_or(&[][..], |served| served);
     trail::write_back(text, &visit.shared.writer.crumb(), served, &visit.echo, listening_on.as_bytes());
@@ -136,7 +140,8 @@ impl Call {
 
     fn record_reply(mut self, trail: &[u8], route: Route<'_>) {
         let Some(visit) = self.context.visit.take() else { return };
-        let (back, own) = (Back::parse(trail, self.context.span), visit.shared.writer.crumb());
+        let back = Back::parse(trail, self.context.span).filter(|back| !back.is_stray_in(visit.trace));
+        let own = visit.shared.writer.crumb();
         let direct = match route {
             Route::Unknown => false,
             Route::Dialled(dialled) => back.is_some_and(|back| back.proves_direct(dialled, &own)),

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
+use backtrail_model::TraceId;
 use backtrail_model::trail::{
     CRUMB_LEN, MAX_CRUMBS, MAX_PASSED_CRUMBS, Signature, TRACESTATE_KEY, UNKNOWN_CRUMB, VERSION,
 };
 
-use crate::text::{Characters, HEX, HeaderText, number_to_hex, only};
+use crate::text::{Characters, HEX, HeaderText, number_to_hex, only, to_hex};
 use crate::w3c::MAX_TRACESTATE_LEN;
 
 pub type CrumbText = [u8; CRUMB_LEN];
@@ -70,6 +71,12 @@ impl Passed {
 #[inline(always)]
 pub fn echo_of(trail: &[u8]) -> Echo {
     trail[..17].last_chunk().copied().unwrap_or_default()
+}
+
+/// Whether a valid `bt` value names a span whose ID begins with [the mark](backtrail_model::trail::is_marked).
+#[inline(always)]
+pub fn has_marked_span(trail: &[u8]) -> bool {
+    trail[1..].starts_with(b"b7ac")
 }
 
 /// What follows a call's number and its dot.
@@ -148,6 +155,13 @@ impl<'a> Back<'a> {
         Some(Self { text: &header[..1 + crumbs.len() * CRUMB_LEN], crumbs, address })
     }
 
+    /// Whether it is the reply to a stray trail, from a visit that is in `trace` after all. Its server then only has
+    /// another key or none, and the reply says nothing.
+    #[inline]
+    pub fn is_stray_in(self, trace: TraceId) -> bool {
+        self.crumbs[0] == UNKNOWN_CRUMB && self.address == to_hex(trace.0).as_flattened()
+    }
+
     /// Adds the hosts that `served` does not name yet, while there is room.
     #[inline]
     pub fn add_to(self, served: &mut Others, own: &CrumbText) {
@@ -173,6 +187,12 @@ impl<'a> Back<'a> {
                 && dialled.parse::<SocketAddr>().is_ok_and(|address| address.ip().to_canonical().is_loopback()));
         !loopback || (*own != UNKNOWN_CRUMB && own[..HOST_LEN] == self.crumbs[0][..HOST_LEN])
     }
+}
+
+/// The reply to a stray trail. It names no host, and has the visit's trace ID in the place of an address.
+#[cold]
+pub fn write_stray_back(out: &mut HeaderText<MAX_REPLY_LEN>, echo: &Echo, trace: TraceId) {
+    write_back(out, &UNKNOWN_CRUMB, &[], echo, to_hex(trace.0).as_flattened());
 }
 
 /// An address that is too long or not printable is left out.

@@ -15,7 +15,7 @@ use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
 use crate::trail::{self, Echo, Others, Passed};
-use crate::w3c::{RANDOM, SAMPLED, Traceparent, own_value, split_tracestate};
+use crate::w3c::{self, SAMPLED, Traceparent, own_value, split_tracestate};
 
 /// How a request arrived. The default begins a new trace.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,7 +78,10 @@ pub struct Visit {
     pub trace_flags: u8,
     /// It came with a trail that has the fleet's signature.
     pub is_signed: bool,
-    /// What its reply repeats of that trail.
+    /// It came with a trail that one of our SDKs seems to have written, but not for this trace. A hop may have
+    /// restarted the trace.
+    pub is_stray: bool,
+    /// What its reply repeats of either trail.
     pub echo: Echo,
     /// The trace's signature, or zero until it is needed.
     signature: AtomicU64,
@@ -111,6 +114,7 @@ impl Visit {
             automatic_flag: if shared.automatic { flag::AUTOMATIC } else { 0 },
             trace_flags: 0,
             is_signed: false,
+            is_stray: false,
             echo: Echo::default(),
             signature: AtomicU64::new(0),
             was_served: AtomicBool::new(false),
@@ -128,7 +132,7 @@ impl Visit {
         }
         self.passed.clear();
         self.others.clear();
-        (self.is_signed, *self.signature.get_mut()) = (false, 0);
+        (self.is_signed, self.is_stray, *self.signature.get_mut()) = (false, false, 0);
         if std::mem::take(self.was_served.get_mut()) {
             self.served = Mutex::default();
         }
@@ -155,11 +159,11 @@ impl Visit {
     /// Joins or begins a trace. Returns the parent span, and the trail or nothing.
     #[inline(always)]
     fn read<'a>(&mut self, inbound: &Inbound<'a>) -> (u64, &'a [u8]) {
-        let Some(parent) = Traceparent::parse(inbound.traceparent) else {
-            (self.trace, self.trace_flags) = match inbound.trace.is_zero() {
-                true => (Local::with(Local::random_trace), SAMPLED | RANDOM),
-                false => (inbound.trace, SAMPLED),
-            };
+        let recover = || if inbound.tracestate.is_empty() { None } else { self.recover_parent(inbound) };
+        let Some(parent) = Traceparent::parse(inbound.traceparent).or_else(recover) else {
+            // The random flag would be true, but Go's SDK before 1.42 refuses a `traceparent` that has it.
+            self.trace_flags = SAMPLED;
+            self.trace = if inbound.trace.is_zero() { Local::with(Local::random_trace) } else { inbound.trace };
             return (0, &[]);
         };
         // Every request is recorded, so whatever flags came in, downstream is told so.
@@ -176,6 +180,20 @@ impl Visit {
         }
     }
 
+    /// For a request whose `traceparent` is missing or invalid. If that is because a hop has added a second one, the
+    /// trail's signature shows which is the caller's.
+    #[cold]
+    #[inline(never)]
+    fn recover_parent(&mut self, inbound: &Inbound<'_>) -> Option<Traceparent> {
+        let value = split_tracestate(inbound.tracestate, &mut self.others).filter(|_| !inbound.from_outside);
+        self.others.clear();
+        let trail = Passed::default().read(value?)?;
+        (self.is_stray, self.echo) = (trail::has_marked_span(trail), trail::echo_of(trail));
+        let given = u64::from_ne_bytes(value?[trail.len()..].try_into().ok()?);
+        w3c::listed_parents(inbound.traceparent)
+            .find(|parent| self.shared.key.sign(parent.trace).map(u64::from_ne_bytes) == Some(given))
+    }
+
     #[cold]
     #[inline(never)]
     fn trail_among_others<'a>(&mut self, inbound: &Inbound<'a>) -> Option<&'a [u8]> {
@@ -190,7 +208,7 @@ impl Visit {
         // As numbers, so that the time taken does not show how much of it is right.
         let given = Signature::try_from(&value[trail.len()..]).map(u64::from_ne_bytes);
         self.is_signed = given.is_ok_and(|given| self.signature().map(u64::from_ne_bytes) == Some(given));
-        self.echo = trail::echo_of(trail);
+        (self.is_stray, self.echo) = (!self.is_signed && trail::has_marked_span(trail), trail::echo_of(trail));
         Some(trail)
     }
 

@@ -8,8 +8,10 @@ use crate::text::{HEX, HeaderText, from_hex, number_to_hex, only, to_hex};
 pub const TRACEPARENT_LEN: usize = 55;
 pub const MAX_TRACESTATE_LEN: usize = 512;
 pub const SAMPLED: u8 = 1;
-pub const RANDOM: u8 = 2;
+const RANDOM: u8 = 2;
 const MAX_MEMBERS: usize = 32;
+/// Each costs a hash.
+const MAX_PARENT_LINES: usize = 4;
 /// Members longer than this are the first to go when a `tracestate` is too long.
 const LONG_MEMBER: usize = 128;
 /// Bounds the work that an outsider's header can cause. Members that end past it are dropped.
@@ -52,6 +54,11 @@ impl Traceparent {
         text.push(&[b'-', b'0', b'0' + (self.flags & (SAMPLED | RANDOM))]);
         text
     }
+}
+
+/// The valid ones among the first lines of a `traceparent` that has several, joined by commas.
+pub fn listed_parents(header: &[u8]) -> impl Iterator<Item = Traceparent> {
+    header.split(|&byte| byte == b',').take(MAX_PARENT_LINES).filter_map(Traceparent::parse)
 }
 
 /// The part of a `traceparent` that this version knows, if its version and flags are well formed.

@@ -353,6 +353,19 @@ async fn an_outsiders_trail_neither_silences_a_failure_nor_earns_a_reply_trail()
 }
 
 #[tokio::test]
+async fn a_second_traceparent_line_does_not_cut_a_callee_off_from_its_trace() {
+    let (front, mut back) = (Host::new("host-0"), Host::new("host-1"));
+    let visit = front.recorder.visit("op", Inbound::default());
+    let call = visit.call(backtrail_sdk::Peer::default());
+    let request = Request::get("/").header("traceparent", common::TRACEPARENT);
+    let request = request.header("traceparent", call.traceparent().as_str());
+    let request = request.header("tracestate", call.tracestate().as_str()).body(Body::empty());
+    let router = Router::new().fallback(async || "").layer(ServerLayer::new(back.recorder.clone()));
+    assert!(router.oneshot(request.unwrap()).await.unwrap().headers().contains_key(REPLY_HEADER));
+    assert_eq!(back.drain().records()[0].header.trace, visit.trace_id());
+}
+
+#[tokio::test]
 async fn a_task_in_a_span_that_is_not_recorded_keeps_its_spans() {
     let mut host = Host::new("host-0");
     let _subscriber = subscribe(&host);

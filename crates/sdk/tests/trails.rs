@@ -141,6 +141,51 @@ fn direct_replies() {
 }
 
 #[test]
+fn a_new_trace_has_no_random_flag() {
+    let host = Host::new("host-0");
+    assert!(
+        host.recorder.visit("op", Inbound::default()).call(Peer::default()).traceparent().as_str().ends_with("-01")
+    );
+}
+
+#[test]
+fn through_a_hop_that_meddles_with_the_parent() {
+    let (mut host, vectors) = vectors("hops");
+    for vector in vectors {
+        let (name, inbound) = (text(&vector["name"]), [&vector["traceparent"], &vector["tracestate"]].map(text));
+        let visit = host.recorder.visit("op", Inbound::new(inbound[0], inbound[1]));
+        let trace = visit.trace_id().to_string();
+        assert!(
+            vector["trace_id"] == trace || (vector["trace_id"].is_null() && !inbound[0].contains(&trace)),
+            "{name}"
+        );
+        let expected = vector["reply"].as_str().map(|reply| reply.replace("TRACE", &trace));
+        assert_eq!(visit.reply_trail("").map(|reply| reply.as_str().to_owned()), expected, "{name}");
+        assert_eq!(host.drain().records()[0].header.flags & flag::ENTRY == 0, vector["signed"] == true, "{name}");
+        assert_eq!(
+            host.recorder.visit("op", Inbound::new(inbound[0], inbound[1]).from_outside()).reply_trail(""),
+            None
+        );
+        drop(visit);
+        host.forget();
+    }
+}
+
+#[test]
+fn a_stray_reply_counts_only_from_another_trace() {
+    let (mut host, other_fleet) = (Host::new("host-0"), Host::with_key("host-1", Epoch(1), None, |builder| builder));
+    let visit = host.recorder.visit("op", Inbound::default());
+    for is_restarted in [true, false] {
+        let call = visit.call(Peer::default());
+        let parent = if is_restarted { common::TRACEPARENT.into() } else { call.traceparent().as_str().to_owned() };
+        let reply = other_fleet.recorder.visit("op", Inbound::new(&parent, &call.tracestate())).reply_trail("");
+        call.replied(&reply.unwrap(), Route::Unknown);
+    }
+    let has_trail = |body| if let Body::Reply { trail, .. } = body { Some(!trail.is_empty()) } else { None };
+    assert_eq!(Vec::from_iter(host.drain().records().iter().filter_map(|it| has_trail(it.body))), [true, false]);
+}
+
+#[test]
 fn a_trail_from_outside_is_ignored() {
     let mut host = Host::new("host-0");
     let visit = host.recorder.visit("op", with_trail().from_outside());

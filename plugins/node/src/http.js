@@ -141,13 +141,15 @@ function watchRequests() {
 }
 
 /**
- * Gives a trail to the response of a request from inside the fleet.
+ * Gives a trail to the response of a request that had one. Only a caller inside the fleet is told of hosts.
  * @param {Exchange} exchange
  * @param {import("./visit.js").Visit} visit
  * @param {{crumb: string}} link
  */
 function answerTrail({ request, response, socket }, visit, link) {
-  if (!visit.begin.isSigned || !request.headers.tracestate?.includes(visit.begin.inbound)) return;
+  const [{ isSigned, inbound, traceId }, tracestate] = [visit.begin, String(request.headers.tracestate ?? "")];
+  const stray = isSigned ? undefined : trail.strayReply(tracestate, traceId);
+  if (!stray && !(isSigned && tracestate.includes(inbound))) return;
   const { localAddress = "", localPort } = socket;
   const host = localAddress.replace(/^::ffff:/, "");
   const address = host && (host.includes(":") ? `[${host}]:${localPort}` : `${host}:${localPort}`);
@@ -155,7 +157,7 @@ function answerTrail({ request, response, socket }, visit, link) {
   const stockStore = Reflect.get(response, "_storeHeader");
   /** @type {(statusLine: string, headers: unknown) => void} */
   const store = (statusLine, headers) => {
-    const header = trail.reply(link.crumb, visit.served, address, trail.echo(visit.begin.inbound));
+    const header = stray ?? trail.reply(link.crumb, visit.served, address, trail.echo(inbound));
     stockStore.call(response, `${statusLine}${trail.REPLY_HEADER}: ${header}\r\n`, headers);
   };
   Object.defineProperty(response, "_storeHeader", { value: store, configurable: true, writable: true });

@@ -1,9 +1,10 @@
 "use strict";
 // Patches the W3C propagator's class, because applications also use instances of their own.
 
-const { createContextKey, diag, trace } = require("@opentelemetry/api");
+const { createContextKey, defaultTextMapGetter, diag, trace } = require("@opentelemetry/api");
 const { API_GLOBALS } = require("./globals.js");
 const { onLoad } = require("./modules.js");
+const trail = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 /** @typedef {import("@opentelemetry/api").Context} Context */
@@ -19,13 +20,16 @@ class Propagators {
   #checked;
   #seesCalls = false;
   #call;
+  #key;
 
   /**
    * Patches the class in each copy of `@opentelemetry/core`, since npm gives a library its own for another version.
    * @param {(context: Context) => string | undefined} call Records a call, and returns its `tracestate`.
+   * @param {() => string} key Gives the fleet's trail key, or nothing.
    */
-  constructor(call) {
+  constructor(call, key) {
     this.#call = call;
+    this.#key = key;
     onLoad(CLASS_FILE, ({ W3CTraceContextPropagator: found }) => found?.prototype && this.#patchClass(found.prototype));
   }
 
@@ -61,9 +65,10 @@ class Propagators {
   #patchClass(prototype) {
     if (this.#patched.has(prototype)) return;
     this.#patched.add(prototype);
-    const [{ inject: stockInject, extract: stockExtract }, call] = [prototype, this.#call];
+    const [{ inject: stockInject, extract: stockExtract }, call, trailKey] = [prototype, this.#call, this.#key];
     prototype.extract = function (context, carrier, getter) {
-      const extracted = stockExtract.call(this, context, carrier, getter);
+      const single = withOneParent(carrier, getter, trailKey());
+      const extracted = stockExtract.call(this, context, single ?? carrier, single ? defaultTextMapGetter : getter);
       const parent = trace.getSpanContext(extracted);
       return parent?.traceState ? extracted.setValue(W3C_PARENT, parent) : extracted;
     };
@@ -83,6 +88,22 @@ class Propagators {
       if (tracestate) setter.set(carrier, "tracestate", tracestate);
     };
   }
+}
+
+/**
+ * The caller's own headers, where a hop has added a second `traceparent`. The stock propagator would begin a new trace.
+ * @param {unknown} carrier
+ * @param {import("@opentelemetry/api").TextMapGetter} getter
+ * @param {string} key
+ * @returns {{traceparent: string, tracestate: string} | undefined}
+ */
+function withOneParent(carrier, getter, key) {
+  // `String` joins an array's items by commas.
+  const lines = String(getter.get(carrier, "traceparent")).split(",");
+  const tracestate = lines.length > 1 ? String(getter.get(carrier, "tracestate")) : "";
+  const down = trail.findDown(tracestate);
+  const traceparent = down && trail.signedParent(lines, down, key);
+  return traceparent ? { traceparent, tracestate } : undefined;
 }
 
 /**

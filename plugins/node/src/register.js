@@ -178,7 +178,7 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   /** @type {ReturnType<typeof install>} */
   let installed;
   const countLoss = () => installed?.link.countLoss();
-  const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss));
+  const propagators = new Propagators(guarded((context) => installed?.processor.call(context), countLoss), () => installed?.link.key ?? "");
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
   watchReplies((...reply) => installed?.processor.reply(...reply), (call) => installed?.processor.upgrade(call), countLoss);
   watchUndici(countLoss);

@@ -24,6 +24,9 @@ const LONG_MEMBER = 128;
 const DOWN = /^(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))([\w-]*)$/;
 const BACK = /^(1((?:[\w-]{12}){1,8}))([\w-]*)(?:\.(.*))?$/;
 const ECHO_LEN = 8;
+// Each costs a hash.
+const MAX_PARENT_LINES = 4;
+const PARENT = /^[0-9a-f]{2}-([0-9a-f]{32})-/;
 const MEMBER = /^[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}$/;
 const LOOPBACK = /^(localhost|127\.[\d.]+|\[::1\]|\[::ffff:127\.[\d.]+\]):/i;
 
@@ -61,6 +64,51 @@ function signature(key, traceId) {
 function isSigned(down, key, traceId) {
   const [given, right] = [Buffer.from(down.signature), Buffer.from(signature(key, traceId))];
   return given.length > 0 && given.length === right.length && timingSafeEqual(given, right);
+}
+
+/**
+ * The trail of a whole header, whatever its other members are.
+ * @param {string} tracestate
+ * @returns {Down | undefined}
+ */
+function findDown(tracestate) {
+  const start = `${TRACESTATE_KEY}=`;
+  const member = tracestate.split(",").map((member) => member.trim()).find((member) => member.startsWith(start));
+  return parseDown(member?.slice(start.length) ?? "");
+}
+
+/**
+ * Which of several `traceparent` lines is the caller's, by its trail's signature.
+ * @param {string[]} lines
+ * @param {Down} down
+ * @param {string} key
+ * @returns {string | undefined}
+ */
+function signedParent(lines, down, key) {
+  const trimmed = lines.slice(0, MAX_PARENT_LINES).map((line) => line.trim());
+  return trimmed.find((line) => PARENT.test(line) && isSigned(down, key, line.slice(3, 35)));
+}
+
+/**
+ * For a request whose trail is not signed for this trace. If one of our SDKs wrote it, a hop may have cut the trace.
+ * @param {string} tracestate
+ * @param {string} traceId
+ * @returns {string | undefined}
+ */
+function strayReply(tracestate, traceId) {
+  const down = findDown(tracestate);
+  return down?.text.startsWith(SPAN_ID_MARK, 1) ? reply(UNKNOWN_CRUMB, [], traceId, echo(down.text)) : undefined;
+}
+
+/**
+ * A cache gives the trail of some earlier call, and a stray reply from the caller's own trace says nothing.
+ * @param {Back} back
+ * @param {string} spanId
+ * @param {string} traceId
+ * @returns {boolean}
+ */
+function answers(back, spanId, traceId) {
+  return spanId.endsWith(back.echo) && !(back.crumbs[0] === UNKNOWN_CRUMB && back.address === traceId);
 }
 
 /**
@@ -151,12 +199,16 @@ module.exports = {
   SPAN_ID_MARK,
   TRACE_ID_MARK,
   addServed,
+  answers,
   echo,
+  findDown,
   isSigned,
   parseBack,
   parseDown,
   provesDirect,
   reply,
   signature,
+  signedParent,
+  strayReply,
   tracestate,
 };

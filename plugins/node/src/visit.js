@@ -101,8 +101,7 @@ class Visit {
    */
   reply({ number, spanId, dialled }, header, crumb) {
     const parsed = trail.parseBack(header);
-    // A cache gives the trail of some earlier call.
-    const back = parsed && spanId.endsWith(parsed.echo) ? parsed : undefined;
+    const back = parsed && trail.answers(parsed, spanId, this.begin.traceId) ? parsed : undefined;
     const direct = back && trail.provesDirect(back, dialled, crumb);
     this.#records++;
     this.#pending += `reply ${direct ? "direct" : "indirect"} ${number} ${back?.text ?? ""}\n`;

@@ -6,12 +6,11 @@ const { hasFailed } = require("../src/failure.js");
 const trail = require("../src/trail.js");
 const { own, key, echo, ...vectors } = require("../../../docs/trail-vectors.json");
 
-// Parsing `traceparent` and finding our member are the SDK's work.
+// Parsing `traceparent` is the SDK's work.
 for (const vector of vectors.down) {
   test(`down: ${vector.name}`, () => {
     const inbound = vector.parent ? vector.tracestate : "";
-    const member = inbound.split(",").find((member) => member.trim().startsWith("bt=")) ?? "";
-    const down = trail.parseDown(member.trim().slice(3));
+    const down = trail.findDown(inbound);
     assert.equal(down?.text ?? null, vector.trail);
     assert.equal(trail.tracestate(vector.span, vector.number, own, down?.passed ?? "", inbound), vector.tracestate_out);
   });

@@ -6,6 +6,7 @@ const { after, before, beforeEach, test } = require("node:test");
 const { ROOT_CONTEXT, SpanKind, context, propagation, trace } = require("@opentelemetry/api");
 const { OWN, spools, stampOf, startAgent } = require("./agent.js");
 const { knownIssue } = require("./known-issue.js");
+const VECTORS = require("../../../docs/trail-vectors.json");
 
 const INBOUND = "100000000000000aa1.CALLERCALLER";
 const SIGNATURE = "tCsnL6uw";
@@ -171,6 +172,25 @@ for (const signature of ["", "forgedxx"]) {
     assert.deepEqual(outlines(), [["note", "begin entry"], ["entry", "end 1"]]);
   });
 }
+
+for (const vector of VECTORS.hops) {
+  test(`through a hop: ${vector.name}`, async () => {
+    const { traceparent, tracestate } = vector;
+    const answer = await exchange((_, response) => response.end(), traceparent ? { traceparent, tracestate } : { tracestate });
+    const { traceId } = spooled()[0];
+    assert.ok(vector.trace_id ? traceId === vector.trace_id : !traceparent.includes(traceId));
+    const reply = /backtrail-trail: (.*?)(\.127\.0\.0\.1:\d+)?\r/.exec(answer)?.[1];
+    assert.equal(reply, vector.reply?.replace("TRACE", traceId).replace(VECTORS.own, OWN));
+    assert.deepEqual(outlines()[0], ["note", vector.signed ? "begin inner" : "begin entry"]);
+  });
+}
+
+test("a stray reply counts only from another trace", () => {
+  const trail = require("../src/trail.js");
+  const [spanId, traceId] = ["b7ac0000000000aa", "ab".repeat(16)];
+  const from = (id) => trail.parseBack(trail.strayReply(`bt=1${spanId}1.CALLERCALLER`, id));
+  assert.deepEqual(["cd".repeat(16), traceId].map((id) => trail.answers(from(id), spanId, traceId)), [true, false]);
+});
 
 test("an outsider is an entry and gets no trail", async () => {
   assert.doesNotMatch(await exchange((_, response) => response.end()), /backtrail/);

@@ -165,7 +165,7 @@ impl<'a> Known<'a> {
     }
 }
 
-/// Makes a header's lines one list. Two lines of `traceparent` come out malformed, as they should.
+/// Makes a header's lines one list. Two lines of `traceparent` then count only beside a signed trail.
 #[inline]
 fn join<'a>(lines: &mut Option<Cow<'a, [u8]>>, line: &'a HeaderValue) {
     match lines {

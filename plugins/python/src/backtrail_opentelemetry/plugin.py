@@ -13,7 +13,7 @@ from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapProp
 from opentelemetry.util.types import Attributes
 
 from . import guard, link, links, otlp, pools, servers, tasks, trail, workers
-from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, Processor, place_of
+from .processor import CAPTURE_SETTING, CAPTURED_HEADERS, W3C_PARENT, W3C_TRAIL, Processor, place_of
 from .streams import Streams
 
 
@@ -65,6 +65,8 @@ def _mark_span_ids(provider: TracerProvider) -> None:
 def _mark_trace_ids(provider: TracerProvider) -> None:
     """Likewise, unless the application has a generator of its own, whose trace IDs may mean something."""
     generator, mark = provider.id_generator, trail.TRACE_ID_MARK << 64
+    # Go's SDK before 1.42 refuses a `traceparent` that has the random flag, and begins a new trace.
+    generator.is_trace_id_random = lambda: False  # type: ignore[method-assign]
     if type(generator) is RandomIdGenerator:
         rest = ~(0xFFFFFFFF << 64)
         generator.generate_trace_id = lambda: mark | _random_id() & rest  # type: ignore[method-assign]
@@ -106,10 +108,8 @@ def _drop_forwarded(headers: dict[Any, Any]) -> None:
             del headers[name]
 
 
-def _trail_alone(headers: list[str] | None) -> TraceState:
-    """The SDK drops a whole `tracestate` for one member that it does not accept, such as `1x=y`."""
-    members = (member.strip() for header in headers or () for member in str(header).split(","))
-    return TraceState.from_header([member for member in members if member.startswith(f"{trail.TRACESTATE_KEY}=")])
+def _joined(lines: list[str] | None) -> str:
+    return ",".join(map(str, lines or ()))
 
 
 def _patch_w3c_propagator(processor: Processor) -> None:
@@ -137,11 +137,19 @@ def _patch_w3c_propagator(processor: Processor) -> None:
         context: Context | None = None,
         getter: Getter[Any] = default_getter,
     ) -> Context:
+        tracestate = _joined(getter.get(carrier, "tracestate"))
+        if (down := trail.find_down(tracestate)) is None:
+            return stock_extract(self, carrier, context, getter)
+        lines = _joined(getter.get(carrier, "traceparent")).split(",")
+        if len(lines) > 1 and (line := trail.signed_parent(lines, down, processor.process().link.key)):
+            carrier, getter = {"traceparent": line, "tracestate": tracestate}, default_getter
         context = stock_extract(self, carrier, context, getter)
         parent = get_current_span(context).get_span_context()
-        if parent.is_remote and not parent.trace_state and (state := _trail_alone(getter.get(carrier, "tracestate"))):
+        if parent.is_remote and not parent.trace_state:
+            # The SDK drops a whole `tracestate` for one member that it does not accept, such as `1x=y`.
+            state = TraceState([(trail.TRACESTATE_KEY, down.text + down.signature)])
             parent = SpanContext(parent.trace_id, parent.span_id, True, parent.trace_flags, state)
-        return set_value(W3C_PARENT, parent, context) if parent.trace_state else context
+        return set_value(W3C_TRAIL, down, set_value(W3C_PARENT, parent, context))
 
     TraceContextTextMapPropagator.inject = inject  # type: ignore[method-assign]
     TraceContextTextMapPropagator.extract = extract  # type: ignore[method-assign]

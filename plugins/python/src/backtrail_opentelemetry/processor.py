@@ -29,6 +29,8 @@ from .visit import Begin, Process, Visit
 
 #: The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
 W3C_PARENT = create_key("backtrail-w3c-parent")
+#: The trail that the W3C propagator found, with or without a valid parent.
+W3C_TRAIL = create_key("backtrail-w3c-trail")
 #: The span of the latest request that this task or thread has taken, also after its end.
 LAST_REQUEST: ContextVar[Span | None] = ContextVar("backtrail-last-request", default=None)
 #: Gives the span to `Processor.hold`, for an application that begins and ends it before its body is known.
@@ -166,6 +168,8 @@ class Processor(SpanProcessor):
             entry, parent_id = consumes or not is_signed, parent.span_id if parent else 0
             source = self._source_of(span)
             begin = Begin(own.trace_id, source, entry, parent_id, down, is_signed, span.name, span.start_time)
+            if not is_signed and isinstance(found := get_value(W3C_TRAIL, parent_context), trail.Down):
+                begin = begin._replace(stray_reply=trail.stray_reply(found, own.trace_id))
             visit = self._open(begin) if self._propagates_w3c() else None
             role = "entry" if entry else "top"
             if entry and request:

@@ -61,11 +61,15 @@ class _ReplyPropagator(responses.ResponsePropagator):
         elif hasattr(carrier, "clear_header"):
             self.handlers[carrier] = set_span_in_context(get_current_span(context), Context())
         place = place_of(get_current_span(context).get_span_context())
-        # Only a caller inside the fleet gets a trail. It names no address, since WSGI and ASGI instrumentation knows
-        # only the Host header, which proxies pass on.
-        if place and (visit := place.visit) and visit.begin.is_signed and not _is_asgi_body(carrier):
+        if not (place and (visit := place.visit)) or _is_asgi_body(carrier):
+            return
+        # Only a caller inside the fleet is told of hosts. The trail names no address, since WSGI and ASGI
+        # instrumentation knows only the Host header, which proxies pass on.
+        if visit.begin.is_signed:
             header = trail.reply(visit.process.link.crumb, visit.served, echo=trail.echo(visit.begin.down))
             setter.set(carrier, trail.REPLY_HEADER, header)
+        elif visit.begin.stray_reply:
+            setter.set(carrier, trail.REPLY_HEADER, visit.begin.stray_reply)
 
 
 def _is_asgi_body(carrier: object) -> bool:

@@ -26,11 +26,14 @@ _MAX_OTHER_CRUMBS = 7
 _MAX_PASSED_CRUMBS = 6
 _HOST_LEN = 8
 _ECHO_LEN = 8
+#: Each costs a hash.
+_MAX_PARENT_LINES = 4
 _MAX_MEMBERS = 32
 _MAX_TRACESTATE_LEN = 512
 _LONG_MEMBER = 128
 _DOWN = re.compile(r"(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))([\w-]*)", re.ASCII)
 _BACK = re.compile(r"(1((?:[\w-]{12}){1,8}))([\w-]*)(?:\.(.*))?", re.ASCII)
+_PARENT = re.compile(r"[0-9a-f]{2}-([0-9a-f]{32})-")
 _ADDRESS = re.compile(r"[!-~]{1,128}")
 _MEMBER = re.compile(r"[a-z0-9][a-z0-9_*/@-]{0,255}=[ -<>-~]{1,256}")
 
@@ -70,6 +73,32 @@ def signature(key: str, trace_id: int) -> str:
 
 def is_signed(down: Down, key: str, trace_id: int) -> bool:
     return bool(down.signature) and hmac.compare_digest(down.signature, signature(key, trace_id))
+
+
+def find_down(tracestate: str) -> Down | None:
+    """The trail of a whole header, whatever its other members are."""
+    members = (member.strip(" \t").partition("=") for member in tracestate.split(","))
+    return parse_down(next((value for key, _, value in members if key == TRACESTATE_KEY), ""))
+
+
+def signed_parent(lines: Sequence[str], down: Down, key: str) -> str | None:
+    """Which of several `traceparent` lines is the caller's, by its trail's signature."""
+    for line in lines[:_MAX_PARENT_LINES]:
+        if (match := _PARENT.match(line.strip())) and is_signed(down, key, int(match[1], 16)):
+            return line.strip()
+    return None
+
+
+def stray_reply(down: Down, trace_id: int) -> str:
+    """For a trail that is not signed for this trace. If one of our SDKs wrote it, a hop may have cut the trace."""
+    is_ours = down.text.startswith(f"{SPAN_ID_MARK:x}", 1)
+    return reply(UNKNOWN_CRUMB, [], f"{trace_id:032x}", echo(down)) if is_ours else ""
+
+
+def answers(back: Back, span_id: int, trace_id: int) -> bool:
+    """A cache gives the trail of some earlier call, and a stray reply from the caller's own trace says nothing."""
+    is_stray_here = back.crumbs[0] == UNKNOWN_CRUMB and back.address == f"{trace_id:032x}"
+    return f"{span_id:016x}".endswith(back.echo) and not is_stray_here
 
 
 def tracestate(span_id: int, number: int, own: str, rest: str, inbound: str) -> str:

@@ -37,6 +37,8 @@ class Begin(NamedTuple):
     is_signed: bool
     operation: str
     start_ns: int | None
+    #: The response's trail, if the request had one that was not signed for this trace.
+    stray_reply: str = ""
 
 
 class Visit:
@@ -92,8 +94,7 @@ class Visit:
     def reply(self, span_id: int, number: int, header: str, dialled: str) -> None:
         """Records the answer to a call. The visit must have been entered."""
         back, own = trail.parse_back(header), self.process.link.crumb
-        if back is not None and not f"{span_id:016x}".endswith(back.echo):
-            # A cache gives the trail of some earlier call.
+        if back is not None and not trail.answers(back, span_id, self.begin.trace_id):
             back = None
         direct = back is not None and trail.proves_direct(back, dialled, own)
         with self.process.lock:
