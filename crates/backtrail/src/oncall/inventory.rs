@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -15,6 +15,10 @@ pub struct Args {
     /// Declare that exactly the hosts in this file exist, one name a line; - is standard input
     #[arg(long, value_name = "FILE")]
     set: Option<PathBuf>,
+
+    /// Read that file as a list of Kubernetes nodes, such as `kubectl get nodes -o json` prints
+    #[arg(long, requires = "set")]
+    kubernetes: bool,
 
     /// Let --set drop many hosts at once
     #[arg(long, requires = "set")]
@@ -36,10 +40,12 @@ struct Inventory {
     roster_confirmed: bool,
 }
 
-pub async fn run(Args { set, confirm, confirm_roster, client: args }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { set, kubernetes, confirm, confirm_roster, client: args }: Args) -> anyhow::Result<()> {
     let client = Client::new(&args)?;
     let answer = match set {
-        Some(file) => client.put("inventory", &json!({"hosts": read_names(&file)?, "confirm": confirm})).await?,
+        Some(file) => {
+            client.put("inventory", &json!({"hosts": read_names(&file, kubernetes)?, "confirm": confirm})).await?
+        }
         None if confirm_roster => client.post("fleet/confirmation", &json!({})).await?,
         None => client.get("inventory", &[]).await?.error_for_status()?,
     };
@@ -64,8 +70,32 @@ pub async fn run(Args { set, confirm, confirm_roster, client: args }: Args) -> a
     Ok(())
 }
 
-fn read_names(file: &Path) -> anyhow::Result<Vec<String>> {
+fn read_names(file: &Path, is_node_list: bool) -> anyhow::Result<Vec<String>> {
     let text = if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
     let text = text.with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(text.lines().map(str::trim).filter(|name| !name.is_empty()).map(String::from).collect())
+    match is_node_list {
+        true => node_names(&text).context("this is not a whole list of Kubernetes nodes"),
+        false => Ok(text.lines().map(str::trim).filter(|name| !name.is_empty()).map(String::from).collect()),
+    }
+}
+
+fn node_names(text: &str) -> anyhow::Result<Vec<String>> {
+    let list: serde_json::Value = serde_json::from_str(text)?;
+    ensure!(list["metadata"]["continue"].as_str().is_none_or(str::is_empty), "it is only the first page");
+    let name = |node: &serde_json::Value| {
+        ensure!(node["metadata"]["namespace"].is_null(), "it has an object that is no node");
+        Ok(node["metadata"]["name"].as_str().context("a node has no name")?.to_owned())
+    };
+    list["items"].as_array().context("it has no items")?.iter().map(name).collect()
+}
+
+#[test]
+fn only_a_whole_list_of_nodes_is_an_inventory() {
+    let items = r#""items": [{"metadata": {"name": "a"}}, {"metadata": {"name": "b"}}]"#;
+    assert_eq!(node_names(&format!(r#"{{"metadata": {{"continue": ""}}, {items}}}"#)).unwrap(), ["a", "b"]);
+    let page = format!(r#"{{"metadata": {{"continue": "x"}}, {items}}}"#);
+    let pods = r#"{"items": [{"metadata": {"name": "a", "namespace": "default"}}]}"#;
+    for text in ["", r#"{"kind": "Status", "code": 403}"#, r#"{"items": [{}]}"#, &page, &page[..60], pods] {
+        assert!(node_names(text).is_err(), "{text}");
+    }
 }

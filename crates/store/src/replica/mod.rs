@@ -123,6 +123,14 @@ impl FleetState {
     }
 }
 
+#[test]
+fn a_snapshot_keeps_what_an_operator_has_declared() {
+    let mut state = FleetState::default();
+    state.fleet.declare(crate::fleet::Declaration::Inventory(["a".into()].into()), 0);
+    state.fleet.declare(crate::fleet::Declaration::RosterInDoubt, 0);
+    assert_eq!(FleetState::decode(&state.encode()).unwrap().fleet, state.fleet);
+}
+
 impl Replica {
     pub fn applied(&self) -> Option<LogId> {
         *self.applied.borrow()
