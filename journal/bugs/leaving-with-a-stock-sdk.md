@@ -12,3 +12,7 @@ their traces were `complete` without it.
 **Test.** `a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down`.
 
 **Cost.** Such a host takes 25 s to stop, and traces list it until it returns, is removed, or has been silent for a week.
+
+**Later: such a host may leave after all.** In a fleet that scales itself, each stock host that shut down stayed in every trace until a person removed it. A shutdown now takes 12 s with no OTLP connection and no export as the SDKs' exit.
+An SDK that is still draining exports within 5 s of each request, and an idle one usually holds its connection. What is left is an idle SDK with no connection that serves a request between the goodbye and the power going off.
+Finding the exporter's process by its socket was ruled out: the agent has no privileges, and pods have namespaces of their own. The test is `an_export_or_an_open_connection_restarts_the_wait`.

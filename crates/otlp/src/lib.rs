@@ -90,6 +90,7 @@ impl Batch {
 /// Cumulative counts, for the agent's metrics.
 #[derive(Debug, Default)]
 pub struct Counters {
+    pub open_connections: AtomicU64,
     pub accepted_spans: AtomicU64,
     /// Spans left out of requests that were otherwise accepted.
     pub rejected_spans: AtomicU64,

@@ -40,6 +40,22 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const KEEPALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+/// Counts a connection as open until this is dropped.
+struct Open(Arc<Counters>);
+
+impl Open {
+    fn count(counters: Arc<Counters>) -> Self {
+        counters.open_connections.fetch_add(1, Relaxed);
+        Self(counters)
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.0.open_connections.fetch_sub(1, Relaxed);
+    }
+}
+
 pub struct Server {
     crumb: Crumb,
     key: TrailKey,
@@ -78,6 +94,7 @@ impl Server {
     /// A connection that fails concerns only its client, which sends again whatever was not answered.
     async fn connection(self: Arc<Self>, stream: TcpStream, slot: Arc<Slot>) {
         let _ = stream.set_nodelay(true);
+        let _open = Open::count(self.counters.clone());
         // No timeout runs until the first bytes have shown the protocol, so a pod that vanished before sending them
         // would hold its slot for good.
         let _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE));

@@ -222,11 +222,12 @@ impl Agent {
     /// Whether no application has recorded here for a horizon, and no stock SDK may still be running.
     pub fn is_unused(&self) -> bool {
         let recent_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
-        !self.may_have_stock_sdk() && self.sources.unused(recent_ms).count() == self.sources.iter().count()
+        self.exported_ms().is_none() && self.sources.unused(recent_ms).count() == self.sources.iter().count()
     }
 
-    pub fn may_have_stock_sdk(&self) -> bool {
-        self.totals.loose_ms.is_some()
+    /// When an exporter was last heard, if the host may still have one.
+    pub fn exported_ms(&self) -> Option<u64> {
+        self.totals.loose_ms
     }
 
     /// The processes that have sources here and are not known to have died.
@@ -314,7 +315,7 @@ impl Agent {
             self.forget_source(number);
             freed += bytes;
         }
-        if self.may_have_stock_sdk() && self.sources.ownerless_services() != named {
+        if self.exported_ms().is_some() && self.sources.ownerless_services() != named {
             self.note_unnamed_exporters();
         }
         Some(())

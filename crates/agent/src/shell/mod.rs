@@ -4,6 +4,7 @@ mod alarm;
 mod beat;
 mod dial;
 mod drain;
+mod exporters;
 mod host;
 mod http;
 mod link;
@@ -79,7 +80,8 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
     let intake = Intake::bind(&config.otlp).await?;
     let (leave, stop_serving) = (CancellationToken::new(), CancellationToken::new());
     let _stop_on_error = stop_serving.clone().drop_guard();
-    http::register_metrics(&node.metrics, Arc::downgrade(&shared), intake.counters());
+    let otlp = intake.counters();
+    http::register_metrics(&node.metrics, Arc::downgrade(&shared), otlp.clone());
     let http = node.serve_http(http::routes(&shared, leave.clone()), stop_serving.clone())?;
     tracing::info!(name = node.name, http = %http.address, "the agent is running");
     let (exporter, exports) = mpsc::channel(2);
@@ -107,7 +109,7 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
         () = serving => Stop::Superseded,
     };
     node.set_ready(false);
-    turns.stop(stop).await;
+    turns.stop(stop, &otlp).await;
     let flushed = poll_fn(|context| {
         let mut host = lock(&shared);
         host.poll_links(context, now());
@@ -179,11 +181,11 @@ enum Stop {
 impl Stop {
     /// Whether the host may leave the roster. No coordinator asks a host that has left, so it must not while an
     /// application could still record.
-    fn may_leave(self, host: &Host) -> bool {
+    fn may_leave(self, host: &Host, are_exporters_gone: bool) -> bool {
         match self {
             Self::Leave => true,
             Self::Superseded => false,
-            Self::PowerOff => host.drain.rings() == 0 && !host.agent.may_have_stock_sdk(),
+            Self::PowerOff => host.drain.rings() == 0 && are_exporters_gone,
             Self::Restart => host.drain.rings() == 0 && host.agent.is_unused(),
         }
     }
@@ -291,15 +293,19 @@ impl Turns<'_> {
     }
 
     /// If the host is leaving, serves until its applications have exited and nothing is pinned, and then deregisters.
-    async fn stop(&mut self, stop: Stop) {
+    async fn stop(&mut self, stop: Stop, otlp: &backtrail_otlp::Counters) {
         if stop == Stop::Superseded {
             return lock(self.shared).renew(now());
         }
-        let give_up_ms = now().ms + LEAVING_MS;
+        let (give_up_ms, mut exporters) = (now().ms + LEAVING_MS, exporters::Exporters::watch_from(now().ms));
+        let mut may_leave = |host: &Host, now: Now| {
+            let connections = otlp.open_connections.load(std::sync::atomic::Ordering::Relaxed);
+            stop.may_leave(host, exporters.are_gone(now.ms, host.agent.exported_ms(), connections))
+        };
         self.until(|host, now| {
             host.drain.run(&mut host.agent, now);
             host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
-            let may_leave = stop.may_leave(host);
+            let may_leave = may_leave(host, now);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
             let is_last_chance = now.ms + LAST_CHANCE_MS >= give_up_ms && host.agent.may_say_goodbye();
             let is_done = host.agent.counts().pins == 0 || is_last_chance;
@@ -311,7 +317,7 @@ impl Turns<'_> {
             return host.renew(now());
         }
         host.progress.rewrite();
-        if !stop.may_leave(&host) {
+        if !may_leave(&host, now()) {
             return tracing::info!("applications use this agent, so the host stays registered");
         }
         if !host.agent.may_say_goodbye() {

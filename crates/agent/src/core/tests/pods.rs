@@ -98,7 +98,7 @@ fn a_new_pool_doubts_the_old_ones_exporters_for_a_week_whatever_else_exports() {
         rig.export(1);
         rig.wait(HORIZON_MS);
     }
-    assert!(rig.agent.may_have_stock_sdk() && !has_unnamed_stock_sdk(&mut rig));
+    assert!(rig.agent.exported_ms().is_some() && !has_unnamed_stock_sdk(&mut rig));
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn an_idle_exporter_is_announced_for_a_week_though_its_service_also_keeps_counts
     assert_eq!(announced(&mut rig).pop(), Some((5_500, true)));
     rig.record(&[span(2, 0, 50)]);
     rig.wait(HORIZON_MS);
-    assert!(rig.agent.may_have_stock_sdk());
+    assert!(rig.agent.exported_ms().is_some());
     rig.now.ms += 7 * 24 * 3_600_000;
     rig.wait(HORIZON_MS);
     assert!(matches!(rig.agent.hello(), ToCoordinator::Hello(hello) if !hello.info.uncounted));
