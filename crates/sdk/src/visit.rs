@@ -202,13 +202,19 @@ impl Visit {
     }
 
     /// An outsider can send a trail too. One with no signature is recorded all the same: its sender may lack the key.
+    /// One with the wrong signature names the calls and hosts of some other trace, or of none.
     #[inline(always)]
     fn read_trail<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
         let trail = self.passed.read(value)?;
         // As numbers, so that the time taken does not show how much of it is right.
         let given = Signature::try_from(&value[trail.len()..]).map(u64::from_ne_bytes);
-        self.is_signed = given.is_ok_and(|given| self.signature().map(u64::from_ne_bytes) == Some(given));
+        let is_right = given.ok().and_then(|given| Some(u64::from_ne_bytes(self.signature()?) == given));
+        self.is_signed = is_right == Some(true);
         (self.is_stray, self.echo) = (!self.is_signed && trail::has_marked_span(trail), trail::echo_of(trail));
+        if is_right == Some(false) {
+            self.passed.clear();
+            return None;
+        }
         Some(trail)
     }
 

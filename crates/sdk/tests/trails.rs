@@ -161,7 +161,11 @@ fn through_a_hop_that_meddles_with_the_parent() {
         );
         let expected = vector["reply"].as_str().map(|reply| reply.replace("TRACE", &trace));
         assert_eq!(visit.reply_trail("").map(|reply| reply.as_str().to_owned()), expected, "{name}");
-        assert_eq!(host.drain().records()[0].header.flags & flag::ENTRY == 0, vector["signed"] == true, "{name}");
+        let begin = host.drain().records()[0];
+        let has_trail = matches!(begin.body, Body::Begin { trail: [_, ..], .. });
+        let passes_it_on = visit.call(Peer::default()).tracestate().as_str().contains("BBBBBBBBBBBB");
+        let is_inner = begin.header.flags & flag::ENTRY == 0;
+        assert_eq!([is_inner, has_trail, passes_it_on], [vector["signed"] == true; 3], "{name}");
         assert_eq!(
             host.recorder.visit("op", Inbound::new(inbound[0], inbound[1]).from_outside()).reply_trail(""),
             None

@@ -76,9 +76,10 @@ class Processor {
       if (visit && !consumes) this.#unended.add(span, { visit, role });
       return;
     }
-    const down = trailOf(parent, context);
-    // An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
-    const isSigned = down !== undefined && trail.isSigned(down, this.#link.key, span.spanContext().traceId);
+    const [found, { traceId }] = [trailOf(parent, context), span.spanContext()];
+    // An outsider can send a trail too. One with no signature is recorded: its sender may only lack the key.
+    const isSigned = found !== undefined && trail.isSigned(found, this.#link.key, traceId);
+    const down = found && (isSigned || !trail.isForeign(found, this.#link.key, traceId)) ? found : undefined;
     // An application may continue a message's trace in a span of any kind. Nobody waits for a message, so no caller's
     // failure would stand for this one's.
     const entry = !takesRequest || !isSigned;
@@ -86,7 +87,7 @@ class Processor {
     const visit =
       outlet &&
       new Visit(outlet, {
-        traceId: span.spanContext().traceId,
+        traceId,
         source: this.#sourceOf(span),
         entry,
         start: span.startTime,
@@ -99,7 +100,7 @@ class Processor {
     /** @type {Place} */
     const place = { span, visit, role: entry ? "entry" : "top", server };
     this.#places.set(span.spanContext(), place);
-    if (visit && (down || takesRequest)) place.exchange = this.#hooks.onRequest(span, visit);
+    if (visit && (found || takesRequest)) place.exchange = this.#hooks.onRequest(span, visit);
   }
 
   /**

@@ -24,6 +24,7 @@ const LONG_MEMBER = 128;
 const DOWN = /^(1[0-9a-f]{17,24}\.((?:[\w-]{12}){1,8}))([\w-]*)$/;
 const BACK = /^(1((?:[\w-]{12}){1,8}))([\w-]*)(?:\.(.*))?$/;
 const ECHO_LEN = 8;
+const SIGNATURE_LEN = 8;
 // Each costs a hash.
 const MAX_PARENT_LINES = 4;
 const PARENT = /^[0-9a-f]{2}-([0-9a-f]{32})-/;
@@ -64,6 +65,17 @@ function signature(key, traceId) {
 function isSigned(down, key, traceId) {
   const [given, right] = [Buffer.from(down.signature), Buffer.from(signature(key, traceId))];
   return given.length > 0 && given.length === right.length && timingSafeEqual(given, right);
+}
+
+/**
+ * Whether it has the wrong signature, and so names the calls and hosts of some other trace, or of none.
+ * @param {Down} down
+ * @param {string} key
+ * @param {string} traceId
+ * @returns {boolean}
+ */
+function isForeign(down, key, traceId) {
+  return key !== "" && down.signature.length === SIGNATURE_LEN && !isSigned(down, key, traceId);
 }
 
 /**
@@ -202,6 +214,7 @@ module.exports = {
   answers,
   echo,
   findDown,
+  isForeign,
   isSigned,
   parseBack,
   parseDown,

@@ -182,6 +182,7 @@ for (const vector of VECTORS.hops) {
     const reply = /backtrail-trail: (.*?)(\.127\.0\.0\.1:\d+)?\r/.exec(answer)?.[1];
     assert.equal(reply, vector.reply?.replace("TRACE", traceId).replace(VECTORS.own, OWN));
     assert.deepEqual(outlines()[0], ["note", vector.signed ? "begin inner" : "begin entry"]);
+    assert.equal(stamps()[0].includes("BBBBBBBBBBBB"), vector.signed);
   });
 }
 

@@ -55,6 +55,7 @@ def test_hops(sdk, case):
     expected = case["reply"] and case["reply"].replace("TRACE", trace_id).replace(OWN, "OWNOWNOWNOWN")
     assert response.get("backtrail-trail") == expected
     assert outlines(sdk)[0] == ["note", "begin inner" if case["signed"] else "begin entry"]
+    assert ("BBBBBBBBBBBB" in stamps(sdk)[0]) == case["signed"]
 
 
 @pytest.mark.parametrize("is_restarted", [True, False])

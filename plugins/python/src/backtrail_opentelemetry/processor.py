@@ -163,8 +163,10 @@ class Processor(SpanProcessor):
             # Nobody waits for a message, so no caller's failure would stand for this one's.
             consumes = request is None and outcome.takes_message(span)
             down = _trail_of(parent, parent_context)
-            # An outsider can send a trail too. It is recorded all the same: its sender may only lack the key.
+            # An outsider can send a trail too. One with no signature is recorded: its sender may only lack the key.
             is_signed = trail.is_signed(down, self.process().link.key, own.trace_id)
+            if not is_signed and trail.is_foreign(down, self.process().link.key, own.trace_id):
+                down = _NO_TRAIL
             entry, parent_id = consumes or not is_signed, parent.span_id if parent else 0
             source = self._source_of(span)
             begin = Begin(own.trace_id, source, entry, parent_id, down, is_signed, span.name, span.start_time)

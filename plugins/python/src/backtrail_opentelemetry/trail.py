@@ -26,6 +26,7 @@ _MAX_OTHER_CRUMBS = 7
 _MAX_PASSED_CRUMBS = 6
 _HOST_LEN = 8
 _ECHO_LEN = 8
+_SIGNATURE_LEN = 8
 #: Each costs a hash.
 _MAX_PARENT_LINES = 4
 _MAX_MEMBERS = 32
@@ -73,6 +74,11 @@ def signature(key: str, trace_id: int) -> str:
 
 def is_signed(down: Down, key: str, trace_id: int) -> bool:
     return bool(down.signature) and hmac.compare_digest(down.signature, signature(key, trace_id))
+
+
+def is_foreign(down: Down, key: str, trace_id: int) -> bool:
+    """Whether it has the wrong signature, and so names the calls and hosts of some other trace, or of none."""
+    return bool(key) and len(down.signature) == _SIGNATURE_LEN and not is_signed(down, key, trace_id)
 
 
 def find_down(tracestate: str) -> Down | None:
