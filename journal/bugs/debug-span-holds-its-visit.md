@@ -10,4 +10,4 @@ stayed `running`.
 **Fix.** None. Ending the parent at a time limit would cut short a real task that waits in a DEBUG child. Filtering such spans out would
 lose the tasks that run in them. Releasing the child's hold on its parent would make the registry release it twice, and would change what other layers see. The gap is honest, and the manual says to give such a span no parent.
 
-**Tests.** `known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open` in `crates/sdk/tests/layers.rs`.
+**Tests.** `a_long_lived_debug_span_keeps_its_visit_open_unless_it_has_no_parent` in `crates/sdk/tests/layers.rs`.

@@ -22,4 +22,4 @@ Tests: `test_a_span_that_is_dropped_unended…` and `test_a_span_that_the_collec
 **Cost.** One more small object for each such span. A sketch has the span's first name, and no status or links.
 
 **Still open.** A span that something still refers to looks like work that goes on after the response, and a stop that cuts such work short must fire. No fix is possible for those.
-See `test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open`.
+See `test_a_span_that_is_held_keeps_its_visit_open_until_it_ends`.

@@ -17,4 +17,8 @@ by a flag on the Rust SDK's Begin, or by the kind of a plug-in's top span. Nothi
 Tests: `a_message_whose_sender_is_missing_may_be_of_any_age`, and `a_message_whose_sender_is_here_is_as_old_as_its_request` as its control.
 
 **Cost.** Trace IDs have 96 random bits. A message from a traced producer outside the fleet is `unverified` once any host has lost or forgotten a record, as a busy host does all the time.
-A queue that delivers by a request is [still open](verdicts-still-open.md).
+
+**A queue that delivers by a request** leaves exactly the records of a request that entered at its callee. Doubting both would leave no request from behind a load balancer `complete` once any host has evicted anything, and
+no host can remember every trace that it has forgotten. So the callee's agent must say which it is. It reads the request's own span as a flagged trace leaves the host, and calls it a delivery if a `[[push]]` table names it, or it has a messaging attribute
+or a hosted queue's user agent. Setting the Begin's flag at ingest was the first idea. That costs every request a match, and a plug-in's Begin often lacks the route and never has the attributes.
+Tests: `a_request_is_a_delivery_if_its_span_shows_it_or_a_rule_declares_it` and `an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed_at_a_push_endpoint`. An endpoint that nothing marks cannot be known, and the promises say so.

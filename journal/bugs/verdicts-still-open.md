@@ -2,10 +2,6 @@
 
 Each has a test whose name begins with `known_issue_`, in `crates/coordinator/tests/verdicts/known_issues.rs` or `crates/sim/tests/seeds.rs`.
 
-**An old caller behind a hop that replaces the parent ID is not missed, if the trace ID has no mark and the callee is no consumer.** [The mark and the consumer's flag](old-caller-behind-a-foreign-hop.md) cover the rest. Here the records
-are exactly those of a request that entered at the callee, so no verdict can tell the two apart. Doubting both would leave no request from behind a load balancer `complete` once any host has evicted anything.
-A host cannot remember every trace that it has forgotten, and a lost pool remembers nothing, so no longer look back is sound either.
-
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
 
@@ -14,8 +10,6 @@ Dead hosts also lower a coordinator's weight, which multiplies its patience. Tha
 A review tried removing it all, which cured the waits but took the seeds with an untrue `unreachable` from 9 to 36.
 Keeping it only while some host answers slowly was tried too. That cured the test, and failed two others that give the coordinator the very same inputs: a low weight, prompt hosts, and one that sends nothing, whose answer is only queued.
 In 3,000 `--slow` seeds, with two small fixes beside it, the waits went from 3 to 2 and the untrue `unreachable` from 5 to 8. So this wait and the untrue `unreachable` above are two sides of one choice.
-
-**A manual trigger whose trace is only on silent hosts is not stored in 10 s.** Found by the history check. Nothing shows that such a trace exists, and storing it would store every mistyped ID while any host is silent. Revision 1 never changes, so a plain read of a real one would also be empty for good. A read names the hosts.
 
 **Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. Two bare links to one message pass for links to two.
 A bare link holds only the trace and the span, which the span's messages share, so a second delivery and a second message leave the same records. Doubting every such count would leave no such batch `complete`.

@@ -100,11 +100,18 @@ pub enum Doubt {
     Evicted,
     /// The host runs a stock OpenTelemetry SDK, which does not say how many spans a visit has.
     NoCounts,
+    /// The host's first known pool is younger than the request, and nothing shows whether it had one before.
+    Joined,
 }
 
 impl Doubt {
     pub fn name(self) -> &'static str {
-        ["unreachable", "crashed", "evicted", "no_counts"][self as usize]
+        ["unreachable", "crashed", "evicted", "no_counts", "joined"][self as usize]
+    }
+
+    /// Whether records may be gone, and not only out of reach.
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::Crashed | Self::Evicted | Self::Joined)
     }
 }
 

@@ -145,6 +145,9 @@ pub struct Mark {
     /// `None` unless the record is a span, and in the revisions of 0.4.0 and earlier.
     #[serde(skip)]
     pub identity: Option<SpanIdentity>,
+    /// The span says that its parent is in its own process. The revisions of 0.5.0 and earlier never say so.
+    #[serde(skip)]
+    pub has_local_parent: bool,
     #[serde(skip)]
     pub layer: u32,
 }

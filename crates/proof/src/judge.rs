@@ -128,9 +128,7 @@ impl Case<'_> {
         let disowned = shape.orphans.iter().filter(|begin| begin.caller.is_some_and(|crumb| !is_owned(&crumb)));
         let is_lost = |span: &u64| is_marked(*span) && shape.outside_parents.binary_search(span).is_ok();
         open.extend(disowned.map(|begin| begin.parent_span).filter(is_lost).map(Obligation::UnknownCaller));
-        // A request that began here has no parent outside.
-        let inside = if shape.has_root { &shape.outside_parents[..] } else { &[] };
-        open.extend(shape.missing_hops.iter().chain(inside).map(|&span| Obligation::Span(span)));
+        open.extend(shape.missing_spans(self.facts).into_iter().map(|(span, host)| Obligation::Span(span, host)));
         if !shape.has_root && shape.outside_parents.is_empty() {
             open.push(Obligation::Entry);
         }

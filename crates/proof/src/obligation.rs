@@ -17,8 +17,8 @@ pub enum Obligation {
     Caller(Crumb),
     /// Show the call that this span made inside the fleet, on a host that nothing names.
     UnknownCaller(u64),
-    /// Show this span, which lies inside the request.
-    Span(u64),
+    /// Show this span, which lies inside the request. The host is known where a child says that it is local.
+    Span(u64, Option<HostId>),
     /// Show a visit on this host, which a trail or a trigger names.
     Named(Crumb),
     /// Read the records that this pool says it holds.
@@ -59,7 +59,7 @@ impl Obligation {
             Self::Evicted(host) => Some(host),
             Self::Entry
             | Self::UnknownCaller(_)
-            | Self::Span(_)
+            | Self::Span(..)
             | Self::Counts(_)
             | Self::FirstExport
             | Self::RollCall

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 
 use backtrail_model::trail::is_marked;
 use backtrail_model::work::step;
@@ -9,7 +10,7 @@ use backtrail_model::{Crumb, HostId};
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
-use crate::facts::{Begin, Call, CallId, Facts, Sent, Visit, VisitId};
+use crate::facts::{Begin, Call, CallId, Facts, Mark, Sent, Visit, VisitId};
 
 /// One call, and what was found of its receivers.
 #[derive(Debug)]
@@ -79,6 +80,18 @@ impl<'a> Shape<'a> {
             let is_missing = || self.outside_parents.binary_search(&parent_span).is_ok();
             call.map(|call| call.span).or_else(|| (is_marked(parent_span) && is_missing()).then_some(parent_span))
         })
+    }
+
+    /// The spans that are not here though they lie inside the request, each with its host where a child shows that.
+    pub(crate) fn missing_spans(&self, facts: &Facts) -> BTreeMap<u64, Option<HostId>> {
+        // A request that began here has no parent outside.
+        let inside = if self.has_root { &self.outside_parents[..] } else { &[] };
+        let is_missing = |mark: &&Mark| self.outside_parents.binary_search(&mark.parent_span).is_ok();
+        let orphans = facts.loose().filter(|mark| mark.has_local_parent).filter(is_missing);
+        let placed = orphans.map(|mark| (mark.parent_span, Some(mark.visit.host)));
+        let mut spans: BTreeMap<_, _> = self.missing_hops.iter().chain(inside).map(|&span| (span, None)).collect();
+        spans.extend(placed);
+        spans
     }
 
     /// The parent of each consumer whose message had no trail.
@@ -266,7 +279,7 @@ mod tests {
     use super::*;
     use backtrail_model::record::LOOSE_VISIT;
 
-    use crate::facts::{FRESH, Mark, Reply};
+    use crate::facts::{FRESH, Reply};
 
     const CONSUMER: HostId = HostId(2);
 
@@ -317,7 +330,7 @@ mod tests {
         };
         let loose = |&(span, parent_span): &(u64, u64)| {
             let visit = VisitId { host: HostId(3), id: LOOSE_VISIT };
-            Mark { visit, hash: span, span, parent_span, identity: None, layer: FRESH }
+            Mark { visit, hash: span, span, parent_span, identity: None, has_local_parent: false, layer: FRESH }
         };
         let call_through = Some(CallId { span: 7, number: 2 });
         let begin = Some(Begin { parent_span: 22, call: call_through, caller: None, is_receipt: false });

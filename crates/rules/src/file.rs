@@ -35,6 +35,7 @@ pub enum RulesError {
 pub struct Rules {
     pub(crate) redact: Redactor,
     ignore: Vec<Ignore>,
+    pub(crate) push: Vec<crate::push::Endpoint>,
     #[serde(rename = "rule")]
     rules: Vec<Spanned<Rule>>,
 }

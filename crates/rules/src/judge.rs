@@ -151,6 +151,11 @@ impl Judge {
         self.version
     }
 
+    /// Whether this span, a request's own, is of a queue's delivery.
+    pub fn is_delivery(&self, service: &str, span: &[u8]) -> bool {
+        crate::push::is_delivery(&self.rules.push, service, span)
+    }
+
     pub fn redactor(&self) -> &Redactor {
         &self.rules.redact
     }

@@ -20,6 +20,7 @@ mod operations;
 mod outcome;
 mod pattern;
 mod plain_names;
+mod push;
 mod redact;
 mod routine;
 mod source_redactors;

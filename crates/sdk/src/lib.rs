@@ -33,6 +33,8 @@ mod local;
 mod queue;
 mod quick;
 mod recorder;
+#[cfg(feature = "tracing")]
+mod request_span;
 mod span;
 mod templates;
 mod text;

@@ -11,7 +11,7 @@ use tracing_subscriber::registry::LookupSpan;
 
 use crate::current::Late;
 use crate::fields::Fields;
-use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, with_current};
+use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, request_span, with_current};
 
 /// Records `tracing` spans inside a visit as its spans, and events as theirs.
 ///
@@ -48,8 +48,8 @@ impl TracingLayer {
         Self { all_roots: true, ..self }
     }
 
-    fn begin_visit(&self, attributes: &Attributes<'_>) -> Span {
-        if !self.all_roots && attributes.fields().field("otel.kind").is_none() {
+    fn begin_visit(&self, attributes: &Attributes<'_>, is_any_kind: bool) -> Span {
+        if !is_any_kind && attributes.fields().field("otel.kind").is_none() {
             return Span::default();
         }
         Scratch::with(|scratch| {
@@ -64,7 +64,7 @@ impl TracingLayer {
             let (name, inbound) = (attributes.metadata().name(), Inbound::new(traceparent, tracestate));
             match kind {
                 Some(Kind::Consumer) => self.recorder.visit(name, inbound.consumer()),
-                _ if self.all_roots || kind == Some(Kind::Server) => self.recorder.visit(name, inbound),
+                _ if is_any_kind || kind == Some(Kind::Server) => self.recorder.visit(name, inbound),
                 _ => Span::default(),
             }
         })
@@ -74,7 +74,11 @@ impl TracingLayer {
 impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
     fn on_new_span(&self, attributes: &Attributes<'_>, id: &Id, registry: Context<'_, S>) {
         let name = attributes.metadata().name();
-        if *attributes.metadata().level() > self.max_level {
+        let is_request = request_span::is_request(attributes.metadata());
+        if is_request {
+            request_span::note_seen();
+        }
+        if is_request || *attributes.metadata().level() > self.max_level {
             // The span may be taken to a task, where nothing else leads back to its visit.
             let late =
                 current::with_innermost(|context, _| Inbound::after(context)).filter(|_| attributes.is_contextual());
@@ -89,10 +93,11 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
             None => Span::default(),
         };
         if !span.is_recording() {
-            span = self.begin_visit(attributes);
-        }
-        if !span.is_recording() {
-            span = late_work(&registry, id).map_or(span, |(_, late)| self.recorder.visit(name, late));
+            let late = late_work(&registry, id);
+            span = self.begin_visit(attributes, self.all_roots && late.is_none());
+            if let Some((_, late)) = late.filter(|_| !span.is_recording()) {
+                span = self.recorder.visit(name, late);
+            }
         }
         if let Some(data) = registry.span(id).filter(|_| span.is_recording()) {
             set_fields(&mut span, |visitor| attributes.record(visitor));
@@ -194,12 +199,14 @@ where
     registry.span(id)?.extensions_mut().get_mut().map(edit)
 }
 
-/// Edits the span, or if it is not recorded, its nearest ancestor that is.
+/// Edits the span, or if it is not recorded, its nearest ancestor that is. No span outside a request of the server layer
+/// is an ancestor of one inside it.
 fn edit_nearest<S, T: Default>(registry: &Context<'_, S>, id: &Id, mut edit: impl FnMut(&mut Span) -> T) -> T
 where
     S: Subscriber + for<'a> LookupSpan<'a>,
 {
-    let mut ancestors = registry.span_scope(id).into_iter().flatten();
+    let scope = registry.span_scope(id).into_iter().flatten();
+    let mut ancestors = scope.take_while(|data| !request_span::is_request(data.metadata()));
     ancestors.find_map(|data| data.extensions_mut().get_mut().map(&mut edit)).unwrap_or_default()
 }
 

@@ -23,7 +23,9 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 use tower::{Layer, ServiceExt};
 use tracing::{Instrument, debug_span, error, info, info_span};
-use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::layer::{Layer as _, SubscriberExt};
+use tracing_subscriber::registry;
 
 async fn listen() -> (TcpListener, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -382,16 +384,40 @@ async fn a_task_in_a_span_that_is_not_recorded_keeps_its_spans() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: the server layer's span")]
-async fn known_issue_a_task_in_tracings_current_span_directly_under_the_server_layer_is_in_its_trace() {
-    let mut host = Host::new("host-0");
-    let _subscriber = subscribe(&host);
-    let handler = get(async || tokio::spawn(async { drop(info_span!("work")) }.in_current_span()).await.unwrap());
-    let router = Router::new().route("/", handler).layer(ServerLayer::new(host.recorder.clone()));
-    drop(router.oneshot(Request::get("/").body(Body::empty()).unwrap()).await.unwrap());
-    let tree = host.drain().tree();
-    assert!(tree.starts_with("GET /"), "{tree}");
-    assert!(tree.contains("work"), "KNOWN ISSUE: the server layer's span is not one of `tracing`");
+async fn a_task_in_tracings_current_span_directly_under_the_server_layer_is_in_its_trace() {
+    let subscribers: [fn(TracingLayer) -> tracing::Dispatch; 5] = [
+        |layer| registry().with(layer).into(),
+        |layer| registry().with(layer).with(LevelFilter::INFO).into(),
+        |layer| registry().with(layer.with_filter(LevelFilter::INFO)).into(),
+        |layer| registry().with(layer.max_level(tracing::Level::DEBUG)).into(),
+        |layer| registry().with(layer.all_roots()).into(),
+    ];
+    for (place, subscriber) in subscribers.into_iter().enumerate() {
+        let mut host = Host::new("host-0");
+        let _subscriber = tracing::dispatcher::set_default(&subscriber(TracingLayer::new(host.recorder.clone())));
+        let handler = get(async || tokio::spawn(async { drop(info_span!("work")) }.in_current_span()).await.unwrap());
+        let router = Router::new().route("/", handler).layer(ServerLayer::new(host.recorder.clone()));
+        let connection = info_span!("connection");
+        for _ in 0..2 {
+            let request = router.clone().oneshot(Request::get("/").body(Body::empty()).unwrap());
+            drop(request.instrument(connection.clone()).await.unwrap());
+        }
+        assert_eq!(host.drain().tree(), "GET /\n  work\n".repeat(2), "subscriber {place}");
+    }
+}
+
+#[tokio::test]
+async fn the_server_layers_tracing_span_hides_an_outer_one_only_for_the_tracing_layer() {
+    for (has_layer, is_off, current) in [(true, false, "request"), (true, true, "outer"), (false, false, "outer")] {
+        let host = Host::new("host-0");
+        let subscriber = registry().with(has_layer.then(|| TracingLayer::new(host.recorder.clone())));
+        let _subscriber = tracing::subscriber::set_default(subscriber.with(LevelFilter::INFO));
+        let layer = ServerLayer::new(host.recorder.clone());
+        let handler = get(async || tracing::Span::current().metadata().unwrap().name());
+        let router = Router::new().route("/", handler).layer(if is_off { layer.without_tracing_span() } else { layer });
+        let response = router.oneshot(Request::new(Body::empty())).instrument(info_span!("outer")).await.unwrap();
+        assert_eq!(response.into_body().collect().await.unwrap().to_bytes(), current);
+    }
 }
 
 #[test]
@@ -413,15 +439,14 @@ fn a_recorded_value_may_log_as_it_is_formatted() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a DEBUG span holds its recorded parent open")]
-fn known_issue_a_long_lived_debug_span_does_not_keep_its_visit_open() {
+fn a_long_lived_debug_span_keeps_its_visit_open_unless_it_has_no_parent() {
     let mut host = Host::new("host-0");
     let _subscriber = subscribe(&host);
-    let connection = info_span!("job", otel.kind = "consumer").in_scope(|| debug_span!("connection"));
-    let ended = host.drain().whole_visits();
-    drop(connection);
+    let job = || info_span!("job", otel.kind = "consumer");
+    let (child, _root) = (job().in_scope(|| debug_span!("a")), job().in_scope(|| debug_span!(parent: None, "b")));
     assert_eq!(host.drain().whole_visits(), 1);
-    assert_eq!(ended, 1, "KNOWN ISSUE: a DEBUG span holds its recorded parent open");
+    drop(child);
+    assert_eq!(host.drain().whole_visits(), 2);
 }
 
 #[test]

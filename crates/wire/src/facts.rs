@@ -8,7 +8,7 @@
 //! pool   a crumb: 9 bytes. They are numbered from 1, and 0 is the writer's own.
 //! visit  flags, pool, ID, records, spans    [end]    [parent span  [call's span] [call's number]  [caller's pool]]
 //! call   flags, visit's place or [host, ID]    callee's place, or number [span] [replier's pool]    [target]
-//! mark   visit, hash, span, parent span    [identity, if their count has the bit `IDENTIFIED`]
+//! mark   visit, hash, span, parent span    [identity, if their count has the bit `IDENTIFIED`] [local parent, likewise `PLACED`]
 //! ```
 //!
 //! Each part is postcard. A part in brackets is there if a flag says so.
@@ -47,7 +47,9 @@ mod call_flag {
 
 /// Set in the count of marks. The revisions of 0.4.0 and earlier lack it.
 const IDENTIFIED: u64 = 1 << 33;
-/// Set in its place where the identities have the span's name in their frame. They cannot be compared with today's.
+/// Set beside it where any mark has a local parent. The revisions of 0.5.0 and earlier lack it.
+const PLACED: u64 = 1 << 34;
+/// Set in the place of [`IDENTIFIED`] where the identities have the span's name in their frame. They cannot be compared with today's.
 const FORMERLY_IDENTIFIED: u64 = 1 << 32;
 
 pub type Crumbs = SmallVec<[Crumb; 32]>;
@@ -95,8 +97,12 @@ pub fn write(facts: &Facts, mut crumbs: Crumbs, out: &mut Vec<u8>) {
         let visit = facts.visits.binary_search_by_key(&call.visit, |visit| visit.id).ok();
         write_call(call, visit, callee, place, out);
     }
-    append(&(facts.marks.len() as u64 | if facts.marks.is_empty() { 0 } else { IDENTIFIED }), out);
-    facts.marks.iter().for_each(|mark| append(&(mark, mark.identity), out));
+    let placed = if facts.marks.iter().any(|mark| mark.has_local_parent) { PLACED } else { 0 };
+    append(&(facts.marks.len() as u64 | if facts.marks.is_empty() { 0 } else { IDENTIFIED | placed }), out);
+    for mark in &facts.marks {
+        append(&(mark, mark.identity), out);
+        out.extend((placed != 0).then_some(u8::from(mark.has_local_parent)));
+    }
 }
 
 fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>) {
@@ -218,10 +224,11 @@ impl Reader<'_> {
         }
         let marks: u64 = self.take()?;
         let bits = marks & (IDENTIFIED | FORMERLY_IDENTIFIED);
-        for _ in 0..marks - bits {
+        for _ in 0..marks & !(bits | PLACED) {
             let (mark, identity): (Mark, _) = (self.take()?, self.optional(bits != 0, Self::take)?);
             facts.marks.push(Mark {
                 visit: self.placed(mark.visit),
+                has_local_parent: self.optional(marks & PLACED != 0, Self::take)?.unwrap_or(false),
                 identity: identity.flatten().filter(|_| bits == IDENTIFIED),
                 layer: FRESH,
                 ..mark

@@ -189,6 +189,9 @@ pub struct Piece {
     pub templates: SmallVec<[Arc<Template>; 4]>,
     #[serde(skip)]
     pub originals: crate::uplink::Originals,
+    /// The visits that are a queue's deliveries, though their records show them as requests.
+    #[serde(skip)]
+    pub deliveries: Vec<u64>,
     /// About how many record bytes are still to be sent. It is zero exactly when there are none.
     pub left: u64,
     /// Where some are left: the hosts that they name, so that the walk never waits for bytes. Each is sent once.

@@ -47,6 +47,7 @@ fn any_facts(random: &mut SmallRng) -> Facts {
             hash: random.random(),
             span: 1,
             parent_span: 2,
+            has_local_parent: random.random(),
             identity,
             layer: FRESH,
         });
@@ -98,7 +99,15 @@ fn a_closed_visit_takes_under_forty_bytes_with_its_call() {
 #[test]
 fn copies_of_a_record_count_once_whether_or_not_their_revision_kept_identities() {
     let visit = VisitId { host: pool(0).host, id: 1 };
-    let mark = |hash, span, identity| Mark { visit, hash, span, parent_span: 0, identity, layer: FRESH };
+    let mark = |hash, span, identity| Mark {
+        visit,
+        hash,
+        span,
+        parent_span: 0,
+        identity,
+        has_local_parent: false,
+        layer: FRESH,
+    };
     let identity = |message: &[u8]| {
         let status = [&[0x7a, 2 + message.len() as u8, 0x12, message.len() as u8], message].concat();
         Some(Identifier::default().identify(&status))
@@ -129,7 +138,8 @@ fn copies_of_a_record_count_once_whether_or_not_their_revision_kept_identities()
 fn an_identity_that_was_stored_under_the_former_hashes_doubles_no_span() {
     let visit = VisitId { host: pool(0).host, id: 1 };
     let identity = |span: &[u8]| Some(Identifier::default().identify(span));
-    let mark = |identity| Mark { visit, hash: 7, span: 5, parent_span: 0, identity, layer: FRESH };
+    let mark =
+        |identity| Mark { visit, hash: 7, span: 5, parent_span: 0, identity, has_local_parent: false, layer: FRESH };
     let (mut bytes, mut facts) = (written(&Facts::default()), Facts::default());
     bytes.pop();
     backtrail_model::plain::append(&(1_u64 << 32 | 1, mark(None), identity(&[8, 1])), &mut bytes);

@@ -10,7 +10,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import INBOUND, SIGNATURE, TRAIL, KnownIssue, outline, outlines, stamps
+from conftest import INBOUND, SIGNATURE, TRAIL, outline, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.propagators.composite import CompositePropagator
@@ -383,15 +383,13 @@ def test_a_request_that_stays_open_tells_its_new_name_once(sdk):
     assert outline(own["attributes"][-1]["value"]["stringValue"]) == ["entry", "end 2"]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a span that is still held cannot be told from running work")
-def test_known_issue_a_span_that_is_never_ended_does_not_keep_its_visit_open(sdk):
+def test_a_span_that_is_held_keeps_its_visit_open_until_it_ends(sdk):
     leaked = []
     with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER):
         leaked.append(sdk.tracer.start_span("publish"))
-    is_open = not outlines(sdk)[-1][-1].startswith("end")
+    assert outlines(sdk)[-1] == ["entry"]
     leaked[0].end()
-    if is_open:
-        raise KnownIssue
+    assert outlines(sdk)[-1] == ["span", "end 2"]
 
 
 def test_the_span_that_fails_a_request_late_has_the_values_that_its_name_may_repeat(sdk):

@@ -5,7 +5,7 @@ use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
 use super::pin::{Offered, Subscription};
-use super::templates::append_outbound;
+use super::templates::{append_outbound, is_delivery};
 use super::watch::Ending;
 use super::{Agent, sources};
 
@@ -160,6 +160,12 @@ impl Agent {
                     size += added;
                     (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
                     pin.linked.note(&record, &self.templates);
+                    if source
+                        .flatten()
+                        .is_some_and(|held| is_delivery(&self.templates, &self.judge, record, &held.source))
+                    {
+                        piece.deliveries.push(record.header.visit);
+                    }
                     if pin.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }

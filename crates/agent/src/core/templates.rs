@@ -8,7 +8,9 @@
 
 use std::borrow::Cow;
 
-use backtrail_model::record::{Body, HEADER_LEN, Header, Record, kind};
+use backtrail_model::Source;
+use backtrail_model::record::{Body, HEADER_LEN, Header, LOOSE_VISIT, Record, flag, kind};
+use backtrail_model::trail::began_inside;
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::{FIXED_LEN, Learner, Template};
 use backtrail_wire::link::Piece;
@@ -105,6 +107,16 @@ pub fn append_outbound(
     piece.records.extend_from_slice(bytes);
     piece.templates.push(template.clone());
     Some(bytes.len() + template.as_bytes().len())
+}
+
+/// Whether the record is the span of a counted visit that seems to enter the fleet here, and is a queue's delivery.
+#[inline]
+pub fn is_delivery(templates: &Learner, judge: &Judge, Record { header, body }: Record<'_>, source: &Source) -> bool {
+    const REQUEST: u8 = flag::TOP | flag::ENTRY;
+    header.flags & REQUEST == REQUEST
+        && header.visit != LOOSE_VISIT
+        && !began_inside(header.trace)
+        && span_of(templates, body).is_some_and(|span| judge.is_delivery(&source.service, &span))
 }
 
 /// Returns whether redaction changed the record.

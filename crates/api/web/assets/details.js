@@ -25,13 +25,13 @@ import { searchAround } from "./range.js";
 const KINDS = ["unspecified", "internal", "server", "client", "producer", "consumer"];
 const GAP_MEANINGS = new Map([
   ["crashed", "The host lost its pool, or the process died during the request. What it had not recorded is gone."],
-  ["evicted", "The host recorded this request, and has overwritten some of it. A larger pool keeps more history."],
+  ["evicted", "The host recorded this request, and no longer has all of it."],
   [
     "unreachable",
     "The host did not answer in time. If it comes back with its pool, a later revision can add its spans.",
   ],
   ["running", "The work had not ended when this revision was sealed. A later revision has the rest."],
-  ["unanswered", "A call was sent, and no host that answered has recorded it."],
+  ["unanswered", "A call or a span is known to exist, and no host that answered has the other end or the span."],
   ["unverified", "Nothing is known to be missing, but this host cannot prove that it has everything."],
 ]);
 
@@ -39,17 +39,24 @@ const GAP_MEANINGS = new Map([
 const DOUBT_MEANINGS = new Map([
   ["unreachable", "This host did not answer, so it could not say whether it holds more of this trace."],
   ["crashed", "This host lost its pool, so it cannot say whether that held more of this trace."],
-  ["evicted", "This host has overwritten records that may have been of this trace. A larger pool keeps more history."],
+  ["joined", "This host joined the fleet after the request began, so it cannot say that it had no part."],
+  ["evicted", "This host has lost records that may have been of this trace."],
   [
     "no_counts",
     "This host runs a stock OpenTelemetry SDK, which does not say when it has sent all of a request's spans.",
   ],
 ]);
 
+const DROP_REMEDY =
+  "It dropped records before they reached its pool. Give its agent more CPU, or the application a larger ring.";
+const EVICTION_REMEDY = "A larger pool keeps more history.";
+
 /** @param {Gap} gap */
-function meaning({ host, reason, cause }) {
-  if (!cause) return GAP_MEANINGS.get(reason);
-  return host ? DOUBT_MEANINGS.get(cause) : "Nothing is known to be missing, but that cannot be proven.";
+function meaning({ host, reason, cause, detail }) {
+  if (cause && !host) return "Nothing is known to be missing, but that cannot be proven.";
+  const text = cause ? DOUBT_MEANINGS.get(cause) : GAP_MEANINGS.get(reason);
+  if ((cause ?? reason) !== "evicted") return text;
+  return `${text} ${/\bdropped\b/.test(detail) ? DROP_REMEDY : EVICTION_REMEDY}`;
 }
 
 /**

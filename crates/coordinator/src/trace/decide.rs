@@ -471,7 +471,7 @@ impl Collection {
         let has_lost_since =
             |time| base.hosts.iter().any(|&id| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(time)));
         let tells_of_loss = |gap: &Gap| {
-            (gap.reason == GapReason::Evicted || matches!(gap.cause, Some(Doubt::Crashed | Doubt::Evicted)))
+            (gap.reason == GapReason::Evicted || gap.cause.is_some_and(Doubt::is_loss))
                 && gap.host.as_deref().is_none_or(|name| base.has_host(HostId::of(name)))
         };
         // While a long request runs, its busy host is in doubt merely for having forgotten that time.

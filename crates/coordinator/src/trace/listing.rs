@@ -4,7 +4,7 @@ use backtrail_model::{Doubt, Gap, GapReason, HostId, RosterEntry, Text};
 use backtrail_proof::MOST_LISTED;
 use compact_str::format_compact;
 
-use super::reasons::Finding;
+use super::reasons::{Finding, LOST_RECORDS};
 use crate::fleet::Fleet;
 
 /// A revision lists at most this many gaps with the same host and reason.
@@ -49,6 +49,8 @@ fn crowd(doubts: &[Gap]) -> Gap {
     let more = if names.len() < doubts.len() { ", and more" } else { "" };
     // Details that say by when a pool was lost sort by that time, and only the latest holds for every host.
     let latest = doubts.iter().map(|gap| &gap.detail).max().expect("a crowd is not empty");
+    let is_mixed = doubts[0].cause == Some(Doubt::Evicted) && doubts.iter().any(|gap| gap.detail != latest);
+    let latest = if is_mixed { LOST_RECORDS } else { latest };
     let detail = format_compact!("each of {} hosts {latest}: {}{more}", names.len(), names.join(", "));
     Gap { host: None, detail, ..doubts[0].clone() }
 }

@@ -27,6 +27,8 @@ use crate::fleet::Host;
 use crate::time::{HORIZON, LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
+pub(super) const LOST_RECORDS: &str = "lost records that may have been of this request";
+const DROPPED: &str = "dropped records that may have been of this request";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Finding {
@@ -113,7 +115,7 @@ impl<'a> Reasons<'a> {
         // These say only that something is missing. A finding that says what, or where, makes them needless.
         let is_vague = |obligation: &&Obligation| {
             use Obligation::*;
-            matches!(obligation, Entry | Span(_) | UnknownCaller(_) | RollCall | FirstExport)
+            matches!(obligation, Entry | Span(..) | UnknownCaller(_) | RollCall | FirstExport)
         };
         let open = &self.verdict.open;
         let mut findings: Vec<Finding> = open
@@ -123,10 +125,13 @@ impl<'a> Reasons<'a> {
             .collect();
         // A revision holds only as of its last roll call, so it needs no gap for that where it is partial anyway.
         let is_partial = findings.iter().any(|found| found.gap.reason != GapReason::Unverified);
-        let is_explained = !findings.is_empty() || open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
+        let lacks_caller = open.iter().any(|it| matches!(it, Obligation::UnknownCaller(_)));
+        let is_explained = !findings.is_empty() || lacks_caller;
         let is_needed = |open: &&Obligation| match open {
             Obligation::RollCall | Obligation::UnknownCaller(_) => !is_partial,
             Obligation::FirstExport => !is_partial || self.collection.skips_export_wait,
+            // A doubt does not explain a span that is known to be missing.
+            Obligation::Span(..) => !is_partial && !lacks_caller,
             _ => !is_explained,
         };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
@@ -214,10 +219,11 @@ impl<'a> Reasons<'a> {
                 exported_at(host),
             ),
             Obligation::NoMore(host, cause) => {
-                let detail = match cause {
+                let (cause, detail) = match cause {
                     Doubt::Crashed => self.lost_pool(host),
-                    Doubt::Evicted => Text::const_new("lost records that may have been of this request"),
-                    _ => Text::const_new(self.silence(host)),
+                    Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
+                    Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
+                    _ => (cause, Text::const_new(self.silence(host))),
                 };
                 let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
                 named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
@@ -243,9 +249,12 @@ impl<'a> Reasons<'a> {
                 finding(None, GapReason::Unanswered, detail, LONG_AGO)
             }
             Obligation::Entry => doubt(None, Doubt::NoCounts, "the request's entry was not found", LONG_AGO),
-            Obligation::Span(_) => {
+            Obligation::Span(span, host) => {
                 let expiry = fired_at + self.common.settings.export_delay.as_micros() as Time;
-                doubt(None, Doubt::NoCounts, "a span inside this request was not found, and no host has it", expiry)
+                let detail = format_compact!("span {span:016x} was not found, though it is the parent of one that was");
+                let mut found = finding(host, GapReason::Unanswered, detail, expiry);
+                found.gap.parent_span = span;
+                found
             }
             Obligation::RollCall => {
                 let host = self.collection.last_records.map(|(_, host)| fleet[host].id);
@@ -282,6 +291,10 @@ impl<'a> Reasons<'a> {
         self.roll?.answer(host)
     }
 
+    fn has_dropped(&self, id: HostId, since: Since) -> bool {
+        self.answer(id).is_some_and(|answer| answer.dropped_at >= Some(since.lost))
+    }
+
     fn silence(&self, id: HostId) -> &'static str {
         match self.common.fleet.get(id).map(|host| &host.info) {
             Some(info) if info.name == RosterEntry::UNCONFIRMED => {
@@ -295,7 +308,7 @@ impl<'a> Reasons<'a> {
     }
 
     /// A loss is dated by the host's next pool, which may be from long after the request.
-    fn lost_pool(&self, host: HostId) -> Text {
+    fn lost_pool(&self, host: HostId) -> (Doubt, Text) {
         let Common { store_clock, now, .. } = self.common;
         let first_pool_at = self.answer(host).and_then(|answer| answer.first_pool_at);
         let lost_at = first_pool_at.or_else(|| self.answer(host)?.pool_lost_at);
@@ -303,10 +316,13 @@ impl<'a> Reasons<'a> {
         let time = unix_s.and_then(|unix_s| jiff::Timestamp::from_second(unix_s as i64).ok());
         let when = time.map(|time| format_compact!(" by {time}")).unwrap_or_default();
         match first_pool_at {
-            Some(_) => format_compact!(
-                "joined with a new pool{when}, and may have lost an earlier one that had a part of this request"
+            Some(_) => {
+                (Doubt::Joined, format_compact!("joined the fleet{when}, so it cannot vouch for the time before"))
+            }
+            None => (
+                Doubt::Crashed,
+                format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
             ),
-            None => format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
         }
     }
 
@@ -375,7 +391,10 @@ impl<'a> Reasons<'a> {
             Some(Doubt::Unreachable) => {
                 Some(finding(Some(id), GapReason::Unreachable, "did not answer in time", LONG_AGO))
             }
-            Some(_) => Some(finding(Some(id), GapReason::Evicted, Text::const_new(detail), LONG_AGO)),
+            Some(_) => {
+                let how = if self.has_dropped(id, since) { "dropped" } else { "evicted" };
+                Some(finding(Some(id), GapReason::Evicted, format_compact!("{detail}; it has {how} records"), LONG_AGO))
+            }
             None => None,
         }
     }
@@ -402,7 +421,7 @@ impl<'a> Reasons<'a> {
         let since = if visit.begin.is_some() { Since::at(self.collection.born_at) } else { self.since() };
         let pool = visit.begin.filter(|_| !self.has_exporter(id)).map(|_| visit.epoch_tag);
         let found = self.out_of_reach(Crumb { host: id, epoch_tag: visit.epoch_tag });
-        let found = found.or_else(|| self.loss(id, since, pool, "dropped records during the visit"));
+        let found = found.or_else(|| self.loss(id, since, pool, "lacks a part of the visit"));
         let is_out_of_time = |host: &Host| self.common.now >= self.collection.changed_at + host.export_delay();
         match (found, visit.end) {
             // The rest of the visit may still come.
@@ -520,10 +539,8 @@ impl<'a> Reasons<'a> {
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
         let Collection { base, born_at, began_by, .. } = self.collection;
-        let was_only_doubted = |gap: &Gap| {
-            matches!(gap.cause, Some(Doubt::Crashed | Doubt::Evicted))
-                && gap.host.as_deref().map(HostId::of) == Some(id)
-        };
+        let was_only_doubted =
+            |gap: &Gap| gap.cause.is_some_and(Doubt::is_loss) && gap.host.as_deref().map(HostId::of) == Some(id);
         // An exported span puts the early bound of the request's start seconds too early, and a revision keeps no other.
         let is_dated_early = self.has_exporter(id) && self.collection.facts.loose().next().is_some();
         let since = Since::at(match base {
@@ -531,7 +548,7 @@ impl<'a> Reasons<'a> {
             Some(base) if is_dated_early && base.gaps.iter().any(was_only_doubted) => base.as_of,
             _ => *born_at,
         });
-        self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and dropped records about then"))
+        self.unreachable(id).or_else(|| self.loss(id, since, None, "was dialled, and has no record of it"))
     }
 
     fn missing_receiver(&self, caller: HostId, sent: &Sent, is_answered: bool, replier: Option<Crumb>) -> Finding {
@@ -562,7 +579,9 @@ impl<'a> Reasons<'a> {
                 (service, dialled) => format_compact!(" to {service} at {dialled}"),
             };
             let caller = fleet.get(caller).map_or("a departed host", |host| &host.info.name);
-            let detail = format_compact!("{caller} sent {sort}{target}, and no host that answered has it");
+            // A server that finds a trail from another trace replies with one that names no host.
+            let hint = if is_answered && replier.is_none() { "; a hop may have moved it to another trace" } else { "" };
+            let detail = format_compact!("{caller} sent {sort}{target}, and no host that answered has it{hint}");
             finding(dialled, GapReason::Unanswered, detail, if is_answered { LONG_AGO } else { NEVER })
         })
     }

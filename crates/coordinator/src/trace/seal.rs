@@ -68,6 +68,7 @@ fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
             GapReason::Evicted => Doubt::Evicted,
             GapReason::Crashed => Doubt::Crashed,
             GapReason::Unreachable => Doubt::Unreachable,
+            _ if gap.cause == Some(Doubt::Joined) => Doubt::Crashed,
             _ => gap.cause.filter(|&cause| cause != Doubt::NoCounts)?,
         };
         Some((gap.host.as_deref().map(HostId::of), cause))
@@ -200,7 +201,8 @@ impl Collection {
         let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.fired_at + HORIZON);
         self.awaited_hosts = may_return.map(|host| host.info.name.clone()).take(MOST_AWAITED_NAMED).collect();
         // Another coordinator may hold the only copy of what a host has lost with its pool, and be about to store it.
-        let has_lost_pool = findings.iter().any(|found| found.gap.cause == Some(Doubt::Crashed));
+        let has_lost_pool =
+            findings.iter().any(|found| matches!(found.gap.cause, Some(Doubt::Crashed | Doubt::Joined)));
         let may_be_held = has_lost_pool && shared.now < self.fired_at + DEADLINE;
         Some(match self.awaited_hosts.is_empty() && !may_be_held {
             true if may_have_it => Next::Refuse(RefusalReason::Unreachable),

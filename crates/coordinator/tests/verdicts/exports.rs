@@ -23,11 +23,12 @@ fn export_first(rig: &mut Rig, host: usize, parent: u64) {
 
 #[test]
 fn a_request_with_an_outside_parent_waits_for_the_first_export_of_a_new_stock_sdk() {
-    for (has_sdk, verdict) in [(true, "2 spans, host-1 unverified"), (false, "1 spans")] {
+    for (has_sdk, verdict) in [(true, "2 spans, ? unanswered, host-1 unverified"), (false, "1 spans")] {
         let mut rig = Rig::on_defaults(4);
         rig.visit(0, OUTSIDE, "");
         rig.collect(0, 5200);
         if has_sdk {
+            // With this root, the visit's parent is a span that the trace lacks.
             export_first(&mut rig, 1, 0);
         }
         rig.run(1800);
@@ -168,13 +169,19 @@ fn links_that_are_all_reset_as_the_wait_ends_are_not_blamed_on_their_hosts() {
 #[test]
 fn a_request_that_runs_on_is_not_complete_without_a_first_export_that_comes_within_the_delay() {
     for ends_at_ms in [3000, 4000, 4800] {
-        let verdicts = with_a_span_that_outlasts_its_request(ends_at_ms);
+        let verdicts = with_a_span_that_outlasts_its_request(ends_at_ms).verdicts();
         assert!(!verdicts.contains(&"1 spans".into()), "it ends at {ends_at_ms} ms: {verdicts:?}");
     }
 }
 
+#[test]
+fn a_new_stock_sdks_span_that_just_misses_the_wait_comes_in_a_later_revision() {
+    let mut rig = with_a_span_that_outlasts_its_request(600);
+    assert_eq!(rig.revise(2, 7100), "2 spans, host-2 unverified");
+}
+
 /// A new stock SDK's span ends 250 ms after the request, and is exported 5 s later.
-pub fn with_a_span_that_outlasts_its_request(ends_at_ms: u64) -> Vec<String> {
+fn with_a_span_that_outlasts_its_request(ends_at_ms: u64) -> Rig {
     let mut rig = Rig::on_defaults(4);
     let entry = rig.begin(0, 0, "");
     rig.collect(0, ends_at_ms);
@@ -182,7 +189,7 @@ pub fn with_a_span_that_outlasts_its_request(ends_at_ms: u64) -> Vec<String> {
     rig.run(5250);
     export_first(&mut rig, 2, entry);
     rig.run(15_000);
-    rig.verdicts()
+    rig
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
+use backtrail_model::Epoch;
 use backtrail_model::tier::{Identity, Tier};
-use backtrail_model::{Class, Epoch};
 
 use crate::rig::{Rig, Via};
 
@@ -16,20 +16,6 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
     rig.run(300);
     rig.pair(Via::Direct);
     assert_eq!(rig.collect(0, 2000), ["2 spans"], "KNOWN ISSUE: a loss from before the request is dated into it");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: an old caller")]
-fn known_issue_an_old_caller_behind_a_hop_that_replaces_the_parent_is_not_missed() {
-    let mut rig = Rig::on_defaults(4);
-    // The request began outside the fleet, so its trace ID has no mark.
-    let caller = rig.begin(0, 69, "");
-    rig.send_call(caller, 1, Via::Queue);
-    rig.end(&[caller], 0);
-    rig.lose_pool(0);
-    rig.run(65_000);
-    rig.visit(1, 70, "");
-    assert_ne!(rig.collect(1, 7100), ["1 spans"], "KNOWN ISSUE: an old caller is lost, and the trace is complete");
 }
 
 #[test]
@@ -80,21 +66,6 @@ fn known_issue_an_outside_parent_that_begins_with_the_mark_is_no_gap() {
     let mut rig = Rig::on_defaults(4);
     rig.visit(0, 0xb7ac_1234_5678_9abc, "");
     assert_eq!(rig.collect(0, 7100), ["1 spans"], "KNOWN ISSUE: an outside parent passes for a missing caller");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a manual trigger")]
-fn known_issue_a_manual_trigger_whose_hosts_are_all_silent_is_stored_in_time() {
-    let mut rig = Rig::new(4);
-    rig.visit(1, 0, "");
-    rig.kill(1);
-    rig.fire(0, Class::Manual);
-    rig.run(10_000);
-    let in_time = rig.verdicts();
-    rig.start(1);
-    rig.run(2000);
-    assert_eq!(rig.verdicts().pop().unwrap(), "1 spans");
-    assert!(!in_time.is_empty(), "KNOWN ISSUE: a manual trigger is pending until a host that has the trace is back");
 }
 
 #[test]
@@ -264,11 +235,4 @@ fn known_issue_a_removed_host_that_returns_gives_its_piece_though_the_coordinato
     };
     assert!(last_verdict(false).starts_with("2 spans"));
     assert!(last_verdict(true).starts_with("2 spans"), "KNOWN ISSUE: no heir reads back a removed host's traces");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a first export")]
-fn known_issue_a_new_stock_sdks_span_that_outlasts_its_request_is_not_missed() {
-    let verdicts = crate::exports::with_a_span_that_outlasts_its_request(600);
-    assert_ne!(verdicts[0], "1 spans", "KNOWN ISSUE: a first export comes just after the last roll call");
 }

@@ -15,6 +15,7 @@ mod losses;
 mod pools;
 mod races;
 mod ranks;
+mod reasons;
 mod rig;
 mod scaling;
 mod silence;

@@ -69,6 +69,8 @@ pub struct Host {
     pub repeated_bytes: usize,
     /// Its next piece is an empty repeat.
     pub has_shed_repeats: bool,
+    /// The visits that its agent knows to be a queue's deliveries.
+    pub deliveries: Vec<u64>,
     pub rolls_heard: usize,
     /// The time from which the last of those asked.
     pub since_heard_ms: Option<u64>,
@@ -471,6 +473,7 @@ impl Rig {
             asks: *asks,
             records,
             is_repeat,
+            deliveries: host.deliveries.clone(),
             left: host.left.max((host.has_more || is_repeat).into()),
             began_at_ms: host.oldest_ms,
             newest_at_ms: host.newest_ms,

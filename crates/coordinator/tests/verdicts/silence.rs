@@ -229,3 +229,16 @@ fn a_host_that_returns_from_a_long_silence_during_a_roll_call_is_not_called_evic
         assert_eq!(rig.verdicts().pop().unwrap(), "1 spans, host-1 unanswered");
     }
 }
+
+#[test]
+fn a_manual_trigger_whose_hosts_are_all_silent_is_stored_once_one_is_back() {
+    let mut rig = Rig::new(4);
+    rig.visit(1, 0, "");
+    rig.kill(1);
+    rig.fire(0, Class::Manual);
+    rig.run(10_000);
+    assert!(rig.verdicts().is_empty(), "its ID may be mistyped");
+    rig.start(1);
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["1 spans"]);
+}

@@ -268,6 +268,7 @@ impl Collector {
                     span,
                     parent_span,
                     identity: None,
+                    has_local_parent: false,
                     layer: FRESH,
                 });
             }

@@ -68,6 +68,8 @@ pub enum Side {
 /// Dropped before a response has come, it marks its span as cancelled, which is no error.
 pub struct Exchange {
     pub span: Span,
+    /// On a server, the span that stands for it in `tracing`.
+    pub scope: tracing::Span,
     side: Side,
     pub grpc: bool,
     is_head: bool,
@@ -111,7 +113,8 @@ impl Exchange {
                 span.attribute("http.route", route);
             }
         }
-        Self { span, side, grpc, is_head: request.method() == Method::HEAD, is_in_handler: false }
+        let is_head = request.method() == Method::HEAD;
+        Self { span, scope: tracing::Span::none(), side, grpc, is_head, is_in_handler: false }
     }
 
     /// Ends the span with an error in place of a response.
@@ -143,6 +146,7 @@ impl Exchange {
         response.map(|body| TracedBody {
             body,
             span,
+            scope: std::mem::replace(&mut self.scope, tracing::Span::none()),
             side: self.side,
             unannounced,
             first_sent: None,
@@ -215,6 +219,7 @@ pin_project! {
         #[pin]
         body: B,
         span: Span,
+        scope: tracing::Span,
         side: Side,
         // A server's status, until the body shows itself to be a stream or a download.
         unannounced: Option<StatusCode>,
@@ -230,6 +235,7 @@ impl<B: Default> Default for TracedBody<B> {
         Self {
             body: B::default(),
             span: Span::default(),
+            scope: tracing::Span::none(),
             side: Side::Server,
             unannounced: None,
             first_sent: None,
@@ -245,7 +251,8 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
 
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
-        let Poll::Ready(frame) = this.span.in_scope(|| this.body.as_mut().poll_frame(task)) else {
+        let polled = this.span.in_scope(|| this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
+        let Poll::Ready(frame) = polled else {
             // A body of no fixed length that waits is a stream.
             if let Some(status) = this.unannounced.take_if(|_| this.body.size_hint().exact().is_none()) {
                 announce(this.span, status);

@@ -31,6 +31,7 @@ struct Settings {
     address: Address,
     edge: bool,
     scheme: &'static str,
+    has_tracing_span: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -42,7 +43,8 @@ enum Address {
 
 impl ServerLayer {
     pub fn new(recorder: Recorder) -> Self {
-        Self(Arc::new(Settings { recorder, address: Address::Known(String::new()), edge: false, scheme: "http" }))
+        let address = Address::Known(String::new());
+        Self(Arc::new(Settings { recorder, address, edge: false, scheme: "http", has_tracing_span: true }))
     }
 
     /// The listener's local address. A caller that dialled this very address then needs no roll call.
@@ -65,9 +67,26 @@ impl ServerLayer {
         Arc::make_mut(&mut self.0).edge = true;
         self
     }
+
+    /// Leaves `tracing`'s current span as it is, so that a handler can record a field of a span from outside this
+    /// layer. It is off by default, because a task that is spawned with `in_current_span()` directly under this layer
+    /// then leaves its trace. Use it only if the handler runs in a `tracing` span that begins inside this layer, or
+    /// spawns no such task. See journal/bugs/rust-task-in-tracings-current-span.md.
+    pub fn without_tracing_span(mut self) -> Self {
+        Arc::make_mut(&mut self.0).has_tracing_span = false;
+        self
+    }
 }
 
 impl Settings {
+    fn tracing_span(&self) -> tracing::Span {
+        match self.has_tracing_span {
+            #[cfg(feature = "tracing")]
+            true => crate::request_span::begin(),
+            _ => tracing::Span::none(),
+        }
+    }
+
     fn reply_trail(&self, visit: &crate::Context) -> Option<HeaderValue> {
         let trail = match &self.address {
             Address::Known(address) => visit.reply_trail(address),
@@ -132,7 +151,10 @@ where
         if let Some(agent) = known.user_agent.and_then(|agent| str::from_utf8(agent.as_bytes()).ok()) {
             exchange.span.attribute("user_agent.original", agent);
         }
-        let future = exchange.span.in_scope(|| self.inner.call(request));
+        let future = exchange.span.in_scope(|| {
+            exchange.scope = self.settings.tracing_span();
+            exchange.scope.in_scope(|| self.inner.call(request))
+        });
         ServerFuture { future, exchange, settings: Arc::clone(&self.settings) }
     }
 }
@@ -195,7 +217,8 @@ where
         this.exchange.span.prefetch();
         Local::prefetch();
         this.exchange.is_in_handler = true;
-        let polled = this.exchange.span.in_scope(|| this.future.poll(task));
+        let Exchange { span, scope, .. } = &mut *this.exchange;
+        let polled = span.in_scope(|| scope.in_scope(|| this.future.poll(task)));
         this.exchange.is_in_handler = false;
         let result = ready!(polled);
         let mut response = result.inspect_err(|error| this.exchange.fail(OTHER, error))?;

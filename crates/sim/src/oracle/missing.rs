@@ -101,7 +101,7 @@ impl Case<'_> {
             self.violation(Check::WrongReason, format!("{lacks}, which took the call"))
         } else if self.is_in_evidence(place)
             // The crumb of a pool that no coordinator knew cannot be told from a forged one, so a doubt is all that is known.
-            && !(self.truth.was_lost_before_joining(visit) && has_gap(&|gap| gap.cause == Some(Doubt::Crashed)))
+            && !(self.truth.was_lost_before_joining(visit) && has_gap(&|gap| matches!(gap.cause, Some(Doubt::Crashed | Doubt::Joined))))
             && !has_gap(&|gap| !matches!(gap.reason, GapReason::Unanswered | GapReason::Unverified))
         {
             self.violation(Check::WrongReason, format!("{lacks}, which the evidence names"))

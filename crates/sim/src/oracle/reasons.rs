@@ -62,7 +62,7 @@ impl Case<'_> {
             GapReason::Running => served(&|visit| self.may_be_running(visit)),
             GapReason::Unanswered => self.unmatched_calls().any(|call| call.dialled == Some(host)),
             GapReason::Unverified => gap.cause.is_some_and(|doubt| {
-                self.is_in_doubt(host, doubt) || doubt == Doubt::Crashed && self.may_have_had_an_unknown_pool(host)
+                self.is_in_doubt(host, doubt) || doubt == Doubt::Joined && self.may_have_had_an_unknown_pool(host)
             }),
         }
     }
@@ -79,7 +79,9 @@ impl Case<'_> {
                 let is_any_unsound = self.trace.visits.iter().any(|visit| !self.is_sound(visit));
                 lacks_root && (is_any_unsound || !self.trace.forged.is_empty())
             }
-            GapReason::Unanswered => self.unmatched_calls().next().is_some() || self.lacks_a_caller(),
+            GapReason::Unanswered => {
+                self.unmatched_calls().next().is_some() || self.lacks_a_caller() || self.lacks_span(gap.parent_span)
+            }
             GapReason::Unreachable => has_anonymous_part,
             GapReason::Unverified => {
                 has_anonymous_part
@@ -117,6 +119,11 @@ impl Case<'_> {
         let served = trace.visits.iter().map(|visit| visit.host).chain(trace.forged.iter().copied());
         let asked = served.chain(trace.calls.iter().filter_map(|call| call.dialled));
         self.truth.is_overloaded || asked.filter_map(|host| self.truth.hosts.get(host)).any(is_short)
+    }
+
+    fn lacks_span(&self, id: u64) -> bool {
+        let mut recorded = self.trace.visits.iter().flat_map(|visit| &visit.spans);
+        recorded.any(|span| span.0 == id) && self.revision().spans.iter().all(|span| span.0 != id)
     }
 
     /// Whether the revision lacks a visit that called another.
@@ -183,7 +190,7 @@ impl Case<'_> {
         }
         match doubt {
             Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
-            Doubt::Crashed => {
+            Doubt::Crashed | Doubt::Joined => {
                 history.poolless.touch(since, *sealed) || self.trace.visits_on(host).any(|visit| visit.died <= *sealed)
             }
             Doubt::Evicted => history.drops_noticed.touch(since, *sealed) || history.has_evicted(since, *sealed),

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::facts::{self, Crumbs};
 
 const MAX_NAME_BYTES: usize = 256;
+const KIND_SERVER: u8 = 2;
 const KIND_CONSUMER: u8 = 5;
 
 /// What tells a record from another of its visit, given its kind and its bytes after the header.
@@ -78,6 +79,8 @@ impl Gatherer {
                 span: head.id,
                 parent_span: head.parent,
                 identity,
+                // A server's or a consumer's parent may have been made by hand from a request's headers.
+                has_local_parent: head.has_local_parent && ![KIND_SERVER, KIND_CONSUMER].contains(&head.kind),
                 layer: FRESH,
             });
         }
@@ -87,6 +90,10 @@ impl Gatherer {
             visit.records += u32::from(!is_marked);
             visit.spans += u32::from(!is_marked && kind == record::kind::SPAN);
         }
+    }
+
+    pub(super) fn note_consumer(&mut self, id: u64) {
+        self.visit(VisitId { host: HostId(0), id }).is_consumer = true;
     }
 
     /// A visit whose records are not in a row is joined when the facts are tidied.

@@ -217,6 +217,7 @@ impl Sender {
         let Piece { ticket, asks, left, crumbs, began_at_ms, newest_at_ms, evicted, is_stored, is_repeat, .. } = piece;
         let Self { gatherer, digests, groups, facts, digest, scratch, .. } = self;
         gatherer.crumbs.extend(crumbs);
+        piece.deliveries.into_iter().for_each(|visit| gatherer.note_consumer(visit));
         let longest_loose_ms = gatherer.finish(facts);
         if record_bytes > 0 {
             digests.finish(digest);

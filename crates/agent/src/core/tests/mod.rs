@@ -6,6 +6,7 @@ mod kills;
 mod offers;
 mod overload;
 mod pods;
+mod push;
 mod ranks;
 mod redaction;
 mod related;

@@ -1,0 +1,35 @@
+//! Which visits a piece names as a queue's deliveries.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::flag;
+
+use super::*;
+
+fn request(name: &str, key: &str, text: &str) -> Vec<u8> {
+    let (mut span, mut pair, mut value) = (Vec::new(), Vec::new(), Vec::new());
+    write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
+    write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));
+    write_field(&mut pair, 2, Value::Bytes(&value));
+    for (number, bytes) in [(2, &[7; 8][..]), (4, &[9; 8]), (5, name.as_bytes()), (9, &pair)] {
+        write_field(&mut span, number, Value::Bytes(bytes));
+    }
+    record(1, 5, flag::ENTRY | flag::TOP, Body::Span(&span))
+}
+
+#[test]
+fn a_request_is_a_delivery_if_its_span_shows_it_or_a_rule_declares_it() {
+    for (name, key, value, is_delivery) in [
+        ("POST /quote", "user_agent.original", "curl/8.5.0", false),
+        ("POST /events/{topic}", "user_agent.original", "curl/8.5.0", true),
+        ("POST /quote", "user_agent.original", "Google-Cloud-Tasks", true),
+        ("POST /quote", "http.user_agent", "aws-sqsd/3.0.4", true),
+        ("POST /quote", "messaging.system", "nats", true),
+    ] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let rules = Rules::parse("[[push]]\nservice = \"rates\"\noperation = \"POST /events*\"").unwrap();
+        rig.agent.set_rules(rules);
+        rig.record(&[request(name, key, value)]);
+        rig.ask(0, 1, Class::Error);
+        assert_eq!(rig.pieces()[0].deliveries, Vec::from_iter(is_delivery.then_some(5)), "{name} {value}");
+    }
+}
