@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use backtrail_model::record::INVERSE_STEP;
 use backtrail_model::trail::is_marked;
 use backtrail_model::work::step;
 use backtrail_model::{Crumb, HostId};
@@ -91,7 +92,23 @@ impl<'a> Shape<'a> {
         let placed = orphans.map(|mark| (mark.parent_span, Some(mark.visit.host)));
         let mut spans: BTreeMap<_, _> = self.missing_hops.iter().chain(inside).map(|&span| (span, None)).collect();
         spans.extend(placed);
+        // A stock span may have a counted span as its parent with no call between them. The trace then owes counts anyway.
+        if !spans.is_empty() && facts.loose().next().is_some() {
+            let is_here = self.counted_spans();
+            spans.retain(|&span, _| !is_here(span));
+        }
         spans
+    }
+
+    /// Tells whether a span is of a visit of the Rust SDK. Those have no marks, and their IDs are steps from their visit's.
+    fn counted_spans(&self) -> impl Fn(u64) -> bool + use<> {
+        let steps = |id: u64| id.wrapping_mul(INVERSE_STEP);
+        let whole = self.visits.iter().filter(|visit| visit.is_whole());
+        let records: BTreeMap<u64, u32> = whole.map(|visit| (steps(visit.id.id), visit.records)).collect();
+        move |span| {
+            let nearest = records.range(..=steps(span)).next_back();
+            nearest.is_some_and(|(first, &records)| steps(span) - first <= records.into())
+        }
     }
 
     /// The parent of each consumer whose message had no trail.

@@ -1,7 +1,7 @@
 //! What a gap tells on-call: whether something is known to be missing, and what happened to its host.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record};
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, after_steps};
 use backtrail_model::{Doubt, Gap};
 
 use crate::rig::{Rig, TRACE, Via};
@@ -35,6 +35,18 @@ fn a_parent_that_a_stock_sdk_dropped_is_known_to_be_missing() {
         let mut rig = Rig::new(2);
         export(&mut rig, 0, 1, roots_parent, REMOTE);
         export(&mut rig, 0, 3, 2, flags);
+        assert_eq!(rig.collect(0, 7100), [verdict]);
+    }
+}
+
+#[test]
+fn a_counted_span_that_recorded_no_call_is_no_missing_parent() {
+    for (steps, verdict) in [(1, "3 spans, host-1 unverified"), (9, "3 spans, ? unanswered, host-1 unverified")] {
+        let mut rig = Rig::new(2);
+        let entry = rig.begin(0, 0, "");
+        rig.write_span(entry, after_steps(entry, 1), 0);
+        rig.end(&[entry], 0);
+        export(&mut rig, 1, 3, after_steps(entry, steps), REMOTE);
         assert_eq!(rig.collect(0, 7100), [verdict]);
     }
 }
