@@ -97,13 +97,16 @@ pub fn export_lags(metrics: &backtrail_node::Metrics, context: Weak<Context>) {
     });
 }
 
-/// A series lasts only as long as its zone.
+/// A series lasts only as long as its zone. A store without zones has one with an empty name, since it may all fail at once.
 pub fn export_zones(metrics: &backtrail_node::Metrics, context: Weak<Context>) {
     let help = "1 while the cluster would lose no trace and go on storing without this zone.";
     let can_be_lost = metrics.gauge_vec("zone_can_be_lost", help, &["store_zone"]);
     metrics.on_scrape(move || {
         can_be_lost.reset();
         let outlooks = context.upgrade().and_then(|context| Some(context.zone_outlooks(&*context.view.layout()?)));
+        if outlooks.as_ref().is_some_and(Vec::is_empty) {
+            can_be_lost.with_label_values(&[""]).set(0);
+        }
         for outlook in outlooks.unwrap_or_default() {
             can_be_lost.with_label_values(&[&outlook.name]).set(outlook.can_be_lost.into());
         }
