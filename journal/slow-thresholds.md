@@ -1,5 +1,7 @@
 # Judging "slow" against the fleet
 
+This entry covers the margin, the buckets and the reports. usual-latency.md replaced its window and its handling of restarts.
+
 **Problem.** Flag at least 99% of the requests above the true p99 and at most 1.3% of all, on heavy tails, with one
 host slow throughout, and without shipping a duration for each request.
 

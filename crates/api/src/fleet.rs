@@ -1,4 +1,4 @@
-//! The ledger, the hosts and the thresholds.
+//! The ledger and the hosts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -205,12 +205,6 @@ pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
     api.history.note(&fleet);
     let hosts: Value = fleet.hosts.iter().map(show).collect();
     Ok(Json(json!({"hosts": hosts, "roster_confirmed": !fleet.is_unconfirmed})))
-}
-
-pub(crate) async fn thresholds(api: State<Api>) -> Result<Json<Value>, Failure> {
-    let mut thresholds = api.store.fleet().await?.thresholds;
-    thresholds.sort_by(|a, b| (&a.service, &a.operation).cmp(&(&b.service, &b.operation)));
-    Ok(Json(json!({"thresholds": thresholds})))
 }
 
 pub(crate) async fn cluster(api: State<Api>) -> Json<Value> {

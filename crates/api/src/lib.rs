@@ -15,6 +15,7 @@ mod search;
 mod send;
 mod spans;
 mod store;
+mod thresholds;
 mod traces;
 mod web;
 
@@ -98,7 +99,8 @@ impl Api {
             .route("/api/v1/fleet/removals", post(fleet::remove))
             .route("/api/v1/fleet/confirmation", post(inventory::confirm_roster))
             .route("/api/v1/inventory", get(inventory::get).put(inventory::put))
-            .route("/api/v1/thresholds", get(fleet::thresholds))
+            .route("/api/v1/thresholds", get(thresholds::all))
+            .route("/api/v1/thresholds/news", get(thresholds::news))
             .route("/api/v1/cluster", get(fleet::cluster))
             .route("/api/v1/forwarding", get(forward::status))
             .route_layer(from_fn_with_state(self.clone(), error::without_parameters))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use async_trait::async_trait;
-use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, Threshold, TraceId};
+use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -152,7 +152,6 @@ pub struct Fleet {
     pub forgotten: Ledger,
     /// The counts of triggers that came through the API.
     pub api: Ledger,
-    pub thresholds: Vec<Threshold>,
     /// The hosts that are declared to exist.
     pub inventory: Option<std::collections::BTreeSet<Text>>,
     /// The roster may lack hosts, until an operator confirms it.
@@ -226,6 +225,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// At most a few seconds stale.
     async fn fleet(&self) -> Result<Fleet, Unavailable>;
+
+    /// The slow thresholds as coordinators last saved them: all, or [those with news](ThresholdSummary::has_news_since).
+    async fn thresholds(&self, news_since_unix_ms: Option<u64>) -> Result<Vec<ThresholdSummary>, Unavailable>;
 
     /// The store nodes, shards and coordinators as this node sees them: the body of `GET /api/v1/cluster`.
     async fn cluster(&self) -> serde_json::Value;

@@ -37,6 +37,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "range.js",
     "search.js",
     "style.css",
+    "thresholds.js",
     "trace.js",
     "tree.js",
     "waterfall.css",

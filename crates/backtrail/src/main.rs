@@ -46,6 +46,8 @@ enum Command {
     Trigger(oncall::trigger::Args),
     /// Show the nodes, the hosts and what became of every trigger
     Status(oncall::status::Args),
+    /// List the slow thresholds, with slowdowns and lasting changes
+    Thresholds(oncall::thresholds::Args),
     /// Take a silent host out of the fleet, once its machine is known to be gone
     RemoveHost(oncall::remove_host::Args),
     /// Show or declare which hosts exist
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
         Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
         Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
+        Command::Thresholds(args) => process::block_on(one_thread(), oncall::thresholds::run(args)),
         Command::RemoveHost(args) => process::block_on(one_thread(), oncall::remove_host::run(args)),
         Command::Demo(args) => process::block_on(one_thread(), demo::serve(args)),
         Command::Init(args) => init::run(&args),

@@ -4,9 +4,9 @@
 //! a name leaves as a hash under the cluster's key. A node can test a guess against it, and a reader of traces cannot.
 
 use compact_str::format_compact;
-use siphasher::sip::SipHasher24;
+use siphasher::sip::{SipHasher13, SipHasher24};
 
-use crate::{ClusterKey, Text};
+use crate::{ClusterKey, OperationKey, Text};
 
 const PREFIX: &str = "redacted~";
 
@@ -27,6 +27,12 @@ impl ClusterKey {
         } else {
             host
         }
+    }
+
+    /// The key under which an operation's durations leave their host.
+    #[inline]
+    pub fn operation(self, name: &str) -> OperationKey {
+        OperationKey(SipHasher13::new_with_keys(self.0, 1).hash(name.as_bytes()).max(1))
     }
 
     fn secret_hash(self, bytes: &[u8]) -> u64 {

@@ -68,22 +68,3 @@ impl RosterEntry {
         [Self::OTHERS, Self::LEFT, Self::UNCONFIRMED].contains(&name)
     }
 }
-
-/// The durations of one operation's requests on one host since its last report.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sketch {
-    pub service: Text,
-    pub operation: Text,
-    /// (logarithmic bucket, requests).
-    pub buckets: Vec<(u16, u32)>,
-}
-
-/// The fleet's limit for one operation: a request that takes longer is slow.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Threshold {
-    pub service: Text,
-    pub operation: Text,
-    pub slow_ns: u64,
-    /// The number of requests behind the figure.
-    pub samples: u64,
-}

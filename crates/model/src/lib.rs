@@ -14,6 +14,7 @@ pub mod proto;
 pub mod record;
 pub mod schema;
 mod seal;
+mod threshold;
 pub mod tier;
 pub mod trail;
 mod trigger;
@@ -23,11 +24,15 @@ pub mod work;
 pub use by_reason::ByReason;
 pub use category::Category;
 pub use compact_str::CompactString as Text;
-pub use fleet::{HostInfo, HostStatus, RosterEntry, Sketch, Threshold};
+pub use fleet::{HostInfo, HostStatus, RosterEntry};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
 pub use seal::{
     Attempt, Awaits, Basis, Chunk, Compact, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup,
     Ticket, TriggerNote, Wait, Watch,
+};
+pub use threshold::{
+    OperationKey, SavedThreshold, SavedThresholds, Sketch, Slowdown, Threshold, ThresholdChange, ThresholdSummary,
+    ThresholdsToSave,
 };
 pub use trigger::{
     Cause, Class, Counts, Ledger, MAX_RELATED, OpenTriggers, PendingTrigger, Rank, Refusal, RefusalReason,

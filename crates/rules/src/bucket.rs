@@ -19,20 +19,36 @@ pub fn top_ns(bucket: u16) -> u64 {
     ((u64::from(bucket) - (u64::from(shift) << FINE_BITS) + 1) << shift) - 1
 }
 
-/// The bucket in which to report a duration. Only those near the threshold decide where it goes next, so the rest
-/// are rounded, and a sketch stays small at any request rate.
-pub fn reported(duration_ns: u64, slow_ns: Option<u64>) -> u16 {
-    let bucket = of(duration_ns);
-    match slow_ns {
-        Some(slow_ns) if bucket.abs_diff(of(slow_ns.min(LONGEST_NS))) > 2 << COARSE_BITS => {
-            (bucket >> COARSE_BITS << COARSE_BITS | 1 << (COARSE_BITS - 1)).min(of(LONGEST_NS))
-        }
-        _ => bucket,
+/// Rounds a report's counts, which are sorted by bucket, so that a sketch stays small at any request rate. Buckets stay
+/// exact within half a doubling of the threshold. If the report's own p99 lies elsewhere, they do there too, since that
+/// may become the next threshold.
+pub fn round(counts: &mut Vec<(u16, u32)>, slow_ns: u64) {
+    const NEAR: u16 = 2 << COARSE_BITS;
+    if counts.len() <= usize::from(NEAR) / 2 {
+        return;
     }
+    let threshold = of(slow_ns.min(LONGEST_NS));
+    let mut room = counts.iter().map(|&(_, count)| i64::from(count)).sum::<i64>() / 100;
+    let own = counts.iter().rev().find(|&&(_, count)| {
+        room -= i64::from(count);
+        room < 0
+    });
+    let own =
+        own.map(|&(bucket, _)| bucket).filter(|bucket| bucket.abs_diff(threshold) > NEAR / 2).unwrap_or(threshold);
+    for (bucket, _) in counts.iter_mut().filter(|(it, _)| it.abs_diff(threshold).min(it.abs_diff(own)) > NEAR) {
+        *bucket = (*bucket >> COARSE_BITS << COARSE_BITS | 1 << (COARSE_BITS - 1)).min(of(LONGEST_NS));
+    }
+    counts.sort_unstable();
+    counts.dedup_by(|(bucket, count), (kept, sum)| {
+        *sum = sum.saturating_add(if bucket == kept { *count } else { 0 });
+        bucket == kept
+    });
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Ordering;
+
     use super::*;
 
     #[test]
@@ -47,8 +63,13 @@ mod tests {
     #[test]
     fn rounding_never_carries_a_duration_across_the_threshold() {
         let slow_ns = 10_000_000;
-        for duration_ns in (0..40_000_000).step_by(9_973) {
-            assert_eq!(reported(duration_ns, Some(slow_ns)).cmp(&of(slow_ns)), of(duration_ns).cmp(&of(slow_ns)));
-        }
+        let mut counts = Vec::from_iter((0..of(4 * slow_ns)).map(|bucket| (bucket, 1)));
+        let sides = |counts: &[(u16, u32)]| {
+            let on_side = |side| counts.iter().filter(|it| it.0.cmp(&of(slow_ns)) == side).map(|it| it.1).sum::<u32>();
+            [Ordering::Less, Ordering::Equal, Ordering::Greater].map(on_side)
+        };
+        let exact = sides(&counts);
+        round(&mut counts, slow_ns);
+        assert_eq!((sides(&counts), counts.len() < 600), (exact, true));
     }
 }

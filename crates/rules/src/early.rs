@@ -3,23 +3,26 @@
 
 use std::collections::VecDeque;
 
-use backtrail_model::{Text, TraceId};
+use backtrail_model::{OperationKey, Text, TraceId};
 
-/// Seven seconds of a host that serves 9,000 requests a second, in under 6 MiB.
+/// Seven seconds of a host that serves 9,000 requests a second, in 7 MiB.
 const MOST_HELD: usize = 1 << 16;
-/// An operation is reported within ten seconds. If no answer follows, the fleet has no threshold either.
+/// An operation is reported within ten seconds. If the answers bring no threshold, the fleet has none either.
 const PATIENCE_MS: u64 = 15_000;
 
 #[derive(Debug)]
 pub struct Request {
     pub trace: TraceId,
+    pub came_ms: u64,
     pub duration_ns: u64,
+    /// The entry in which it was counted.
+    pub key: OperationKey,
     /// As they may leave the host.
     pub service: Text,
     pub operation: Text,
 }
 
-/// Oldest first, each with the time of the first report after it.
+/// Oldest first, each with the time of the first answer after it.
 #[derive(Debug, Default)]
 pub struct Early(VecDeque<(Request, Option<u64>)>);
 
@@ -34,16 +37,24 @@ impl Early {
         is_full
     }
 
-    pub fn note_report(&mut self, now_ms: u64) {
-        self.0.iter_mut().rev().take_while(|(_, at_ms)| at_ms.is_none()).for_each(|(_, at_ms)| *at_ms = Some(now_ms));
-        let is_old = |(_, at_ms): &(_, Option<u64>)| at_ms.is_some_and(|at_ms| at_ms + PATIENCE_MS < now_ms);
-        self.0.drain(..self.0.partition_point(is_old));
+    /// When the oldest came.
+    pub fn since_ms(&self) -> Option<u64> {
+        self.0.front().map(|(request, _)| request.came_ms)
     }
 
-    /// Takes back the reports, which may not have arrived. Returns whether any request waits.
-    pub fn forget_reports(&mut self) -> bool {
+    pub fn note_answer(&mut self, now_ms: u64) {
+        self.0.iter_mut().rev().take_while(|(_, at_ms)| at_ms.is_none()).for_each(|(_, at_ms)| *at_ms = Some(now_ms));
+    }
+
+    /// Starts each request's patience again at the next answer.
+    pub fn forget_answers(&mut self) {
         self.0.iter_mut().for_each(|(_, at_ms)| *at_ms = None);
-        !self.0.is_empty()
+    }
+
+    /// Gives up those for which the fleet has no threshold, and returns their number.
+    pub fn expire(&mut self, now_ms: u64) -> usize {
+        let is_old = |(_, at_ms): &(_, Option<u64>)| at_ms.is_some_and(|at_ms| at_ms + PATIENCE_MS < now_ms);
+        self.0.drain(..self.0.partition_point(is_old)).len()
     }
 
     /// Keeps those for which `judge` returns false.

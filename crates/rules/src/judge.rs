@@ -1,4 +1,4 @@
-//! The agent's side: which spans fire a trigger, and the durations that it reports.
+//! The agent's side: which spans fire a trigger.
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
@@ -6,28 +6,14 @@ use std::collections::BTreeMap;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Cause, Class, Sketch, Source, Text, Threshold, TraceId};
+use backtrail_model::{Cause, Class, ClusterKey, Source, Text, Threshold, TraceId};
 
-use crate::early::{self, Early};
 use crate::file::BuiltIn;
-use crate::operations::{self, Map, OTHER_OPERATIONS, Operations};
 use crate::plain_names::PlainNames;
 use crate::source_redactors::SourceRedactors;
-use crate::{Redactor, Rules, bucket, failure, failure_label, has_failed, routine};
+use crate::timings::{Suspect, Timings};
+use crate::{Redactor, Rules, bucket, early, failure, failure_label, has_failed, operations, routine};
 
-const MAX_OPERATIONS: usize = 2048;
-const MAX_OPERATIONS_PER_SERVICE: usize = 256;
-/// The wait between reports grows by this step up to the limit. It must stay a small part of the operation's history,
-/// or a slow host that has reported outweighs the others that have not yet.
-const REPORT_STEP_MS: u64 = 50;
-const LONGEST_REPORT_INTERVAL_MS: u64 = 10_000;
-/// The samples behind a threshold count for half after this long, so that a worse informed one can replace it.
-const THRESHOLD_HALF_LIFE_MS: u64 = 600_000;
-const FORGET_IDLE_MS: u64 = 86_400_000;
-/// While others lack room, an idle operation is forgotten sooner: without a threshold, and with one.
-const FORGET_UNJUDGED_MS: u64 = 30_000;
-const FORGET_JUDGED_MS: u64 = 600_000;
-const COUNTED_TOGETHER: usize = 256;
 const RECENT_TRACES: usize = 256;
 /// More labels than a ring has room for triggers. Those past it are of triggers that a full ring refused.
 const MOST_LABELS: usize = 1 << 16;
@@ -42,13 +28,7 @@ pub struct Judge {
     version: u32,
     /// By record flags: whether such a span can fire.
     may_fire: [bool; 256],
-    operations: Operations<Operation>,
-    has_samples: bool,
-    early: Early,
-    /// The next report names each operation that has no threshold, also with no new durations.
-    asks_again: bool,
-    /// How many requests found no room for their operation, or to wait for its threshold.
-    pub unjudged: u64,
+    pub timings: Timings,
     /// Traces for which an inner span has just fired, so that its thousand siblings do not.
     recent: Vec<Option<(TraceId, Class)>>,
     /// The labels, names and messages of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
@@ -58,84 +38,33 @@ pub struct Judge {
     source_redactors: SourceRedactors,
 }
 
-#[derive(Debug, Default)]
-struct Operation {
-    /// Buckets on their way into `unreported`, which is seldom in the cache.
-    latest: Vec<u16>,
-    unreported: Map<u16, u32>,
-    seen_ms: u64,
-    report_ms: u64,
-    report_interval_ms: u64,
-    slow_ns: Option<u64>,
-    samples: u64,
-    informed_ms: u64,
-}
-
-/// A request that is not known to be quick.
-#[derive(Clone, Copy)]
-enum Suspect {
-    Over { threshold_ns: u64 },
-    Early { duration_ns: u64 },
-}
-
-impl Operation {
-    /// Counts a duration.
-    #[inline]
-    fn time(&mut self, duration_ns: u64, now_ms: u64) -> Option<Suspect> {
-        self.latest.push(bucket::reported(duration_ns, self.slow_ns));
-        if self.latest.len() == COUNTED_TOGETHER {
-            self.count_latest();
-        }
-        self.seen_ms = now_ms;
-        match self.slow_ns {
-            Some(threshold_ns) => (duration_ns > threshold_ns).then_some(Suspect::Over { threshold_ns }),
-            None => Some(Suspect::Early { duration_ns }),
-        }
-    }
-
-    fn count_latest(&mut self) {
-        for bucket in self.latest.drain(..) {
-            let count = self.unreported.entry(bucket).or_default();
-            *count = count.saturating_add(1);
-        }
-    }
-}
-
-impl Default for Judge {
-    fn default() -> Self {
+impl Judge {
+    /// A judge with the built-in rules alone.
+    pub fn new(key: ClusterKey) -> Self {
         let mut judge = Self {
-            rules: Rules::default(),
+            rules: Rules::default().with_key(key),
             version: 0,
             may_fire: [false; 256],
-            operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
-            has_samples: false,
-            early: Early::default(),
-            asks_again: false,
-            unjudged: 0,
+            timings: Timings::default(),
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
             labels_made: 0,
             plain_names: PlainNames::default(),
             source_redactors: SourceRedactors::default(),
         };
-        judge.set_rules(Rules::default());
+        judge.set_rules(judge.rules.clone());
         judge
     }
-}
 
-impl Judge {
-    /// Thresholds stay, unless services now leave the host under other names. Unreported durations stay unless what is redacted has
-    /// changed, since their operations' names may now be private.
+    /// Thresholds stay, unless services now leave the host under other names. If what is redacted has changed, the
+    /// requests that wait for a threshold are forgotten, since their names may now be private.
     pub fn set_rules(&mut self, rules: Rules) {
         if rules.redact.hides_service != self.rules.redact.hides_service {
-            self.operations = Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE);
+            self.timings.forget_operations();
         }
         if rules.redact != self.rules.redact {
-            (self.plain_names, self.source_redactors, self.early) = Default::default();
-            for (_, _, operation) in self.operations.iter_mut() {
-                operation.latest.clear();
-                operation.unreported.clear();
-            }
+            (self.plain_names, self.source_redactors) = Default::default();
+            self.timings.forget_waiting();
         }
         self.may_fire = std::array::from_fn(|flags| {
             let flags = flags as u8;
@@ -222,8 +151,9 @@ impl Judge {
             return None;
         }
         let is_request = header.flags & REQUEST == REQUEST;
-        let suspect = is_request.then(|| self.time_request(span, source, now_ms)).flatten();
         let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
+        // A failure's duration, be it a quick refusal or a timeout, says nothing of what is usual.
+        let suspect = is_request.then(|| self.time_request(span, source, !*failed, now_ms)).flatten();
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
         if header.flags & flag::FIRED != 0 && fires(BuiltIn::Failed) {
             if self.labels.len() == MOST_LABELS {
@@ -249,15 +179,9 @@ impl Judge {
             let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
             match rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled) {
                 Some(fired) => fired,
-                None => match suspect.filter(|_| fires(BuiltIn::Slow) && !routine::is_prompt_probe(span, &head))? {
-                    Suspect::Over { threshold_ns } => (Class::Slow, SLOW_RULE, Some(threshold_ns)),
-                    Suspect::Early { duration_ns } => {
-                        let Cause { service, operation, .. } = self.cause(SLOW_RULE, span, source);
-                        let request = early::Request { trace: header.trace, duration_ns, service, operation };
-                        self.unjudged += u64::from(self.early.hold(request));
-                        return None;
-                    }
-                },
+                None => {
+                    (Class::Slow, SLOW_RULE, Some(self.judge_suspect(suspect?, header.trace, span, source, now_ms)?))
+                }
             }
         };
         if header.flags & flag::TOP == 0 {
@@ -283,93 +207,56 @@ impl Judge {
         }
     }
 
-    /// Counts a request's duration.
-    fn time_request(&mut self, span: &[u8], source: &Source, now_ms: u64) -> Option<Suspect> {
+    /// Whether a span record with these flags is a request's own, which the built-in triggers judge.
+    pub fn is_request(flags: u8) -> bool {
+        flags & (REQUEST | flag::AUTOMATIC) == REQUEST | flag::AUTOMATIC
+    }
+
+    /// Judges by its duration alone a request that may have been waiting for its threshold. It is not counted again.
+    pub fn judge_again(&mut self, header: &Header, span: &[u8], source: &Source, came_ms: u64) -> Option<Cause> {
+        let suspect = self.time_request(span, source, false, came_ms)?;
+        let threshold_ns = self.judge_suspect(suspect, header.trace, span, source, came_ms)?;
+        Some(Cause { threshold_ns: Some(threshold_ns), ..self.cause(SLOW_RULE, span, source) })
+    }
+
+    fn time_request(&mut self, span: &[u8], source: &Source, counts: bool, now_ms: u64) -> Option<Suspect> {
         let head = SpanHead::scan_timing(span);
         let duration_ns = head.duration_ns().filter(|&ns| ns <= bucket::LONGEST_NS)?;
         let service = self.rules.redact.service(&source.service);
         let name = self.source_redactors.get(&self.rules.redact, source).name(head.name, span);
-        if let Ok(name) = str::from_utf8(&name)
-            && let Some(operation) = self.operations.get_mut(&service, name)
-        {
-            self.has_samples = true;
-            return operation.time(duration_ns, now_ms);
+        let key = self.rules.redact.cluster_key.operation(&operations::borrowed_name(&name));
+        self.timings.time(&operations::borrowed_name(service.as_bytes()), key, duration_ns, counts, now_ms)
+    }
+
+    /// The threshold, if the request is to fire as slow now. One that has no threshold yet waits for it.
+    fn judge_suspect(
+        &mut self,
+        suspect: Suspect,
+        trace: TraceId,
+        span: &[u8],
+        source: &Source,
+        came_ms: u64,
+    ) -> Option<u64> {
+        let head = SpanHead::scan(span);
+        if self.rules.ignores(BuiltIn::Slow, &source.service, head.name) || routine::is_prompt_probe(span, &head) {
+            return None;
         }
-        let (service, name) = (operations::name(service.as_bytes()), operations::name(&name));
-        // Even without room: the next report is what forgets idle operations.
-        self.has_samples = true;
-        let operation = self.operations.entry(service, name);
-        self.unjudged += u64::from(operation.is_none());
-        operation?.time(duration_ns, now_ms)
-    }
-
-    /// Whether any duration is still to be reported.
-    pub fn has_samples(&self) -> bool {
-        self.has_samples
-    }
-
-    /// Call it for each new link, since a report or its answer may have been lost with the old one.
-    pub fn ask_again(&mut self) {
-        self.asks_again = self.early.forget_reports();
-        self.has_samples |= self.asks_again;
-    }
-
-    /// The sketches that are due, for every coordinator. Call it about once a second while [`Self::has_samples`].
-    pub fn take_sketches(&mut self, now_ms: u64) -> Vec<Sketch> {
-        let mut sketches = Vec::new();
-        self.has_samples = false;
-        self.early.note_report(now_ms);
-        let asks_again = std::mem::take(&mut self.asks_again);
-        for (service, name, operation) in self.operations.iter_mut() {
-            operation.count_latest();
-            let is_due = !operation.unreported.is_empty() && now_ms >= operation.report_ms;
-            if is_due || asks_again && operation.slow_ns.is_none() {
-                let mut buckets: Vec<_> = std::mem::take(&mut operation.unreported).into_iter().collect();
-                buckets.sort_unstable();
-                sketches.push(Sketch { service: service.clone(), operation: name.clone(), buckets });
-                operation.report_interval_ms =
-                    (operation.report_interval_ms + REPORT_STEP_MS).min(LONGEST_REPORT_INTERVAL_MS);
-                operation.report_ms = now_ms + operation.report_interval_ms;
+        match suspect {
+            Suspect::Over { threshold_ns } => Some(threshold_ns),
+            Suspect::Early { duration_ns, key } => {
+                let Cause { service, operation, .. } = self.cause(SLOW_RULE, span, source);
+                self.timings.hold(early::Request { trace, came_ms, duration_ns, key, service, operation });
+                None
             }
-            self.has_samples |= !operation.unreported.is_empty();
         }
-        self.operations.retain(|operation, is_full| {
-            let limit = match (is_full, operation.slow_ns) {
-                (true, None) => FORGET_UNJUDGED_MS,
-                (true, Some(_)) => FORGET_JUDGED_MS,
-                (false, _) => FORGET_IDLE_MS,
-            };
-            now_ms.saturating_sub(operation.seen_ms) < limit
-        });
-        sketches
     }
 
-    /// Takes one coordinator's answer. A threshold with less than half the samples of the one in use is passed
-    /// over, so a coordinator that restarts in an incident does not make the incident look normal.
-    /// Returns the requests that have turned out to be slow.
+    /// Takes one coordinator's answer, and returns the requests that have turned out to be slow.
     pub fn set_thresholds(&mut self, thresholds: Vec<Threshold>, now_ms: u64) -> Vec<(TraceId, Cause)> {
-        let mut has_first = false;
-        for threshold in thresholds {
-            let Some(operation) = self.operations.get_mut(&threshold.service, &threshold.operation) else { continue };
-            let halvings = 1 + now_ms.saturating_sub(operation.informed_ms) / THRESHOLD_HALF_LIFE_MS;
-            if threshold.samples >= operation.samples >> halvings.min(63) {
-                has_first |= operation.slow_ns.replace(threshold.slow_ns).is_none();
-                (operation.samples, operation.informed_ms) = (threshold.samples, now_ms);
-            }
-        }
-        if has_first { self.judge_early() } else { Vec::new() }
-    }
-
-    fn judge_early(&mut self) -> Vec<(TraceId, Cause)> {
         let mut slow = Vec::new();
-        self.early.settle(|early::Request { trace, duration_ns, service, operation }| {
-            let mut known = |name: &str| self.operations.get_mut(service, name).map(|entry| entry.slow_ns);
-            let threshold_ns = known(operation).or_else(|| known(OTHER_OPERATIONS)).flatten();
-            if threshold_ns.is_some_and(|threshold_ns| *duration_ns > threshold_ns) {
-                let (rule, service, operation) = (SLOW_RULE.into(), service.clone(), operation.clone());
-                slow.push((*trace, Cause { rule, service, operation, threshold_ns, ..Cause::default() }));
-            }
-            threshold_ns.is_some()
+        self.timings.set_thresholds(thresholds, now_ms, |early::Request { trace, service, operation, .. }, slow_ns| {
+            let (rule, service, operation) = (SLOW_RULE.into(), service.clone(), operation.clone());
+            slow.push((*trace, Cause { rule, service, operation, threshold_ns: Some(slow_ns), ..Cause::default() }));
         });
         slow
     }

@@ -1,33 +1,35 @@
-//! The coordinator's side: the fleet's durations over a long window, and the thresholds that follow from them.
+//! The coordinator's side: adds up every host's sketches, answers with thresholds, and keeps those in the store.
+//!
+//! Every coordinator gets every sketch. The first to find an operation changed saves it, and the others take that
+//! history in place of their own. So all answer alike, and one that starts goes on where the fleet was.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use backtrail_model::{Sketch, Text, Threshold};
+use backtrail_model::{
+    OperationKey, SavedThreshold, SavedThresholds, Sketch, Text, Threshold, ThresholdSummary, ThresholdsToSave,
+};
 
-use crate::bucket;
 use crate::operations::{self, Operations};
+use crate::usual::{Policy, Usual};
 
 const MAX_OPERATIONS: usize = 16_384;
 const MAX_OPERATIONS_PER_SERVICE: usize = 1024;
-/// The window moves in this many steps.
-const SLICES: u64 = 4;
-/// A threshold is an estimate. Aiming at a tail this much larger keeps the true tail above it.
-const MARGIN: f64 = 1.15;
-/// An operation has no threshold until its tail is expected to hold this many requests.
-const LEAST_TAIL: f64 = 2.0;
-/// Durations outlive the window while the tail would hold fewer requests than this without them.
-const AMPLE_TAIL: f64 = 10.0;
-const RECOMPUTE_MS: u64 = 5000;
 const SWEEP_MS: u64 = 30_000;
-const FORGET_IDLE_MS: u64 = 86_400_000;
+const QUIET_MS: u64 = 600_000;
+const FORGET_IDLE_MS: u64 = 7 * 86_400_000;
+/// Operations are examined this often for changes to save, and an entry that has not come back is sent again after as long.
+const SAVE_MS: u64 = 2000;
+/// About 400 kB.
+const MOST_SAVED_AT_ONCE: usize = 500;
+/// With this many requests, an operation's own median bounds the threshold that it borrows.
+const LEAST_FOR_MEDIAN: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct MergerConfig {
-    /// A request is slow if it takes longer than this quantile of the fleet's requests for its operation.
+    /// A request is slow if it takes longer than this quantile of its operation's usual requests.
     #[arg(long, env = "BACKTRAIL_SLOW_QUANTILE", default_value_t = Self::default().slow_quantile, value_parser = quantile)]
     pub slow_quantile: f64,
-    /// How far back the quantile looks. An incident that fills much of this window comes to look normal.
+    /// How long a slowdown lasts before it becomes the usual, and is no longer flagged.
     #[arg(long, env = "BACKTRAIL_SLOW_WINDOW", default_value = "1h", value_parser = humantime::parse_duration)]
     pub slow_window: Duration,
 }
@@ -45,131 +47,182 @@ fn quantile(text: &str) -> Result<f64, &'static str> {
         .ok_or("give at least 0.5 and less than 1, like 0.99")
 }
 
-/// Adds up the sketches of every host.
+/// Its times are the store's.
 #[derive(Debug)]
 pub struct Merger {
-    tail: f64,
-    window_ms: u64,
-    operations: Operations<History>,
+    policy: Policy,
+    /// As in [`SavedThreshold::writer`].
+    writer: u64,
+    operations: Operations<Operation>,
+    read_version: u64,
+    /// It has read all that the store had saved.
+    is_loaded: bool,
     swept_ms: u64,
+    examined_ms: u64,
 }
 
 #[derive(Debug, Default)]
-struct History {
-    /// Oldest first.
-    slices: VecDeque<Slice>,
+struct Operation {
+    usual: Usual,
+    name: Option<Text>,
+    /// When a host last reported it, and when anything last told of it.
+    reported_ms: Option<u64>,
     seen_ms: u64,
-    slow_ns: Option<u64>,
-    computed_ms: u64,
-    computed_samples: u64,
+    saved: Option<Saved>,
+    sent_ms: Option<u64>,
 }
 
-#[derive(Debug, Default)]
-struct Slice {
-    start_ms: u64,
-    samples: u64,
-    buckets: BTreeMap<u16, u64>,
-}
-
-impl Slice {
-    fn add(&mut self, buckets: impl IntoIterator<Item = (u16, u64)>) {
-        for (bucket, count) in buckets {
-            *self.buckets.entry(bucket).or_default() += count;
-            self.samples += count;
-        }
-    }
+/// What the store has of an operation.
+#[derive(Debug)]
+struct Saved {
+    version: u64,
+    observed_ms: u64,
+    summary: ThresholdSummary,
 }
 
 impl Merger {
-    pub fn new(config: MergerConfig) -> Self {
+    pub fn new(config: MergerConfig, writer: u64) -> Self {
+        let window_ms = u64::try_from(config.slow_window.as_millis()).unwrap_or(u64::MAX).max(1);
         Self {
-            tail: 1.0 - config.slow_quantile,
-            window_ms: u64::try_from(config.slow_window.as_millis()).unwrap_or(u64::MAX).max(SLICES),
+            policy: Policy { tail: 1.0 - config.slow_quantile, window_ms },
+            writer,
             operations: Operations::new(MAX_OPERATIONS, MAX_OPERATIONS_PER_SERVICE),
+            read_version: 0,
+            is_loaded: false,
             swept_ms: 0,
+            examined_ms: 0,
         }
     }
 
-    /// Counts one host's sketches, and returns the thresholds of those operations that have enough samples.
-    pub fn merge(&mut self, sketches: &[Sketch], now_ms: u64) -> Vec<Threshold> {
-        self.sweep(now_ms);
-        let merge_one = |sketch: &Sketch| {
-            let [service, name] = [&sketch.service, &sketch.operation].map(|name| operations::name(name.as_bytes()));
-            let history = self.operations.entry(service, name)?;
-            history.advance(now_ms, self.window_ms, (AMPLE_TAIL / self.tail) as u64);
-            let valid = sketch.buckets.iter().filter(|&&(bucket, _)| bucket <= bucket::of(bucket::LONGEST_NS));
-            history.slices.back_mut()?.add(valid.map(|&(bucket, count)| (bucket, u64::from(count))));
-            history.recompute(now_ms, self.tail);
-            history.threshold(&sketch.service, &sketch.operation)
-        };
-        sketches.iter().filter_map(merge_one).collect()
+    /// Counts one host's sketches, and returns the thresholds that their operations have. Returns `None` until the saved
+    /// thresholds are loaded, since a coordinator that starts in an incident would take that for the usual.
+    pub fn merge(&mut self, sketches: &[Sketch], unix_ms: u64) -> Option<Vec<Threshold>> {
+        if !self.is_loaded {
+            return None;
+        }
+        self.sweep(unix_ms);
+        for Sketch { service, operation, buckets } in sketches.iter().filter(|sketch| !sketch.buckets.is_empty()) {
+            let service = operations::name(service.as_bytes());
+            let Some((key, entry)) = self.operations.entry(&service, *operation) else { continue };
+            let counts_in_pool = key != OperationKey::OTHERS && entry.usual.slow_ns().is_none();
+            entry.count(buckets, unix_ms, self.policy);
+            if counts_in_pool && let Some((_, pool)) = self.operations.entry(&service, OperationKey::OTHERS) {
+                pool.count(buckets, unix_ms, self.policy);
+            }
+        }
+        Some(sketches.iter().filter_map(|sketch| self.threshold(&sketch.service, sketch.operation)).collect())
     }
 
-    /// Every threshold, by service and operation.
-    pub fn thresholds(&mut self, now_ms: u64) -> Vec<Threshold> {
-        self.sweep(now_ms);
-        self.operations.iter_mut().filter_map(|(service, name, history)| history.threshold(service, name)).collect()
+    fn threshold(&self, service: &Text, operation: OperationKey) -> Option<Threshold> {
+        let usual = |key| self.operations.get(service, key).map(|entry| &entry.usual);
+        let own_ns = usual(operation).and_then(Usual::slow_ns);
+        let slow_ns = own_ns.or_else(|| {
+            // An operation that is simply slower than its service's others would otherwise have its first 200 requests flagged.
+            let durations = usual(operation).map(Usual::durations).filter(|it| it.total() >= LEAST_FOR_MEDIAN);
+            Some(usual(OperationKey::OTHERS)?.slow_ns()?.max(durations.map_or(0, |it| 2 * it.limit_ns(0.5))))
+        })?;
+        Some(Threshold { service: service.clone(), operation, slow_ns, is_own: own_ns.is_some() })
     }
 
-    fn sweep(&mut self, now_ms: u64) {
-        if now_ms.saturating_sub(self.swept_ms) < SWEEP_MS {
+    pub fn has_name(&self, service: &str, operation: OperationKey) -> bool {
+        self.operations.get(service, operation).is_some_and(|entry| entry.name.is_some())
+    }
+
+    /// Takes an operation's name from a stored trace.
+    pub fn set_name(&mut self, service: &str, operation: OperationKey, name: Text, unix_ms: u64) {
+        if let Some((_, entry)) = self.operations.entry(service, operation).filter(|(key, _)| *key == operation) {
+            (entry.name, entry.seen_ms) = (Some(name), unix_ms);
+        }
+    }
+
+    /// The operations that have changed since the store had them. Call it for each sync.
+    pub fn to_save(&mut self, unix_ms: u64) -> ThresholdsToSave {
+        let mut entries = Vec::new();
+        if self.is_loaded && unix_ms.abs_diff(self.examined_ms) >= SAVE_MS {
+            self.sweep(unix_ms);
+            let (policy, writer) = (self.policy, self.writer);
+            let unsaved = self.operations.iter_mut().filter_map(|(service, key, entry)| {
+                let is_awaited = entry.sent_ms.is_some_and(|sent_ms| unix_ms.abs_diff(sent_ms) < SAVE_MS);
+                let summary = entry.summary(service, key).filter(|it| !is_awaited && entry.is_unsaved(it, policy))?;
+                entry.sent_ms = Some(unix_ms);
+                let (version, mut history) = (entry.saved.as_ref().map_or(0, |saved| saved.version), Vec::new());
+                backtrail_model::plain::append(&entry.usual.compacted(policy), &mut history);
+                Some(SavedThreshold { summary, version, writer, history })
+            });
+            entries.extend(unsaved.take(MOST_SAVED_AT_ONCE));
+            if entries.len() < MOST_SAVED_AT_ONCE {
+                self.examined_ms = unix_ms;
+            }
+        }
+        ThresholdsToSave { read_version: self.read_version, entries }
+    }
+
+    /// Takes the store's answer to [`Self::to_save`].
+    pub fn load(&mut self, saved: SavedThresholds, unix_ms: u64) {
+        (self.read_version, self.is_loaded) = (saved.read_version, self.is_loaded || !saved.has_more);
+        for SavedThreshold { summary, version, writer, history } in saved.entries {
+            let entry = self.operations.entry(&summary.service, summary.operation);
+            let Some((_, entry)) = entry.filter(|(key, _)| *key == summary.operation) else { continue };
+            if entry.saved.as_ref().is_some_and(|saved| saved.version >= version) {
+                continue;
+            }
+            // A history that cannot be read is learnt again.
+            let usual: Usual = postcard::from_bytes(&history).unwrap_or_default();
+            let observed_ms = usual.observed_ms;
+            // Its own entry is behind what it has counted since, unless it has forgotten the operation meanwhile.
+            if writer != self.writer || entry.sent_ms.is_none() || entry.usual.observed_ms < observed_ms {
+                entry.usual = usual;
+            }
+            entry.name = entry.name.take().or_else(|| summary.name.clone());
+            (entry.saved, entry.seen_ms) = (Some(Saved { version, observed_ms, summary }), unix_ms);
+        }
+    }
+
+    fn sweep(&mut self, unix_ms: u64) {
+        if unix_ms.abs_diff(self.swept_ms) < SWEEP_MS {
             return;
         }
-        self.swept_ms = now_ms;
-        self.operations.retain(|history, is_full| {
-            let limit = match (is_full, history.slow_ns) {
+        self.swept_ms = unix_ms;
+        self.operations.retain(|entry, is_full| {
+            // An operation that has no requests is not slow.
+            entry.usual.slowdown.take_if(|_| unix_ms.saturating_sub(entry.seen_ms) > QUIET_MS);
+            let limit = match (is_full, entry.usual.slow_ns()) {
                 (true, None) => SWEEP_MS,
-                (true, Some(_)) => self.window_ms,
-                (false, _) => FORGET_IDLE_MS.max(self.window_ms),
+                (true, Some(_)) => self.policy.window_ms,
+                (false, _) => FORGET_IDLE_MS.max(self.policy.window_ms),
             };
-            now_ms.saturating_sub(history.seen_ms) < limit
+            unix_ms.saturating_sub(entry.seen_ms) < limit
         });
     }
 }
 
-impl History {
-    fn samples(&self) -> u64 {
-        self.slices.iter().map(|slice| slice.samples).sum()
+impl Operation {
+    fn count(&mut self, buckets: &[(u16, u32)], unix_ms: u64, policy: Policy) {
+        let gap_ms = self.reported_ms.replace(unix_ms).map_or(0, |before_ms| unix_ms.saturating_sub(before_ms));
+        self.seen_ms = unix_ms;
+        self.usual.count(buckets, gap_ms, unix_ms, policy);
     }
 
-    /// Opens the slice for `now_ms`, and drops those before the window that can be spared.
-    fn advance(&mut self, now_ms: u64, window_ms: u64, ample_samples: u64) {
-        self.seen_ms = now_ms;
-        let age = |slice: &Slice| now_ms.saturating_sub(slice.start_ms);
-        // A quiet operation's slices stretch, which bounds their number.
-        let is_done = |slice: &Slice| age(slice) >= window_ms / SLICES && slice.samples >= ample_samples / SLICES;
-        if self.slices.back().is_none_or(is_done) {
-            self.slices.push_back(Slice { start_ms: now_ms, ..Slice::default() });
-        }
-        while self.slices.get(1).is_some_and(|next| age(next) >= window_ms)
-            && self.samples() - self.slices[0].samples >= ample_samples
-        {
-            self.slices.pop_front();
-        }
+    fn summary(&self, service: &Text, operation: OperationKey) -> Option<ThresholdSummary> {
+        Some(ThresholdSummary {
+            slow_ns: self.usual.slow_ns()?,
+            service: service.clone(),
+            operation,
+            name: self.name.clone(),
+            samples: self.usual.durations().total().round() as u64,
+            slowdown: self.usual.slowdown,
+            changes: self.usual.changes.clone(),
+        })
     }
 
-    fn recompute(&mut self, now_ms: u64, tail: f64) {
-        let samples = self.samples();
-        let is_fresh = now_ms.saturating_sub(self.computed_ms) < RECOMPUTE_MS
-            && samples.abs_diff(self.computed_samples) <= self.computed_samples / 8;
-        if is_fresh || samples < (LEAST_TAIL / tail).round() as u64 {
-            return;
-        }
-        let mut all = Slice::default();
-        all.add(self.slices.iter().flat_map(|slice| slice.buckets.iter().map(|(&bucket, &count)| (bucket, count))));
-        // The threshold is the top of the first bucket that does not fit in the tail. So however many requests
-        // share one duration, no more than the tail's share is flagged.
-        let (room, mut above) = ((samples as f64 * tail * MARGIN) as u64, 0);
-        let last = all.buckets.iter().rev().find(|&(_, count)| {
-            above += count;
-            above > room
-        });
-        self.slow_ns = last.map(|(&bucket, _)| bucket::top_ns(bucket));
-        (self.computed_ms, self.computed_samples) = (now_ms, samples);
-    }
-
-    fn threshold(&self, service: &Text, operation: &Text) -> Option<Threshold> {
-        let (slow_ns, samples) = (self.slow_ns?, self.computed_samples);
-        Some(Threshold { service: service.clone(), operation: operation.clone(), slow_ns, samples })
+    /// Whether on-call would see a difference, or a restart would lose much of the history.
+    fn is_unsaved(&self, now: &ThresholdSummary, policy: Policy) -> bool {
+        let Some(Saved { observed_ms, summary: saved, .. }) = &self.saved else { return true };
+        let recent_ns = |summary: &ThresholdSummary| summary.slowdown.map_or(0, |slowdown| slowdown.recent_ns);
+        now.slow_ns.abs_diff(saved.slow_ns) > saved.slow_ns / 20
+            || recent_ns(now).abs_diff(recent_ns(saved)) > recent_ns(saved) / 2
+            || now.samples > 2 * saved.samples
+            || (&now.name, &now.changes) != (&saved.name, &saved.changes)
+            || self.usual.observed_ms > observed_ms + (observed_ms / 4).min(policy.window_ms / 12)
     }
 }

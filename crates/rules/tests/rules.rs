@@ -8,14 +8,14 @@ use backtrail_model::{Cause, Class, Source, Threshold};
 use backtrail_rules::{Judge, Rules};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use support::{REQUEST, header, message, source, span};
+use support::{KEY, REQUEST, header, message, source, span};
 
 const SAMPLE: &str = include_str!("../sample-rules.toml");
 const INNER: u8 = flag::AUTOMATIC;
 const VISIT: u8 = flag::AUTOMATIC | flag::TOP;
 
 fn judge(rules: &str) -> Judge {
-    let mut judge = Judge::default();
+    let mut judge = Judge::new(KEY);
     judge.set_rules(Rules::parse(rules).unwrap());
     judge
 }
@@ -39,10 +39,10 @@ fn record_of(span: &[u8]) -> Vec<u8> {
 fn by_default_only_a_failed_entry_fires() {
     for flags in 0..32 {
         let span = [span("pay", 5), if flags & flag::FAILED != 0 { failure("") } else { Vec::new() }].concat();
-        let fired = Judge::default().span(&header(1, flags), &span, &source("payments"), 0);
+        let fired = Judge::new(KEY).span(&header(1, flags), &span, &source("payments"), 0);
         let expected = (flags == REQUEST | flag::FAILED).then_some((Class::Error, "failed".into()));
         assert_eq!(fired.map(|(class, cause)| (class, cause.rule)), expected);
-        assert_eq!(Judge::default().wants(flags), flags & REQUEST == REQUEST);
+        assert_eq!(Judge::new(KEY).wants(flags), flags & REQUEST == REQUEST);
     }
 }
 
@@ -69,7 +69,7 @@ fn a_server_error_fires_whether_or_not_the_status_was_set() {
     ];
     for (place, (parts, label)) in cases.into_iter().enumerate() {
         let span = [span("pay", 5), parts.concat()].concat();
-        for (mut judge, flags) in [(Judge::default(), REQUEST), (judge(SAMPLE), INNER)] {
+        for (mut judge, flags) in [(Judge::new(KEY), REQUEST), (judge(SAMPLE), INNER)] {
             let fired = judge.span(&header(1, flags), &span, &source("payments"), 0);
             let fired = fired.as_ref().map(|(class, cause)| (*class, cause.error.as_str()));
             assert_eq!(fired, label.map(|label| (Class::Error, label)), "case {place}");
@@ -89,7 +89,7 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
         ("GET /orders/{id}/ready", Vec::new(), false),
         ("GET /health/claims", Vec::new(), false),
     ] {
-        let mut judge = Judge::default();
+        let mut judge = Judge::new(KEY);
         let fires = |judge: &mut Judge, duration_ns| {
             judge
                 .span(&header(1, REQUEST), &[span(name, duration_ns), extra.clone()].concat(), &source("s"), 0)
@@ -97,7 +97,7 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
         };
         fires(&mut judge, 100_000);
         judge.set_thresholds(
-            vec![Threshold { service: "s".into(), operation: name.into(), slow_ns: 200_000, samples: 200 }],
+            vec![Threshold { service: "s".into(), operation: KEY.operation(name), slow_ns: 200_000, is_own: true }],
             0,
         );
         assert_eq!(
@@ -110,21 +110,21 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
 
 #[test]
 fn services_that_are_gone_make_room_for_new_ones() {
-    let mut judge = Judge::default();
+    let mut judge = Judge::new(KEY);
     for job in 0..3_000 {
         let service = format!("job-{job}");
         judge.span(&header(1, REQUEST), &span("run", 5), &source(&service), 0);
         judge.set_thresholds(
-            vec![Threshold { service: service.into(), operation: "run".into(), slow_ns: 9, samples: 200 }],
+            vec![Threshold { service: service.into(), operation: KEY.operation("run"), slow_ns: 9, is_own: true }],
             0,
         );
     }
-    judge.take_sketches(0);
+    judge.timings.take_sketches(0);
     let mut reported = Vec::new();
     for now_ms in [600_000, 601_000] {
         judge.span(&header(1, REQUEST), &span("run", 5), &source("new"), now_ms);
-        if judge.has_samples() {
-            reported.extend(judge.take_sketches(now_ms).into_iter().map(|sketch| sketch.service));
+        if judge.timings.has_samples() {
+            reported.extend(judge.timings.take_sketches(now_ms).into_iter().map(|sketch| sketch.service));
         }
     }
     assert_eq!(reported, ["new"]);

@@ -2,40 +2,68 @@
 
 mod support;
 
+use std::collections::BTreeMap;
+
 use backtrail_model::proto::Value;
-use backtrail_model::{Sketch, Threshold};
-use backtrail_rules::{Judge, Merger, MergerConfig, OTHER_OPERATIONS};
+use backtrail_model::record::flag;
+use backtrail_model::{OperationKey, SavedThreshold, SavedThresholds, Sketch, Threshold, ThresholdSummary};
+use backtrail_rules::{Judge, Merger, MergerConfig};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use support::{REQUEST, header, message, source, span};
+use support::{KEY, REQUEST, header, message, source, span};
 
 const MS: u64 = 1_000_000;
 
 struct Fleet {
     judges: Vec<Judge>,
+    config: MergerConfig,
     merger: Merger,
+    /// What the store has.
+    saved: BTreeMap<OperationKey, SavedThreshold>,
     now_ms: u64,
     largest_sketch: usize,
 }
 
 impl Fleet {
     fn new(hosts: usize, config: MergerConfig) -> Self {
-        let judges = (0..hosts).map(|_| Judge::default()).collect();
-        Self { judges, merger: Merger::new(config), now_ms: 0, largest_sketch: 0 }
+        let (judges, merger) = ((0..hosts).map(|_| Judge::new(KEY)).collect(), Merger::new(config, 0));
+        let mut fleet = Self { judges, config, merger, saved: BTreeMap::new(), now_ms: 1, largest_sketch: 0 };
+        fleet.restart();
+        fleet
+    }
+
+    /// Only the store keeps anything.
+    fn restart(&mut self) {
+        self.judges.fill_with(|| Judge::new(KEY));
+        self.merger = Merger::new(self.config, self.now_ms);
+        assert_eq!(self.merger.merge(&[], self.now_ms), None, "it answered before it had read the store");
+        let entries = self.saved.values().cloned().collect();
+        self.merger.load(SavedThresholds { entries, ..Default::default() }, self.now_ms);
+    }
+
+    fn summary(&self) -> &ThresholdSummary {
+        &self.saved[&KEY.operation("quote")].summary
     }
 
     fn is_flagged(&mut self, host: usize, span: &[u8]) -> bool {
         self.judges[host].span(&header(1, REQUEST), span, &source("rates"), self.now_ms).is_some()
     }
 
-    fn next_second(&mut self) {
+    /// Returns how many waiting requests turned out to be slow.
+    fn next_second(&mut self) -> usize {
         self.now_ms += 1000;
+        let mut slow = 0;
         for judge in &mut self.judges {
-            let sketches = judge.take_sketches(self.now_ms);
+            let sketches = judge.timings.take_sketches(self.now_ms);
             self.largest_sketch =
                 sketches.iter().map(|sketch| sketch.buckets.len()).fold(self.largest_sketch, usize::max);
-            judge.set_thresholds(self.merger.merge(&sketches, self.now_ms), self.now_ms);
+            slow += judge.set_thresholds(self.merger.merge(&sketches, self.now_ms).unwrap(), self.now_ms).len();
         }
+        let mut entries = self.merger.to_save(self.now_ms).entries;
+        entries.iter_mut().for_each(|entry| entry.version = self.now_ms);
+        self.saved.extend(entries.iter().map(|entry| (entry.summary.operation, entry.clone())));
+        self.merger.load(SavedThresholds { entries, ..Default::default() }, self.now_ms);
+        slow
     }
 
     /// Returns each request's duration, and whether it was flagged.
@@ -108,17 +136,148 @@ fn nothing_is_slow_before_two_hundred_requests_or_when_all_are_alike() {
     assert_eq!(share(&fleet.run(30, 100, |_| MS)), 0.0);
 }
 
+/// About 20 ms, with a p99 of 40.
+fn steady(rng: &mut SmallRng) -> u64 {
+    (20e6 * (log_normal(rng) as f64 / 5e6).powf(0.3)) as u64
+}
+
+fn assert_usual(requests: &[(u64, bool)]) {
+    assert!((0.009..0.014).contains(&share(requests)), "{} are flagged", share(requests));
+}
+
+fn warm_fleet(hosts: usize, seconds: u64, per_host: u64) -> (Fleet, SmallRng) {
+    let (mut fleet, mut rng) = (Fleet::new(hosts, MergerConfig::default()), SmallRng::seed_from_u64(5));
+    fleet.run(seconds, per_host, |_| steady(&mut rng));
+    (fleet, rng)
+}
+
 #[test]
-fn an_incident_stays_slow_across_a_coordinator_restart_and_a_lasting_change_becomes_normal() {
+fn a_stall_does_not_move_the_threshold() {
+    let (mut fleet, mut rng) = warm_fleet(1, 120, 300);
+    fleet.run(5, 300, |_| 100 * steady(&mut rng));
+    assert_usual(&fleet.run(90, 300, |_| steady(&mut rng)));
+    assert_eq!((fleet.summary().slowdown, fleet.summary().changes.len()), (None, 0));
+}
+
+#[test]
+fn one_slow_instance_stays_slow_for_half_an_hour_whatever_its_share() {
+    for hosts in [10, 80] {
+        let (mut fleet, mut rng) = warm_fleet(hosts, 120, 80 / hosts as u64);
+        let before_ns = fleet.summary().slow_ns;
+        let requests =
+            fleet.run(1800, 80 / hosts as u64, |host| steady(&mut rng) + if host == 0 { 800 * MS } else { 0 });
+        assert!(requests.iter().all(|&(ns, is_flagged)| is_flagged || ns < 800 * MS));
+        assert!(fleet.summary().slow_ns < before_ns * 11 / 10 && fleet.summary().slowdown.is_some());
+    }
+}
+
+#[test]
+fn an_incident_stays_slow_across_restarts_of_everything_and_a_lasting_change_becomes_usual() {
     let (mut fleet, mut rng) = (Fleet::new(2, MergerConfig::default()), SmallRng::seed_from_u64(5));
     fleet.run(3600, 10, |_| pareto(&mut rng));
-    fleet.merger = Merger::new(MergerConfig::default());
-    assert_eq!(share(&fleet.run(300, 10, |_| 100 * pareto(&mut rng))), 1.0);
-    fleet.run(1800, 10, |_| 100 * pareto(&mut rng));
-    assert!(share(&fleet.run(600, 10, |_| 100 * pareto(&mut rng))) < 0.02);
-    fleet.run(3 * 3600, 10, |_| pareto(&mut rng));
-    let flagged = share(&fleet.run(1800, 10, |_| pareto(&mut rng)));
-    assert!((0.009..0.014).contains(&flagged), "{flagged}");
+    let began_ms = fleet.now_ms;
+    for _ in 0..3 {
+        fleet.restart();
+        assert!(!fleet.is_flagged(0, &span("quote", 500 * MS)) && !fleet.is_flagged(1, &span("quote", MS)));
+        assert_eq!(fleet.next_second(), 1, "the first request waits for its threshold");
+        assert_eq!(share(&fleet.run(1100, 10, |_| 100 * pareto(&mut rng))), 1.0);
+    }
+    assert!(fleet.summary().slowdown.unwrap().since_unix_ms.abs_diff(began_ms) < 70_000);
+    fleet.run(1200, 10, |_| 100 * pareto(&mut rng));
+    assert_usual(&fleet.run(1800, 10, |_| 100 * pareto(&mut rng)));
+    let ThresholdSummary { slowdown: None, changes, .. } = fleet.summary() else { panic!("still slower") };
+    assert!(matches!(changes[..], [change] if (80..120).contains(&(change.to_ns / change.from_ns))), "{changes:?}");
+
+    fleet.run(780, 10, |_| pareto(&mut rng));
+    assert_usual(&fleet.run(1800, 10, |_| pareto(&mut rng)));
+    assert_eq!(fleet.summary().changes.len(), 2);
+}
+
+#[test]
+fn a_slow_start_is_soon_forgotten_and_is_no_change() {
+    let (mut fleet, mut rng) = warm_fleet(1, 0, 0);
+    fleet.run(30, 100, |_| 20 * steady(&mut rng));
+    fleet.run(60, 100, |_| steady(&mut rng));
+    assert_usual(&fleet.run(300, 100, |_| steady(&mut rng)));
+    assert_eq!(fleet.summary().changes, []);
+}
+
+#[test]
+fn a_faster_deploy_becomes_usual_and_its_rollback_is_no_long_incident() {
+    let (mut fleet, mut rng) = warm_fleet(1, 4 * 3600 + 600, 10);
+    fleet.run(780, 10, |_| steady(&mut rng) / 5);
+    assert!(fleet.summary().slow_ns < 10 * MS);
+    fleet.run(1000, 10, |_| steady(&mut rng) / 5);
+    fleet.run(300, 10, |_| steady(&mut rng));
+    assert!(share(&fleet.run(1800, 10, |_| steady(&mut rng))) < 0.02);
+    assert_eq!(fleet.summary().changes.len(), 2);
+}
+
+#[test]
+fn a_gentle_rise_is_followed_and_is_listed_once_it_has_doubled() {
+    let (mut fleet, mut rng) = warm_fleet(1, 900, 10);
+    let mut factor = 1.0;
+    let requests = fleet.run(5 * 3600, 10, |_| {
+        factor *= 1.0 + 0.16 / 36_000.0;
+        (steady(&mut rng) as f64 * factor) as u64
+    });
+    assert!(share(&requests) < 0.02, "{}", share(&requests));
+    assert_eq!(fleet.summary().changes.len(), 1);
+}
+
+#[test]
+fn a_silence_does_not_count_as_the_time_that_a_slowdown_has_lasted() {
+    let (mut fleet, mut rng) = warm_fleet(1, 600, 10);
+    for _ in 0..3 {
+        assert_eq!(share(&fleet.run(200, 10, |_| 40 * steady(&mut rng))), 1.0);
+        fleet.now_ms += 8 * 3_600_000;
+    }
+}
+
+#[test]
+fn a_failure_gives_its_threshold_no_duration() {
+    // A plug-in tells of a failure after the response by a second span of the same request.
+    let mut judge = Judge::new(KEY);
+    for flags in [REQUEST, REQUEST | flag::FAILED] {
+        judge.span(&header(1, flags), &span("quote", MS), &source("rates"), 0);
+    }
+    let counts = judge.timings.take_sketches(0).into_iter().flat_map(|sketch| sketch.buckets).map(|(_, count)| count);
+    assert_eq!(counts.sum::<u32>(), 1);
+}
+
+#[test]
+fn a_name_with_no_threshold_of_its_own_is_judged_by_its_services() {
+    let mut fleet = Fleet::new(2, MergerConfig::default());
+    let mut names = (0..).map(|id| format!("GET /parcels/{id}"));
+    for second in 0..100 {
+        (0..10).for_each(|place| assert!(!fleet.is_flagged(place % 2, &span(&names.next().unwrap(), 10 * MS))));
+        let is_probed = second > 30 && second % 20 == 0;
+        let at_once = is_probed && fleet.is_flagged(0, &span(&names.next().unwrap(), 3000 * MS));
+        assert_eq!(usize::from(at_once) + fleet.next_second(), usize::from(is_probed));
+    }
+    assert!(fleet.judges[0].timings.unjudged > 0, "the requests from before any threshold are not counted");
+}
+
+#[test]
+fn a_new_operation_that_is_slower_than_its_services_others_is_not_flagged_for_long() {
+    let (mut fleet, _) = warm_fleet(1, 60, 10);
+    let mut flagged = 0;
+    for _ in 0..300 {
+        flagged += usize::from(fleet.is_flagged(0, &span("report", 900 * MS))) + fleet.next_second();
+    }
+    assert!((1..=10).contains(&flagged), "{flagged}");
+}
+
+#[test]
+fn a_coordinator_takes_the_history_that_another_has_saved() {
+    let (fleet, _) = warm_fleet(1, 60, 10);
+    let (mut other, mut judge) = (Merger::new(MergerConfig::default(), 7), Judge::new(KEY));
+    other.load(SavedThresholds::default(), 0);
+    (0..300).for_each(|_| drop(judge.span(&header(1, REQUEST), &span("quote", 900 * MS), &source("rates"), 0)));
+    let sketches = judge.timings.take_sketches(0);
+    assert!(other.merge(&sketches, 0).unwrap()[0].slow_ns >= 900 * MS);
+    other.load(SavedThresholds { entries: fleet.saved.values().cloned().collect(), ..Default::default() }, 0);
+    assert_eq!(other.merge(&sketches, 0).unwrap()[0].slow_ns, fleet.summary().slow_ns);
 }
 
 #[test]
@@ -135,15 +294,16 @@ fn a_quiet_operation_gets_a_threshold_from_beyond_the_window() {
 fn broken_timestamps_and_buckets_neither_fire_nor_count() {
     let mut fleet = Fleet::new(1, MergerConfig::default());
     fleet.run(1, 300, |_| MS);
-    let before = fleet.merger.thresholds(fleet.now_ms);
+    let asking = Sketch { service: "rates".into(), operation: KEY.operation("quote"), buckets: Vec::new() };
+    let before = fleet.merger.merge(std::slice::from_ref(&asking), fleet.now_ms).unwrap();
     let today = 1_800_000_000_000 * MS;
     for (start, end) in [(today, today - 1), (today, 0), (0, today), (1, today), (today, u64::MAX)].repeat(100) {
         let span = message(&[(5, Value::Bytes(b"quote")), (7, Value::Fixed64(start)), (8, Value::Fixed64(end))]);
         assert!(!fleet.is_flagged(0, &span));
     }
-    assert!(!fleet.judges[0].has_samples());
-    let forged = Sketch { service: "rates".into(), operation: "quote".into(), buckets: vec![(u16::MAX, u32::MAX)] };
-    assert_eq!(fleet.merger.merge(&[forged], 9000), before);
+    assert!(!fleet.judges[0].timings.has_samples());
+    let forged = Sketch { buckets: vec![(u16::MAX, u32::MAX)], ..asking };
+    assert_eq!(fleet.merger.merge(&[forged], 9000).unwrap(), before);
     let absurd = Threshold { slow_ns: u64::MAX, ..before[0].clone() };
     fleet.judges[0].set_thresholds(vec![absurd], 9000);
     assert!(!fleet.is_flagged(0, &span("quote", MS)));
@@ -153,10 +313,11 @@ fn broken_timestamps_and_buckets_neither_fire_nor_count() {
 fn operations_with_ids_in_their_names_are_pooled_and_still_judged() {
     let mut fleet = Fleet::new(1, MergerConfig::default());
     (0..100_000).for_each(|id| assert!(!fleet.is_flagged(0, &span(&format!("GET /parcel/{id}"), MS))));
-    let sketches = fleet.judges[0].take_sketches(0);
+    let sketches = fleet.judges[0].timings.take_sketches(0);
     assert_eq!(sketches.len(), 257);
-    let thresholds = fleet.merger.merge(&sketches, 0);
-    assert_eq!(thresholds.iter().map(|threshold| &threshold.operation).collect::<Vec<_>>(), [OTHER_OPERATIONS]);
+    let thresholds = fleet.merger.merge(&sketches, 0).unwrap();
+    let own = thresholds.iter().filter(|threshold| threshold.is_own).map(|threshold| threshold.operation);
+    assert_eq!(Vec::from_iter(own), [OperationKey::OTHERS]);
     fleet.judges[0].set_thresholds(thresholds, 0);
     assert!(fleet.is_flagged(0, &span("GET /parcel/new", 2 * MS)));
 
@@ -164,12 +325,13 @@ fn operations_with_ids_in_their_names_are_pooled_and_still_judged() {
     let flood: Vec<_> = (0..100_000)
         .map(|id| Sketch {
             service: (id / 2).to_string().into(),
-            operation: id.to_string().into(),
+            operation: OperationKey(id + 1),
             buckets: vec![(bucket, 500)],
         })
         .collect();
     fleet.merger.merge(&flood, 0);
-    assert!(fleet.merger.thresholds(0).len() <= 2 * 16_384);
+    let pages = std::iter::repeat_with(|| fleet.merger.to_save(9000).entries.len()).take_while(|&len| len > 0);
+    assert!((16_384..=2 * 16_384).contains(&pages.sum::<usize>()));
 }
 
 #[test]

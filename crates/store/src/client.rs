@@ -289,11 +289,9 @@ impl Shared {
     }
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {
-        let (refusals, thresholds) = (std::mem::take(&mut sync.refusals), sync.thresholds.take());
-        // Every coordinator has the same thresholds, so about two of them tell the store in each round.
-        let thresholds = thresholds.filter(|_| rand::random_range(0..self.coordinators(fleet)) < 2);
-        if !refusals.is_empty() || thresholds.is_some() {
-            let notes = Message::new(&Request::Notes { refusals, thresholds }, []);
+        let refusals = std::mem::take(&mut sync.refusals);
+        if !refusals.is_empty() {
+            let notes = Message::new(&Request::Notes { refusals }, []);
             // Just after this process was paused no node counts as live, and these are not sent again.
             self.view.peers().into_iter().for_each(|peer| self.tell(peer, notes.clone()));
         }

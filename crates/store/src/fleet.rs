@@ -14,6 +14,7 @@ mod inventory;
 mod ledger_tests;
 mod refused;
 mod sealers;
+mod thresholds;
 mod unnamed;
 
 use std::cmp::Reverse;
@@ -36,6 +37,7 @@ pub use self::format_3::FormerSync;
 use self::inventory::Inventory;
 use self::refused::Origin;
 pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
+pub use self::thresholds::Thresholds;
 
 /// A host that is silent for this long has expired: roll calls are no longer kept for it, and its pending triggers count as
 /// `origin_lost`. Silence does not show that it has stopped serving, so verdicts still list it.
@@ -361,7 +363,7 @@ impl Fleet {
         self.hosts.get(&id).map(|host| host.info.name.clone())
     }
 
-    /// The fleet as the API shows it, without thresholds.
+    /// The fleet as the API shows it.
     pub fn view(&self, unix_ms: u64) -> backtrail_api::Fleet {
         let hosts = self.hosts.iter().map(|(&id, host)| {
             let ledger = self.books.correct((id, host.info.epoch), host.status.ledger);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
-use backtrail_model::{Class, HostId, Refusal, Text, Threshold, TraceId};
+use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
 use openraft::raft::{
@@ -45,7 +45,7 @@ pub enum Request {
     /// `Synced`.
     Sync(Box<Sync>, Vitals),
     /// Nothing. It goes to every node, which keeps it in memory.
-    Notes { refusals: Vec<Refusal>, thresholds: Option<Vec<Threshold>> },
+    Notes { refusals: Vec<Refusal> },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
     AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8 },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
@@ -108,6 +108,8 @@ pub enum Inner {
     HostNames(Vec<HostId>),
     /// `backtrail_api::Fleet`.
     Fleet,
+    /// As `Store::thresholds`.
+    Thresholds(Option<u64>),
     Bootstrap {
         founders: Vec<String>,
         zones: Zones,

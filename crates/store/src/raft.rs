@@ -103,6 +103,7 @@ pub enum Note {
     RefusalsDropped,
     Layout(Layout),
     Declare(backtrail_api::Declaration),
+    Thresholds(Vec<backtrail_model::SavedThreshold>),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{
     Attempt, Chunk, Class, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry,
-    Seal, Text, Threshold, Ticket, TraceId, Trigger, TriggerId, Watch,
+    SavedThresholds, Seal, Text, ThresholdsToSave, Ticket, TraceId, Trigger, TriggerId, Watch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -119,8 +119,8 @@ pub struct Sync {
     pub refusals: Vec<Refusal>,
     /// The first outcome of each API trigger counts.
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
-    /// Every few seconds, for the fleet page.
-    pub thresholds: Option<Vec<Threshold>>,
+    /// Always `None`. It keeps a place in the fleet's log.
+    pub reserved: Option<()>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,
@@ -142,6 +142,7 @@ pub struct Vitals {
     pub goodbyes: Vec<(HostId, Epoch, u64)>,
     /// The newest table that it has, from which a new leader carries on.
     pub tier: Arc<Tier>,
+    pub thresholds: ThresholdsToSave,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,6 +176,7 @@ pub struct Synced {
     pub succession: Option<Succession>,
     /// The hosts whose goodbyes in this sync were ignored, since they have joined again.
     pub rejoined: Vec<HostId>,
+    pub thresholds: SavedThresholds,
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.

@@ -77,9 +77,9 @@ impl Agent {
         left_out
     }
 
-    /// The requests that could not fire as slow, because the table of operations was full.
+    /// The requests that were never compared with a slow threshold.
     pub fn unjudged_requests(&self) -> u64 {
-        self.judge.unjudged
+        self.judge.timings.unjudged
     }
 
     /// Takes note of spans that the OTLP ports turned away: each leaves a gap in its trace, and still fires its rules.

@@ -267,7 +267,7 @@ impl Agent {
 
     /// A connection has opened. It takes the place of any earlier one.
     pub fn link_up(&mut self, now: Now, link: usize) {
-        self.judge.ask_again();
+        self.judge.timings.ask_again();
         if self.links[link].up {
             self.link_down(now, link);
         }

@@ -29,6 +29,7 @@ mod tests;
 mod triggers;
 mod unbegun;
 mod visits;
+mod waiting;
 mod watch;
 mod window;
 
@@ -144,6 +145,8 @@ pub struct Agent {
     kind_turns: KindTurns,
     reports: Reports,
     judge: Judge,
+    /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
+    lost_waiting_ms: Option<u64>,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When stale visits, sources and watches are next looked for.
@@ -194,7 +197,8 @@ impl Agent {
             links: Links::new(&settings.coordinators, now.ms),
             kind_turns: KindTurns::default(),
             reports: Reports::new(now.ms),
-            judge: Judge::default(),
+            judge: Judge::new(key),
+            lost_waiting_ms: None,
             cursors: Vec::new(),
             sweep_ms: now.ms,
             examined_ms: 0,
@@ -286,6 +290,7 @@ impl Agent {
         if now.ms >= self.sweep_ms {
             self.sweep();
         }
+        self.recall_waiting();
         self.check_silence();
         self.announce();
         self.review_pins();

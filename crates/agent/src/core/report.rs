@@ -203,7 +203,8 @@ impl Agent {
     }
 
     pub(super) fn report_deadline_ms(&self) -> Option<u64> {
-        let sketches_ms = if self.judge.has_samples() { self.reports.sketches_ms + SKETCHES_MS } else { u64::MAX };
+        let sketches_ms =
+            if self.judge.timings.has_samples() { self.reports.sketches_ms + SKETCHES_MS } else { u64::MAX };
         self.links.iter().any(|link| link.is_live()).then(|| self.status_due_ms().min(sketches_ms))
     }
 
@@ -215,11 +216,11 @@ impl Agent {
         if let Some(link) = self.status_link().filter(|_| now_ms >= self.status_due_ms()) {
             self.send_status(link);
         }
-        if self.judge.has_samples() && now_ms >= self.reports.sketches_ms + SKETCHES_MS {
+        if self.judge.timings.has_samples() && now_ms >= self.reports.sketches_ms + SKETCHES_MS {
             self.reports.sketches_ms = now_ms;
             // Requests may be waiting for the thresholds that answer these.
             let is_heard = self.links.iter().any(|link| link.is_live());
-            let sketches = if is_heard { self.judge.take_sketches(now_ms) } else { Vec::new() };
+            let sketches = if is_heard { self.judge.timings.take_sketches(now_ms) } else { Vec::new() };
             for link in self.links.iter_mut().filter(|link| link.is_live() && !sketches.is_empty()) {
                 link.out.push(ToCoordinator::Sketches(sketches.clone()));
             }

@@ -44,6 +44,8 @@ pub struct Totals {
     /// When an exporter last sent anything.
     pub loose_ms: Option<u64>,
     pub steps: Box<Steps>,
+    /// When the oldest request came that waits for its slow threshold.
+    pub waiting_since_ms: Option<u64>,
 }
 
 impl Totals {
@@ -119,6 +121,7 @@ impl Agent {
 
     /// Makes everything that was passed in so far survive a kill.
     pub fn commit(&mut self) {
+        self.save_waiting();
         let templates = self.templates.take_changed();
         self.changes.any |= !templates.is_empty();
         if !std::mem::take(&mut self.changes.any) && self.pins.unsaved.is_empty() && self.sources.unsaved.is_empty() {
@@ -229,6 +232,7 @@ impl Agent {
             }
         }
         self.changes.committed = committed;
+        self.lost_waiting_ms = self.totals.waiting_since_ms;
         self.reports.keep_newest_refusals(self.totals.refusals_made.saturating_sub(self.totals.refusals_counted));
         let pool = &mut self.pool;
         for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {

@@ -27,7 +27,7 @@ use sieve::Sieve;
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
 /// "BTPOOL" and the format's version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL15");
+const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL16");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;

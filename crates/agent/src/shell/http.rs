@@ -67,7 +67,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         ),
         (
             "unjudged_requests_total",
-            "Requests that found no room for their operation, or to wait for its threshold, so that they could not fire as slow.",
+            "Requests that could not fire as slow: the fleet had no threshold for them yet, or they found no room to wait for it.",
         ),
         ("ring_bytes_total", "Record bytes taken from rings."),
         ("piece_bytes_total", "Record bytes sent to coordinators, before compression."),

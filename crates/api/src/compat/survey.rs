@@ -217,9 +217,11 @@ impl Api {
             operations.extend(head.map(|head| (String::from_utf8_lossy(head.name).into(), kind_name(head.kind))));
         };
         let shortfall = self.sample(Terms { service: Some(service.into()), ..Terms::default() }, collect).await?;
-        for threshold in self.store.fleet().await?.thresholds {
-            if threshold.service == service && operations.iter().all(|(name, _)| name != threshold.operation.as_str()) {
-                operations.insert((threshold.operation.into(), "server"));
+        let thresholds =
+            self.store.thresholds(None).await?.into_iter().filter(|threshold| threshold.service == service);
+        for entry in thresholds.filter_map(|threshold| threshold.name) {
+            if operations.iter().all(|(name, _)| name != entry.as_str()) {
+                operations.insert((entry.into(), "server"));
             }
         }
         Ok(Listed { items: operations.into_iter().collect(), shortfall })

@@ -251,6 +251,10 @@ impl Store for Memory {
         Ok(())
     }
 
+    async fn thresholds(&self, _: Option<u64>) -> Result<Vec<backtrail_model::ThresholdSummary>, Unavailable> {
+        self.reach(0).map(|_| Vec::new())
+    }
+
     async fn fleet(&self) -> Result<Fleet, Unavailable> {
         Ok(self.reach(0)?.fleet.clone())
     }

@@ -80,11 +80,11 @@ export function filterForm(query, ...extras) {
  * @returns {Promise<string[]>}
  */
 async function operations(service) {
-  /** @type {{name?: string, operation?: string}[]} */
+  /** @type {{name?: string, operation?: string, named?: boolean}[]} */
   const found = service
     ? (await ask("/jaeger/api/operations", { service })).data
     : (await ask("thresholds")).thresholds;
-  return found.map(({ name, operation }) => name ?? operation ?? "");
+  return found.filter(({ named }) => named !== false).map(({ name, operation }) => name ?? operation ?? "");
 }
 
 /**

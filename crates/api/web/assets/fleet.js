@@ -8,11 +8,12 @@ import { bytes, clock, count, duration, number } from "./format.js";
 import { keepFresh, whileInUse } from "./live.js";
 import { now } from "./now.js";
 import { ledgerPlot } from "./plot.js";
+import { hasNews, news, operationLink } from "./thresholds.js";
 
 /** @import { Classes, Cluster, Host, Sample, Store, Zone } from "./api.js" */
 /** @import { Child } from "./dom.js" */
+/** @import { Threshold } from "./thresholds.js" */
 /** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string, stretches: {from: string | null, to: string}[]}[]}} Ledger */
-/** @typedef {{service: string, operation: string, slow_ns: number, samples: number}} Threshold */
 
 const ROWS = 100;
 /** A trigger may come ten seconds into a request, so less history than this starts to lose traces. */
@@ -288,22 +289,13 @@ function hostsPanel(hosts) {
 /** @param {Threshold[]} thresholds */
 function thresholdsPanel(thresholds) {
   const rows = thresholds
-    .toSorted((a, b) => b.samples - a.samples)
-    .map(({ service, operation, slow_ns: slow, samples }) => [
-      h(
-        "a",
-        { href: `/?${new URLSearchParams({ service, operation, class: "slow" })}` },
-        h("b", {}, service),
-        ` ${operation}`,
-      ),
-      duration(slow),
-      samples,
-    ]);
+    .toSorted((a, b) => Number(hasNews(b)) - Number(hasNews(a)) || b.samples - a.samples)
+    .map((threshold) => [operationLink(threshold), duration(threshold.slow_ns), threshold.samples, news(threshold)]);
   const empty = note("None yet. An operation gets one once the fleet has seen enough of its requests.");
   return panel(
     "Slow thresholds",
-    "a request that takes longer is flagged",
-    rows.length ? firstRows(["Operation", "#Slow above", "#Requests seen"], rows, ROWS) : empty,
+    "a request that takes longer is flagged; an operation is unnamed until a stored trace shows it",
+    rows.length ? firstRows(["Operation", "#Slow above", "#Requests seen", "Lately"], rows, ROWS) : empty,
   );
 }
 

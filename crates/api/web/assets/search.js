@@ -9,6 +9,7 @@ import { keepFresh, whileInUse } from "./live.js";
 import { now } from "./now.js";
 import { durationPlot } from "./plot.js";
 import { parseRange, withDates } from "./range.js";
+import { newsPanel } from "./thresholds.js";
 
 /** @import { Found, Summary } from "./api.js" */
 /** @import { Counted } from "./causes.js" */
@@ -69,7 +70,11 @@ async function panels(query, width, linkWith, hold) {
   const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) =>
     causesPanel(kinds, to, linkWith),
   );
-  const [found, causes] = await Promise.all([search(filters, { limit: String(NEWEST) }), counting.catch(warning)]);
+  const [found, causes, latency] = await Promise.all([
+    search(filters, { limit: String(NEWEST) }),
+    counting.catch(warning),
+    newsPanel(filters, from, to),
+  ]);
   if (!found.traces.length && !found.next) {
     const advice = note(
       found.unreachable_shards.length > 0
@@ -78,7 +83,7 @@ async function panels(query, width, linkWith, hold) {
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
     const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
-    return [shardWarning(found), panel("No traces", "", advice, syntax)];
+    return [shardWarning(found), latency, panel("No traces", "", advice, syntax)];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -100,6 +105,7 @@ async function panels(query, width, linkWith, hold) {
   );
   return [
     causes,
+    latency,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
     listPanel(filters, found, hold),
   ];

@@ -277,6 +277,19 @@ test("the time in which a lost host's triggers are unknown is shown", async () =
   await shows("tr", /host-9\s*2020-02-03 04:05:06\s*2020-02-03 04:07:08/);
 });
 
+test("a slowdown, and a rise that has become the usual, are told beside the chart and in the fleet", async () => {
+  const time = new Date(Date.now() - 5000).toJSON();
+  const threshold = { service: "rates", operation: "<b>quote", named: true, slow_ns: 874e6, samples: 1 };
+  const news = { slowdown: { since: time, recent_ns: 2e9 }, changes: [{ time, from_ns: 34e6, to_ns: 874e6 }] };
+  const path = /\/api\/v1\/thresholds/;
+  await page.route(path, (route) => route.fulfill({ json: { thresholds: [{ ...threshold, ...news }] } }));
+  for (const view of ["/", "/?service=rates&operation=<b>quote", "/fleet"]) {
+    await page.goto(site + view);
+    await shows("tr", /rates <b>quote.*Slower than usual since .*2 s.*rose from 34 ms to 874 ms.*no recovery/);
+  }
+  await page.unroute(path);
+});
+
 test("dead nodes are named, and with no quorum the revision that can be read is offered", async () => {
   const id = await quote("atlantis");
   await page.goto(`${site}/trace/${id}`);

@@ -6,6 +6,7 @@ pub mod remove_host;
 pub mod search;
 pub mod status;
 mod text;
+pub mod thresholds;
 pub mod trace;
 pub mod trigger;
 mod waterfall;

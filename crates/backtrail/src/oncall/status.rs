@@ -152,7 +152,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     writeln!(out, "{}", nodes(&Cluster::deserialize(&cluster)?))?;
     let most = if args.all { usize::MAX } else { MOST_LINES };
     writeln!(out, "{}", hosts(Vec::deserialize(&fleet?["hosts"])?, most))?;
-    Ok(write!(out, "{}", triggers(&ledger?, most)?)?)
+    write!(out, "{}", triggers(&ledger?, most)?)?;
+    Ok(write!(out, "{}", super::thresholds::news(&client, most).await?)?)
 }
 
 fn nodes(cluster: &Cluster) -> String {

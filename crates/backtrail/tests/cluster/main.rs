@@ -9,4 +9,5 @@ mod local;
 mod oncall;
 mod related;
 mod support;
+mod thresholds;
 mod tier;

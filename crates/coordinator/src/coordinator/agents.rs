@@ -116,8 +116,7 @@ impl Coordinator {
                 });
             }
             ToCoordinator::Sketches(sketches) => {
-                let thresholds = self.merger.merge(&sketches, *now as u64 / 1000);
-                if !thresholds.is_empty() {
+                if let Some(thresholds) = self.merger.merge(&sketches, store_clock.remote_us(*now, *now) / 1000) {
                     fleet.send(host, ToAgent::Thresholds(thresholds));
                 }
             }

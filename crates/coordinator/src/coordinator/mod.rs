@@ -2,6 +2,7 @@
 
 mod agents;
 mod delay;
+mod names;
 mod report;
 mod tick;
 mod turns;
@@ -16,6 +17,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
 use self::delay::Delay;
+use self::names::Names;
 use self::report::Report;
 use crate::admission::{Limit, Room, Shedding};
 use crate::fleet::{Absences, Inherited, LinkAction, Links, Rounds};
@@ -55,6 +57,7 @@ pub struct Coordinator {
     unanswered: Vec<(u64, TraceId)>,
     report: Report,
     merger: Merger,
+    names: Names,
     to_store: Vec<StoreRequest>,
     /// With the parts' figures as they were after their last turn.
     stats: Stats,
@@ -69,7 +72,8 @@ impl Coordinator {
     pub fn new(mut settings: Settings) -> Self {
         settings.max_traces = settings.max_traces.min(MAX_SLOTS * PARTS);
         Self {
-            merger: Merger::new(settings.merger),
+            merger: Merger::new(settings.merger, settings.sealer),
+            names: Names::default(),
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(settings.sealer), settings, ..Common::default() },
             parts: std::array::from_fn(Part::new),
@@ -152,14 +156,20 @@ impl Coordinator {
                 self.absences.inherit(&watched, *store_clock, *now);
                 return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
             }
-            StoreReply::Chunk { attempt, .. } | StoreReply::Seal { attempt, .. } => part_of_ticket(attempt.ticket),
+            StoreReply::Seal { attempt, result } => {
+                let unix_ms = self.common.store_clock.remote_us(self.common.now, self.common.now) / 1000;
+                self.names.note_result(attempt.ticket, result, &mut self.merger, unix_ms);
+                part_of_ticket(attempt.ticket)
+            }
+            StoreReply::Chunk { attempt, .. } => part_of_ticket(attempt.ticket),
             StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) => part_of_ticket(ticket),
             StoreReply::IsPending { trace, .. } => part_of_trace(trace),
         };
         self.parts[part].input.replies.push(reply);
     }
 
-    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession, rejoined }: Synced) {
+    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds }: Synced) {
+        self.merger.load(thresholds, unix_ms);
         self.to_store.extend(self.inherited.succeed(succession));
         if tier.version > self.tier.version {
             self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use backtrail_model::tier::Tier;
-use backtrail_model::{Epoch, HostId, Refusal, Threshold, TriggerId};
+use backtrail_model::{Epoch, HostId, Refusal, ThresholdsToSave, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
 
@@ -14,7 +14,6 @@ use crate::time::{Time, millis};
 use crate::trace::Common;
 
 const SYNC_EVERY: Time = millis(200);
-const THRESHOLDS_EVERY: Time = millis(5000);
 /// A sync takes statuses until they list this many triggers, about 5 MB, and leaves the rest to the next.
 const MOST_LISTED: usize = 200_000;
 
@@ -33,7 +32,6 @@ pub(crate) struct Report {
     manual_taken: BTreeSet<TriggerId>,
     is_in_flight: bool,
     next_at: Time,
-    thresholds_at: Time,
 }
 
 impl Report {
@@ -71,16 +69,12 @@ impl Report {
         common: &Common,
         delay: &Delay,
         tier: &Arc<Tier>,
-        thresholds: impl FnOnce() -> Vec<Threshold>,
+        thresholds: impl FnOnce() -> ThresholdsToSave,
     ) -> Option<StoreRequest> {
         if self.is_in_flight || common.now < self.next_at {
             return None;
         }
         (self.is_in_flight, self.next_at) = (true, common.now + SYNC_EVERY);
-        let thresholds = (common.now >= self.thresholds_at).then(thresholds).filter(|all| !all.is_empty());
-        if common.now >= self.thresholds_at {
-            self.thresholds_at = common.now + THRESHOLDS_EVERY;
-        }
         let unregistered = common.fleet.iter().map(|(_, host)| host).filter(|host| host.should_register());
         let fleet = &common.fleet;
         let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostReport| {
@@ -114,6 +108,7 @@ impl Report {
             traces_per_s: delay.traces_per_s(),
             goodbyes: std::mem::take(&mut self.goodbyes),
             tier: tier.clone(),
+            thresholds: thresholds(),
         };
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.identity.name.clone(),
@@ -123,7 +118,7 @@ impl Report {
             statuses,
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
-            thresholds,
+            reserved: None,
             vitals,
         })))
     }

@@ -51,6 +51,7 @@ impl Coordinator {
             self.refused_at = *now;
         }
         for Part { output, .. } in &mut self.parts {
+            self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
             self.to_store.append(&mut output.to_store);
             self.commits.append(&mut output.commits);
             for effect in output.effects.drain(..) {

@@ -620,6 +620,7 @@ impl Rig {
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
                 StoreReply::Sync(Box::new(Synced {
+                    thresholds: Default::default(),
                     unix_ms: self.now_ms,
                     roster,
                     manual: self.manual.iter().cloned().collect(),

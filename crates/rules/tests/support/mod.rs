@@ -2,8 +2,9 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Source, TraceId};
+use backtrail_model::{ClusterKey, Source, TraceId};
 
+pub const KEY: ClusterKey = ClusterKey(0);
 pub const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
 
 pub fn message(fields: &[(u32, Value<'_>)]) -> Vec<u8> {

@@ -76,6 +76,7 @@ impl Dispatcher {
         };
         let version = fleet.roster_version();
         Synced {
+            thresholds: Default::default(),
             unix_ms: fleet.synced_unix_ms,
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),

@@ -1,6 +1,6 @@
 //! A sync as versions 0.2.0 and 0.3.0 wrote it to the fleet's log.
 
-use backtrail_model::{Epoch, HostId, HostInfo, HostStatus, Refusal, Text, Threshold, TriggerId};
+use backtrail_model::{Epoch, HostId, HostInfo, HostStatus, Refusal, Text, TriggerId};
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub struct FormerSync {
     statuses: Vec<(HostId, Epoch, HostStatus)>,
     refusals: Vec<Refusal>,
     manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
-    thresholds: Option<Vec<Threshold>>,
+    thresholds: Option<Vec<(Text, Text, u64, u64)>>,
 }
 
 impl Fleet {

@@ -61,9 +61,8 @@ impl Context {
                 plain(Box::pin(self.watched(shard, live, during_unix_us, from)).await?)
             }
             Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
-            Request::Notes { refusals, thresholds } => {
+            Request::Notes { refusals } => {
                 self.notes.add_refusals(&refusals);
-                thresholds.into_iter().for_each(|thresholds| *self.notes.thresholds.lock() = thresholds);
                 plain(())
             }
             Request::AwaitQueries { client, name, zone, weight } => {
@@ -148,6 +147,11 @@ impl Context {
                 replica.barrier().await?;
                 plain(replica.fleet.lock().fleet.view(self.now_us() / 1000))
             }
+            Inner::Thresholds(news_since_unix_ms) => {
+                let replica = self.fleet_replica()?;
+                replica.barrier().await?;
+                plain(replica.fleet.lock().thresholds.summaries(news_since_unix_ms))
+            }
             Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
             Inner::Bootstrap { .. } => Err(unavailable("cannot relay that")),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
@@ -169,6 +173,7 @@ impl Context {
             self.syncs.join((), self.notes.coordinator_count(), async |all| all).await;
         }
         let leader = replica.leadership()?;
+        let thresholds = replica.exchange_thresholds(std::mem::take(&mut sync.vitals.thresholds))?;
         let propose = async |sync| replica.propose_as(leader, replica.command(&Note::Sync(sync), Bytes::new())?).await;
         let unix_ms = self.now_us() / 1000;
         Dispatcher::screen_goodbyes(&replica.fleet.lock().fleet, &mut sync);
@@ -183,6 +188,6 @@ impl Context {
         }
         let now_ms = self.started.elapsed().as_millis() as u64;
         let synced = self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms);
-        Ok(Synced { unix_ms: self.now_us() / 1000, ..synced })
+        Ok(Synced { unix_ms: self.now_us() / 1000, thresholds, ..synced })
     }
 }

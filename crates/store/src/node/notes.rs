@@ -1,11 +1,11 @@
-//! What a node knows from coordinators without consensus: refused traces, thresholds, and what is being collected.
+//! What a node knows from coordinators without consensus: refused traces, and what is being collected.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, Threshold, TraceId};
+use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, TraceId};
 use backtrail_wire::store::AwaitedHosts;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -43,7 +43,6 @@ pub enum Collected {
 pub struct Notes {
     /// The newer generation first.
     refusals: Mutex<[Refusals; 2]>,
-    pub thresholds: Mutex<Vec<Threshold>>,
     coordinators: Mutex<HashMap<u64, Coordinator>>,
     /// When each coordinator last called this node or a peer, by the agreed time.
     heard: Mutex<BTreeMap<Text, u64>>,

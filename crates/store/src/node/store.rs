@@ -331,8 +331,14 @@ impl Store for Context {
     }
 
     async fn fleet(&self) -> Result<Fleet, Unavailable> {
-        let fleet = self.at_leader(self.layout()?.fleet_group(), Inner::Fleet).await?;
-        Ok(Fleet { thresholds: self.notes.thresholds.lock().clone(), ..fleet })
+        self.at_leader(self.layout()?.fleet_group(), Inner::Fleet).await
+    }
+
+    async fn thresholds(
+        &self,
+        news_since_unix_ms: Option<u64>,
+    ) -> Result<Vec<backtrail_model::ThresholdSummary>, Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::Thresholds(news_since_unix_ms)).await
     }
 
     async fn cluster(&self) -> serde_json::Value {

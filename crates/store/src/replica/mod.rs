@@ -21,6 +21,7 @@ mod storage;
 #[cfg(test)]
 mod storage_tests;
 mod succession;
+mod thresholds;
 mod unforwarded;
 
 use std::io;
@@ -90,19 +91,29 @@ pub struct Replica {
 #[derive(Default)]
 pub struct FleetState {
     pub fleet: Fleet,
+    pub thresholds: crate::fleet::Thresholds,
     layout: Option<Layout>,
 }
 
 impl FleetState {
     /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
     fn encode(&self) -> Vec<u8> {
-        let (Self { fleet, layout }, former, unzoned) = (self, None::<FormerLayout>, None::<UnzonedLayout>);
-        crate::encode(&(fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory))
+        let (Self { fleet, layout, thresholds }, former, unzoned) = (self, None::<FormerLayout>, None::<UnzonedLayout>);
+        crate::encode(&(
+            fleet,
+            former,
+            &fleet.books,
+            unzoned,
+            &fleet.books.unnamed,
+            layout,
+            &fleet.inventory,
+            thresholds,
+        ))
     }
 
     fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let ((fleet, former), mut rest) = postcard::take_from_bytes::<(Fleet, Option<FormerLayout>)>(bytes)?;
-        let mut state = Self { fleet, layout: former.map(Layout::from) };
+        let mut state = Self { fleet, layout: former.map(Layout::from), ..Self::default() };
         if !rest.is_empty() {
             (state.fleet.books, rest) = postcard::take_from_bytes(rest)?;
         }
@@ -117,7 +128,10 @@ impl FleetState {
             (state.layout, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            state.fleet.inventory = postcard::from_bytes(rest)?;
+            (state.fleet.inventory, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.thresholds = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -218,6 +232,7 @@ impl Replica {
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
             Note::RefusalsDropped => self.fleet.lock().fleet.books.unnamed.lose(command.unix_us / 1000),
+            Note::Thresholds(entries) => self.fleet.lock().thresholds.save(entries, command.unix_us),
             Note::Grant(claims) => self.fleet.lock().fleet.grant(claims),
             Note::FormerTrigger { trace, sequence } => {
                 self.fleet.lock().fleet.trigger(trace, &[], sequence, command.unix_us)

@@ -361,11 +361,18 @@ fn leaves_from_a_request(source: Source, before: &[u8], flags: u8) -> [bool; 2] 
     let records = &[before, &record(1, 1, REQUEST | flags, Body::Span(&span))].concat();
     let cause = Cause { rule: "failed".into(), ..Cause::default() };
     let triggers = &Vec::from_iter((flags != 0).then(|| Fired { cause, ..fired(1, Class::Error) }));
-    rig.agent.ingest(rig.now, &Batch { sources: &[source], records, triggers, ..Batch::new(PROCESS) });
+    let sources = &[source];
+    rig.agent.ingest(rig.now, &Batch { sources, records, triggers, ..Batch::new(PROCESS) });
+    // Only a request that has succeeded is counted.
+    let times = [&[0x39][..], &1_u64.to_le_bytes(), &[0x41], &9_u64.to_le_bytes()].concat();
+    let success = record(2, 1, REQUEST, Body::Span(&[wrap(&[5], &text), times].concat()));
+    rig.agent.ingest(rig.now, &Batch { sources, records: &success, ..Batch::new(PROCESS) });
     rig.ask(0, 1, Class::Error);
     rig.wait(2_000);
     assert!(rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Offer(_))));
-    let sketches = rig.sent.extract_if(.., |(_, message)| matches!(message, ToCoordinator::Sketches(_))).collect();
+    let sketches =
+        Vec::from_iter(rig.sent.extract_if(.., |(_, message)| matches!(message, ToCoordinator::Sketches(_))));
+    assert!(!sketches.is_empty());
     let is_in_trace = has_marker(&mut rig);
     rig.sent = sketches;
     [is_in_trace, has_marker(&mut rig)]
@@ -375,7 +382,7 @@ fn leaves_from_a_request(source: Source, before: &[u8], flags: u8) -> [bool; 2] 
 fn a_redacted_value_of_a_resource_or_a_scope_does_not_leave_in_a_name_or_a_message() {
     let hidden = |number| pair(&[number], "user.name", &wrap(&[1], MARKER));
     for flags in [0, flag::FIRED] {
-        assert_eq!(leaves_from_a_request(source("rates"), &[], flags), [true; 2]);
+        assert_eq!(leaves_from_a_request(source("rates"), &[], flags), [true, false]);
         assert_eq!(leaves_from_a_request(Source { resource: hidden(1), ..source("rates") }, &[], flags), [false; 2]);
         assert_eq!(leaves_from_a_request(Source { scope: hidden(3), ..source("rates") }, &[], flags), [false; 2]);
     }
@@ -419,10 +426,9 @@ fn a_label_keeps_no_word_of_another_spans_redacted_value() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: durations")]
-fn known_issue_a_redacted_value_of_another_span_does_not_leave_with_a_duration() {
+fn a_redacted_value_of_another_span_does_not_leave_with_a_duration() {
     let [_, is_in_sketch] = leaves_from_a_request(source("rates"), &child_with_user_name(), 0);
-    assert!(!is_in_sketch, "KNOWN ISSUE: durations leave under a name that repeats a child's redacted value");
+    assert!(!is_in_sketch, "durations leave under a name that repeats a child's redacted value");
 }
 
 #[test]

@@ -534,8 +534,12 @@ fn quote(trace: u64, duration_ns: u64) -> Vec<u8> {
 /// The triggers that fire when the next reports, if any come, are answered with a threshold of 1,000 ns.
 fn answer_reports(rig: &mut Rig) -> Vec<(TraceId, Class, String)> {
     rig.wait(1_500);
-    let threshold =
-        backtrail_model::Threshold { service: "rates".into(), operation: "quote".into(), slow_ns: 1_000, samples: 500 };
+    let threshold = backtrail_model::Threshold {
+        service: "rates".into(),
+        operation: KEY.operation("quote"),
+        slow_ns: 1_000,
+        is_own: true,
+    };
     for link in rig.take(|link, message| matches!(message, ToCoordinator::Sketches(_)).then_some(link)) {
         rig.receive(link, ToAgent::Thresholds(vec![threshold.clone()]));
     }
@@ -555,7 +559,10 @@ fn a_slow_request_that_ends_before_its_host_has_the_fleets_threshold_fires_when_
     let mut rig = Rig::new(MIN_POOL_BYTES);
     // The fleet has no threshold for the first.
     rig.record(&[quote(1, 9_000)]);
+    rig.wait(1_500);
+    rig.receive(0, ToAgent::Thresholds(Vec::new()));
     rig.wait(20_000);
+    assert_eq!(rig.agent.unjudged_requests(), 1);
     rig.record(&[quote(4, 900)]);
     rig.wait(2_000);
     lose_links_for_twenty_seconds(&mut rig, &[quote(2, 9_000), quote(3, 900)]);
@@ -573,13 +580,62 @@ fn a_threshold_is_asked_for_again_if_its_report_was_lost_with_a_link() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: requests wait")]
-fn known_issue_a_slow_request_that_waits_for_its_threshold_outlasts_its_agent() {
+fn a_slow_request_that_waits_for_its_threshold_outlasts_its_agent() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.record(&[quote(1, 9_000)]);
     rig = rig.restart();
     rig.record(&[quote(2, 9_000)]);
     let fired = answer_reports(&mut rig);
     assert!(fired.iter().any(|(trace, ..)| *trace == id(2)));
-    assert_eq!(fired.len(), 2, "KNOWN ISSUE: requests wait for a threshold only in memory");
+    assert_eq!(fired.len(), 2);
+    rig.record(&[quote(3, 9_000)]);
+    rig = rig.restart();
+    answer_reports(&mut rig);
+    assert_eq!(rig.counts(Class::Slow).fired, 3);
+}
+
+#[test]
+fn a_slow_request_waits_for_its_threshold_through_a_change_of_rules_and_a_coordinators_silence() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[quote(1, 9_000)]);
+    rig.agent.set_rules(Rules::parse("redact = ['user.name']").unwrap());
+    rig.wait(30_000);
+    rig.sent.clear();
+    assert_eq!(answer_reports(&mut rig), [(id(1), Class::Slow, "slow rates quote".into())]);
+}
+
+#[test]
+fn a_restart_does_not_fire_again_for_a_slow_request_that_came_while_another_waited() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[quote(1, 900)]);
+    answer_reports(&mut rig);
+    let mut other = quote(2, 9_000);
+    other[backtrail_model::record::HEADER_LEN + 2] = b'Q';
+    rig.record(&[other, quote(3, 9_000)]);
+    rig = rig.restart();
+    rig.record(&[quote(4, 900)]);
+    answer_reports(&mut rig);
+    assert_eq!(rig.counts(Class::Slow).fired, 1);
+}
+
+#[test]
+fn a_slowdown_that_flags_every_request_leaves_room_for_errors_and_counts_what_it_refuses() {
+    const REQUESTS: u64 = 20_000;
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[quote(1, 900)]);
+    answer_reports(&mut rig);
+    for first in (2..2 + REQUESTS).step_by(1000) {
+        rig.record(&Vec::from_iter((first..first + 1000).map(|trace| quote(trace, 9_000))));
+        rig.wait(100);
+        rig.sent.clear();
+        let failed = first + REQUESTS;
+        rig.record(&[record(failed, 1, AUTOMATIC_ENTRY | flag::TOP | flag::FAILED, Body::Span(b""))]);
+        rig.wait(100);
+        assert!(causes(&mut rig).iter().any(|(trace, class, _)| (*trace, *class) == (id(failed), Class::Error)));
+    }
+    let (slow, errors) = (rig.counts(Class::Slow), rig.counts(Class::Error));
+    let pinned = (2..2 + REQUESTS).filter(|&trace| rig.agent.is_pinned(id(trace))).count() as u64;
+    assert!(pinned < REQUESTS, "the pool was never short of room");
+    assert_eq!((slow.fired, slow.refused_total()), (REQUESTS, REQUESTS - pinned));
+    assert_eq!((errors.fired, errors.refused_total()), (REQUESTS / 1000, 0));
 }

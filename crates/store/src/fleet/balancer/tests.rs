@@ -52,6 +52,7 @@ impl Rig {
                 let late = if delay_ms > 2_000 { offered } else { 0.0 };
                 self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
                 let vitals = Vitals {
+                    thresholds: Default::default(),
                     goodbyes: Vec::new(),
                     sealer: 0,
                     identity: identity(place),

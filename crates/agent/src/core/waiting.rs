@@ -1,0 +1,40 @@
+//! Requests that wait for their slow threshold. They wait in memory, and the pool has them too. So the journal holds only
+//! the time of the oldest, and after a restart or a change of rules they are read from the pool again.
+
+use backtrail_model::Class;
+use backtrail_model::record::Record;
+use backtrail_rules::Judge;
+
+use super::Agent;
+use super::templates::span_of;
+
+impl Agent {
+    /// Call it before each commit.
+    pub(super) fn save_waiting(&mut self) {
+        let since_ms = self.lost_waiting_ms.or(self.judge.timings.waiting_since_ms());
+        self.changes.any |= std::mem::replace(&mut self.totals.waiting_since_ms, since_ms) != since_ms;
+    }
+
+    /// Reads the requests that the judge has lost. It runs after the agent's rules are set, since those give the names.
+    pub(super) fn recall_waiting(&mut self) {
+        let Some(since_ms) = self.lost_waiting_ms.take() else { return };
+        self.judge.timings.forget_waiting();
+        let (pool, mut requests) = (&mut self.pool, Vec::new());
+        pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| {
+            if Judge::is_request(header.flags)
+                && let Some(held) = self.sources.named(header.source, came_ms)
+                && let Some(span) = span_of(&self.templates, body)
+                && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms.max(since_ms))
+            {
+                requests.push((header.trace, cause));
+            }
+        });
+        // Requests of operations that had a threshold lie among the others, and have fired already.
+        let mut timings = std::mem::take(&mut self.judge.timings);
+        let has_fired = |trace| self.is_pinned(trace) || self.ending(self.settings.key.hash(trace)).is_some();
+        timings.forget_waiting_of(has_fired);
+        requests.retain(|&(trace, _)| !has_fired(trace));
+        self.judge.timings = timings;
+        requests.into_iter().for_each(|(trace, cause)| self.fire(trace, Class::Slow, self.now.unix_us, cause, b""));
+    }
+}
