@@ -4,6 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use backtrail_model::conceal::is_alias;
+use backtrail_model::service::answers_to;
 use backtrail_model::tier::Identity;
 use backtrail_model::{ClusterKey, Text};
 use backtrail_proof::Sent;
@@ -64,7 +65,8 @@ impl Route {
         let is_dialled =
             |address: &Text| [&*target.dialled, without_port].iter().any(|name| address.eq_ignore_ascii_case(name));
         [&target.service, &target.dialled].iter().any(|name| is_alias(name.as_bytes()))
-            || target.service == self.service
+            || answers_to(&target.service, &self.service)
+            || answers_to(&self.service, &target.service)
             || self.address.as_ref().is_some_and(is_dialled)
     }
 }

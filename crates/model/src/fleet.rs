@@ -11,7 +11,7 @@ pub struct HostInfo {
     pub epoch: Epoch,
     /// Other names by which callers dial this host: `ip`, `name` or either with `:port`.
     pub addresses: Vec<Text>,
-    /// Every `service.name` that has recorded here lately, sorted.
+    /// Every service that has recorded here lately, sorted.
     pub services: Vec<Text>,
     /// How long an OpenTelemetry SDK on this host may hold a span; zero where none has exported lately.
     pub export_delay_ms: u32,

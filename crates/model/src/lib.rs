@@ -14,6 +14,7 @@ pub mod proto;
 pub mod record;
 pub mod schema;
 mod seal;
+pub mod service;
 mod threshold;
 pub mod tier;
 pub mod trail;

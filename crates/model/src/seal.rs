@@ -15,7 +15,7 @@ use crate::{Cause, Class, Text, TraceId};
 pub struct Source {
     /// The name of the agent that recorded the spans.
     pub host: Text,
-    /// The resource's `service.name`.
+    /// The resource's service, by its [full name](crate::service::full_name).
     pub service: Text,
     /// An encoded `Resource`. The agent adds `host.name` where it is absent.
     #[serde(with = "serde_bytes")]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::schema::{Message, OLD_SCOPE_SPANS, RESOURCE, SCOPE};
-use backtrail_model::{Source, Text};
+use backtrail_model::{Source, Text, service};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::canonical::{self, finished, text_attribute};
@@ -90,9 +90,16 @@ fn repeated(fields: Fields<'_>, number: u32) -> impl Iterator<Item = &[u8]> {
 }
 
 /// `parts` are those of a `Resource`.
-fn service_name<'a>(parts: impl Iterator<Item = &'a [u8]>) -> &'a [u8] {
-    let attributes = parts.flat_map(|part| repeated(Fields::new(part), 1)).filter_map(text_attribute);
-    attributes.filter(|(key, _)| *key == b"service.name").last().map_or(UNKNOWN_SERVICE, |(_, name)| name)
+fn service_name<'a>(parts: impl Iterator<Item = &'a [u8]>) -> Text {
+    let (mut namespace, mut name) = (&[][..], UNKNOWN_SERVICE);
+    for (key, value) in parts.flat_map(|part| repeated(Fields::new(part), 1)).filter_map(text_attribute) {
+        if key == service::NAME_KEY.as_bytes() {
+            name = value;
+        } else if key == service::NAMESPACE_KEY.as_bytes() {
+            namespace = value;
+        }
+    }
+    service::full_name(&String::from_utf8_lossy(namespace), &String::from_utf8_lossy(name))
 }
 
 /// Its labels would make each span a new one, so that a trace grew with every round.
@@ -102,13 +109,16 @@ fn is_forwarded(resource: &Group) -> bool {
 
 /// Stands for a source that is too large to keep.
 fn service_alone(resource: &Group) -> Source {
-    Source { service: backtrail_rules::name(service_name(repeated(resource.children.clone(), 1))), ..Source::default() }
+    Source {
+        service: backtrail_rules::name(service_name(repeated(resource.children.clone(), 1)).as_bytes()),
+        ..Source::default()
+    }
 }
 
 fn source(resource: &Group, scope: &Group) -> Source {
     Source {
         host: Text::default(),
-        service: Text::from_utf8_lossy(service_name(std::iter::once(&resource.head[..]))),
+        service: service_name(std::iter::once(&resource.head[..])),
         resource: resource.head.clone(),
         resource_schema_url: Text::from_utf8_lossy(resource.schema_url),
         scope: scope.head.clone(),

@@ -117,8 +117,10 @@ pub fn echoes(service: &[u8]) -> [Term<'_>; 2] {
 }
 
 fn of_service(service: &str, each: &mut impl FnMut(Term<'_>)) {
-    each(Term::Service(service.as_bytes()));
-    echoes(service.as_bytes()).into_iter().for_each(each);
+    for name in backtrail_model::service::names(service.as_bytes()) {
+        each(Term::Service(name));
+        echoes(name).into_iter().for_each(&mut *each);
+    }
 }
 
 /// The terms of a group's source and spans, with repeats.
@@ -161,7 +163,7 @@ pub fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
 #[inline]
 pub(crate) fn of_operation(service: &[u8], operation: &[u8], each: &mut impl FnMut(Term<'_>)) {
     each(Term::Operation(operation));
-    each(Term::Endpoint(service, operation));
+    backtrail_model::service::names(service).for_each(|name| each(Term::Endpoint(name, operation)));
 }
 
 #[inline]

@@ -130,7 +130,7 @@ impl Rules {
     pub(crate) fn ignores(&self, trigger: BuiltIn, service: &str, operation: &[u8]) -> bool {
         self.ignore.iter().any(|ignore| {
             ignore.triggers.contains(&trigger)
-                && ignore.service.matches(service.as_bytes())
+                && ignore.service.matches_service(service)
                 && ignore.operation.matches(operation)
         })
     }
@@ -173,7 +173,7 @@ impl Rule {
     pub fn may_match(&self, header: &Header, source: &Source) -> bool {
         let place = || (header.trace.spread(SAMPLE_SEED) >> 11) as f64 / (1u64 << 53) as f64;
         self.applies_to(header.flags)
-            && self.service.matches(source.service.as_bytes())
+            && self.service.matches_service(&source.service)
             && self.sample.is_none_or(|share| place() < share)
     }
 

@@ -59,7 +59,8 @@ impl Judge {
     /// Thresholds stay, unless services now leave the host under other names. If what is redacted has changed, the
     /// requests that wait for a threshold are forgotten, since their names may now be private.
     pub fn set_rules(&mut self, rules: Rules) {
-        if rules.redact.hides_service != self.rules.redact.hides_service {
+        let hidden = |rules: &Rules| (rules.redact.hides_service, rules.redact.hides_namespace);
+        if hidden(&rules) != hidden(&self.rules) {
             self.timings.forget_operations();
         }
         if rules.redact != self.rules.redact {

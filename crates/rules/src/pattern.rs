@@ -27,6 +27,11 @@ impl Pattern {
         self.matches_by(text, |a, b| a == b)
     }
 
+    /// Whether it matches the service with its namespace or without.
+    pub fn matches_service(&self, full_name: &str) -> bool {
+        backtrail_model::service::names(full_name.as_bytes()).any(|name| self.matches(name))
+    }
+
     pub fn matches_any_case(&self, text: &[u8]) -> bool {
         self.matches_by(text, <[u8]>::eq_ignore_ascii_case)
     }

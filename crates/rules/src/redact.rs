@@ -7,7 +7,7 @@ use std::sync::Arc;
 use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::{Fields, SpanHead, Value, write_field};
 use backtrail_model::record::{self, Body, Record};
-use backtrail_model::{Cause, ClusterKey, Source, Text};
+use backtrail_model::{Cause, ClusterKey, Source, Text, service};
 use serde::Deserialize;
 
 use crate::attribute::{self, field};
@@ -38,7 +38,6 @@ const PATH_KEYS: [&str; 3] = ["url.path", "http.target", ROUTE];
 const ROUTE: &str = "http.route";
 /// What ASGI's instrumentation adds to a request's name for its inner spans.
 pub(crate) const ASGI_ENDINGS: [&str; 4] = [" http send", " http receive", " websocket send", " websocket receive"];
-const SERVICE_NAME: &str = "service.name";
 
 /// Hides attributes by key, in any letter case, wherever they occur. A member of a map is also known by its dotted
 /// path, so `user.email` hides the member `email` of the attribute `user`.
@@ -50,6 +49,7 @@ pub struct Redactor {
     /// Makes the aliases of hidden names.
     pub(crate) cluster_key: ClusterKey,
     pub(crate) hides_service: bool,
+    pub(crate) hides_namespace: bool,
     /// From [`Redactor::learn`].
     others: Option<Arc<HiddenValues>>,
 }
@@ -57,7 +57,9 @@ pub struct Redactor {
 impl From<Vec<String>> for Redactor {
     fn from(keys: Vec<String>) -> Self {
         let redactor = Self { keys: keys.iter().map(|key| fold_case(key).into()).collect(), ..Self::default() };
-        Self { hides_service: redactor.hides_any(&[SERVICE_NAME]), ..redactor }
+        let [hides_service, hides_namespace] =
+            [service::NAME_KEY, service::NAMESPACE_KEY].map(|key| redactor.hides_any(&[key]));
+        Self { hides_service, hides_namespace, ..redactor }
     }
 }
 
@@ -114,9 +116,17 @@ impl Redactor {
         self.hides_any(&STATUS_KEYS)
     }
 
-    /// A `service.name` as it may leave the host.
+    /// A service's full name as it may leave the host.
     pub fn service<'a>(&self, name: &'a Text) -> Cow<'a, Text> {
-        if self.hides_service { Cow::Owned(self.cluster_key.conceal(name.as_bytes())) } else { Cow::Borrowed(name) }
+        if self.hides_service {
+            Cow::Owned(self.cluster_key.conceal(name.as_bytes()))
+        } else if self.hides_namespace
+            && let Some((namespace, name)) = name.rsplit_once('/')
+        {
+            Cow::Owned(service::full_name(&self.cluster_key.conceal(namespace.as_bytes()), name))
+        } else {
+            Cow::Borrowed(name)
+        }
     }
 
     /// The name of `span`, which is `name`, as it may leave the host.

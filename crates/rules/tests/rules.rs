@@ -289,3 +289,15 @@ fn mutated_files_and_spans_never_panic() {
         assert_eq!(Record::parse(&out).unwrap().1, out.len());
     }
 }
+
+#[test]
+fn a_rule_names_a_service_with_its_namespace_or_without_and_a_namespace_can_be_hidden() {
+    let fires = |pattern: &str| {
+        let mut judge = judge(&format!("[[rule]]\nname = 'any'\nservice = '{pattern}'"));
+        ["rates/api", "reports/api"]
+            .map(|it| judge.span(&header(1, REQUEST), &span("run", 1), &source(it), 0).is_some())
+    };
+    assert_eq!(["api", "rates/api", "rates"].map(fires), [[true, true], [true, false], [false, false]]);
+    let shown = judge("redact = ['service.namespace']").cause("any", b"", &source("rates/api")).service;
+    assert!(shown.starts_with("redacted~") && shown.ends_with("/api"), "{shown}");
+}

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::{env, fmt, io};
 
+use backtrail_model::service;
 use backtrail_model::{Class, Source, TraceId};
 use backtrail_ring::{Firing, RINGS_FOLDER, Writer};
 
@@ -72,6 +73,7 @@ impl Recorder {
             ring_bytes: DEFAULT_RING_BYTES,
             automatic: true,
             resource: Vec::new(),
+            namespace: String::new(),
             source: Source { scope: encode_scope("backtrail", env!("CARGO_PKG_VERSION"), &[]), ..Source::default() },
         };
         builder
@@ -159,6 +161,7 @@ fn encode_scope(name: &str, version: &str, attributes: Attributes<'_>) -> Vec<u8
 
 #[must_use]
 pub struct Builder {
+    namespace: String,
     data_dir: PathBuf,
     ring_bytes: usize,
     automatic: bool,
@@ -189,8 +192,10 @@ impl Builder {
     /// Sets an attribute of the resource.
     pub fn attribute<'a>(mut self, key: &str, value: impl Into<Value<'a>>) -> Self {
         let value = value.into();
-        if let ("service.name", Value::Text(service)) = (key, value) {
-            self.source.service = service.into();
+        match (key, value) {
+            (service::NAME_KEY, Value::Text(name)) => self.source.service = name.into(),
+            (service::NAMESPACE_KEY, Value::Text(namespace)) => self.namespace = namespace.into(),
+            _ => {}
         }
         let mut field: Buffer = Buffer::default();
         field.attributes(1, &[(key, value)]);
@@ -207,8 +212,12 @@ impl Builder {
 
     /// Makes the ring. No agent needs to be running.
     pub fn build(self) -> io::Result<Recorder> {
-        let source =
-            Source { resource: self.resource.into_iter().flat_map(|(_, field)| field).collect(), ..self.source };
+        let service = service::full_name(&self.namespace, &self.source.service);
+        let source = Source {
+            service,
+            resource: self.resource.into_iter().flat_map(|(_, field)| field).collect(),
+            ..self.source
+        };
         let writer = Writer::create(&self.data_dir, self.ring_bytes, &source)?;
         let shared = Arc::new(Shared {
             writer,

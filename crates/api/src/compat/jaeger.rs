@@ -6,6 +6,7 @@ use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use backtrail_model::service::answers_to;
 use backtrail_model::{Text, TraceId};
 use backtrail_pack::Comparison;
 use serde::Serialize;
@@ -161,7 +162,9 @@ async fn dependencies(api: State<Api>, mut params: Params) -> Result<Json<Value>
         census.calls().for_each(|(caller, callee)| *calls.entry((caller.clone(), callee.clone())).or_default() += 1);
     };
     let shortfall = api.survey(Query { bounds, terms, limit: Some(MAX_LIMIT) }, count).await?;
-    calls.retain(|(parent, child), _| service.as_deref().is_none_or(|service| parent == service || child == service));
+    calls.retain(|(parent, child), _| {
+        service.as_deref().is_none_or(|service| answers_to(parent, service) || answers_to(child, service))
+    });
     let items =
         calls.iter().map(|((parent, child), count)| json!({"parent": parent, "child": child, "callCount": count}));
     Ok(listed(Listed { items: items.collect(), shortfall }))

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use backtrail_model::proto::SpanHead;
+use backtrail_model::service::answers_to;
 use backtrail_model::{Text, TraceId};
 use backtrail_pack::{Comparison, SpanSet};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
@@ -213,12 +214,12 @@ impl Api {
     pub(super) async fn operations(&self, service: &str) -> Result<Listed<(String, &'static str)>, Unavailable> {
         let mut operations = BTreeSet::<(String, &str)>::new();
         let collect = |of: &Text, span: &[u8]| {
-            let head = (of == service).then(|| SpanHead::scan(span));
+            let head = answers_to(of, service).then(|| SpanHead::scan(span));
             operations.extend(head.map(|head| (String::from_utf8_lossy(head.name).into(), kind_name(head.kind))));
         };
         let shortfall = self.sample(Terms { service: Some(service.into()), ..Terms::default() }, collect).await?;
         let thresholds =
-            self.store.thresholds(None).await?.into_iter().filter(|threshold| threshold.service == service);
+            self.store.thresholds(None).await?.into_iter().filter(|threshold| answers_to(&threshold.service, service));
         for entry in thresholds.filter_map(|threshold| threshold.name) {
             if operations.iter().all(|(name, _)| name != entry.as_str()) {
                 operations.insert((entry.into(), "server"));

@@ -118,12 +118,16 @@ impl Terms {
     /// Whether the request, its cause or a gap is at the place, which may then have no span.
     fn has_place_in(&self, Evidence { headline, triggers, gaps, .. }: &Evidence) -> bool {
         let is_at = |service: &str, operation: &str, host: &str| {
-            is_wanted(&self.service, service) && is_wanted(&self.operation, operation) && is_wanted(&self.host, host)
+            self.wants_service(service) && is_wanted(&self.operation, operation) && is_wanted(&self.host, host)
         };
         let cause = Outline::cause(headline, triggers).site;
         is_at(&headline.service, &headline.operation, "")
             || is_at(&cause.service, &cause.operation, &cause.host)
             || term::hosts_with_missing_work(gaps).any(|host| is_at("", "", host))
+    }
+
+    fn wants_service(&self, full_name: &str) -> bool {
+        self.service.as_deref().is_none_or(|name| backtrail_model::service::answers_to(full_name, name))
     }
 
     /// The bits of the attributes with this key.
@@ -151,7 +155,7 @@ impl Terms {
             let is_in_scope = *is_in_scope.entry(Arc::as_ptr(source)).or_insert_with(|| {
                 let mut own = Seen::default();
                 term::of_source(source, &mut |term| self.judge(term, &mut own));
-                let is_in_scope = is_wanted(&self.service, &source.service)
+                let is_in_scope = self.wants_service(&source.service)
                     && is_wanted(&self.host, &source.host)
                     && own.met & scoping == scoping;
                 seen.met |= own.met & if is_in_scope { u32::MAX } else { names & !scoping };

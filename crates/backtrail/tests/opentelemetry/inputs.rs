@@ -318,3 +318,37 @@ async fn a_request_that_runs_on_is_stored_in_time_holds_up_no_other_and_is_whole
     drop(root);
     assert_eq!(cluster.latest_with(&id, 2).await["complete"], true);
 }
+
+#[tokio::test]
+async fn one_name_in_two_namespaces_is_two_services() {
+    let cluster = cluster();
+    let mut failed = Vec::new();
+    for (namespace, ms) in [("rates", 10), ("reports", 900)] {
+        let (id, now) = (new_id(), now_ns());
+        let times = json!({"status": null, "startTimeUnixNano": now - ms * MS, "endTimeUnixNano": now});
+        let usual = (0..250).map(|_| with(span(&new_id(), 1), times.clone()));
+        let resource = json!({"attributes": tags(json!({"service.name": "twin", "service.namespace": namespace}))});
+        let scopes = json!([{"spans": Value::from_iter(usual.chain([span(&id, 1)]))}]);
+        cluster
+            .send("host-0", json!({"resourceSpans": [{"resource": resource, "scopeSpans": scopes}]}).to_string())
+            .await;
+        failed.push(id);
+    }
+    let has = |answer: &Value, service: &str, ms: u64| {
+        list(answer, "thresholds")
+            .any(|row| row["service"] == service && row["slow_ns"].as_u64().unwrap() / MS / 10 == ms / 10)
+    };
+    cluster
+        .wait_for("/api/v1/thresholds", |answer| has(answer, "rates/twin", 10) && has(answer, "reports/twin", 900))
+        .await;
+    cluster.wait_for("/api/v1/traces?service=twin&operation=work", |found| list(found, "traces").count() == 2).await;
+    cluster.wait_for("/api/v1/kinds?service=twin", |found| list(found, "kinds").count() == 2).await;
+    let found =
+        cluster.wait_for("/api/v1/traces?service=reports/twin", |found| list(found, "traces").count() > 0).await;
+    assert_eq!(Vec::from_iter(list(&found, "traces").map(|trace| trace["trace_id"].as_str().unwrap())), [&failed[1]]);
+    let lists = |name: &'static str| move |answer: &Value| list(answer, "data").any(|item| item == name);
+    cluster.wait_for("/jaeger/api/services", lists("rates/twin")).await;
+    for service in ["twin", "rates/twin"] {
+        cluster.wait_for(&format!("/jaeger/api/services/{service}/operations"), lists("work")).await;
+    }
+}

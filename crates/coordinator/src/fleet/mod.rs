@@ -8,6 +8,7 @@ mod links;
 mod looks;
 mod roster;
 mod rounds;
+mod services;
 
 use backtrail_model::conceal::without_port;
 use backtrail_model::fetch::fetch_end;
@@ -15,7 +16,7 @@ use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_model::{HostId, Site, Text};
 use backtrail_proof::Sent;
 use backtrail_wire::link::ToAgent;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 pub(crate) use self::absences::{Absences, Revisit};
 pub(crate) use self::clock::RemoteClock;
@@ -58,7 +59,7 @@ pub(crate) struct Fleet {
     /// `None` where several hosts claim the address.
     by_address: HashMap<Text, Option<HostIndex>>,
     /// Those of every host.
-    services: HashSet<Text>,
+    pub services: services::Services,
     /// The longest that a stock SDK on any host may hold a span.
     export_delay: Time,
     /// The last three are out of date.
@@ -149,11 +150,18 @@ impl Fleet {
     /// Names a site that is known only by the address that was dialled, if the roster tells what serves there: the
     /// address is a service's own name, as in `rates:8000` and `rates.prod.svc:80`, or a host that has just one service.
     pub(crate) fn name_callee(&self, site: &mut Site) {
-        if self.services.contains(&site.service) {
+        if let Some(service) = self.services.named(&site.service) {
+            site.service = service.clone();
             return;
         }
         let labels: Vec<&str> = without_port(&site.service).split('.').collect();
-        let named = if let [name] | [name, _, "svc", ..] = labels[..] { self.services.get(name) } else { None };
+        let named = match labels[..] {
+            [name] => self.services.named(name),
+            [name, namespace, "svc", ..] => {
+                self.services.named(&backtrail_model::service::full_name(namespace, name)).or(self.services.named(name))
+            }
+            _ => None,
+        };
         let host = self.host_at(&site.service).map(|index| &self[index].info);
         let only = host.and_then(|host| host.services.first().filter(|_| host.services.len() == 1));
         if let Some(host) = host {

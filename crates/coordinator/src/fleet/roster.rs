@@ -243,7 +243,7 @@ impl Fleet {
                 }
             }
         }
-        self.services = self.hosts.iter().flat_map(|host| &host.info.services).cloned().collect();
+        self.services = super::services::Services::of(self.hosts.iter().flat_map(|host| &host.info.services));
         let present = self.hosts.iter().filter(|host| host.departure.is_none());
         (self.export_delay, self.by_address) = (present.map(Host::export_delay).max().unwrap_or(0), by_address);
     }

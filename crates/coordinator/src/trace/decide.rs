@@ -10,7 +10,7 @@
 //! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
 
 use backtrail_model::trail::began_inside;
-use backtrail_model::{Doubt, Gap, GapReason, HostId, Rank, RefusalReason};
+use backtrail_model::{Doubt, Gap, GapReason, HostId, Rank, RefusalReason, Text};
 use backtrail_proof::{Case, Obligation, RollCall, Sent, Since, Verdict};
 use backtrail_wire::link::ToAgent;
 
@@ -422,8 +422,9 @@ impl Collection {
     pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
         let is_off_route = |id: HostId, calls: &[&Sent]| {
             let services = common.fleet.get(id).map_or(&[][..], Host::all_stock_services);
-            let is_avoided = |service| {
-                let mut routes = common.settings.routes.iter().filter(|route| route.service == service).peekable();
+            let is_avoided = |service: &Text| {
+                let is_meant = |name: &Text| name == service || common.fleet.services.named(name) == Some(service);
+                let mut routes = common.settings.routes.iter().filter(|route| is_meant(&route.service)).peekable();
                 routes.peek().is_some() && !routes.any(|route| calls.iter().any(|call| route.may_carry(call)))
             };
             !services.is_empty() && services.iter().all(is_avoided)

@@ -70,6 +70,23 @@ fn a_declared_route_clears_a_stock_sdk_of_the_calls_that_avoid_it() {
 }
 
 #[test]
+fn a_route_clears_only_the_namespace_that_it_means() {
+    for (route, other, verdict) in [
+        ("api", "service-2", "2 spans"),
+        ("api", "reports/api", "2 spans, host-3 unverified"),
+        ("rates/api", "reports/api", "2 spans"),
+        ("reports/api", "reports/api", "2 spans, host-3 unverified"),
+    ] {
+        let mut rig = Rig::new(4);
+        rig.describe(2, |info| info.services = vec![other.into()]);
+        rig.describe(3, |info| (info.export_delay_ms, info.services) = (1000, vec!["rates/api".into()]));
+        rig.replace_coordinator_with(Settings { routes: vec![route.parse().unwrap()], ..Settings::default() });
+        rig.pair(Via::Proxy);
+        assert_eq!(rig.collect(0, 1200), [verdict], "{route} beside {other}");
+    }
+}
+
+#[test]
 fn a_host_that_left_is_listed_only_for_the_traces_that_it_held() {
     for (held, verdict) in [(TRACE, "2 spans, host-2 crashed"), (1.into(), "2 spans")] {
         let (mut rig, mut fingerprints) = (Rig::new(4), Vec::new());
