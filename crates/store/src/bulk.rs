@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::future::pending;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
+use crate::addressee::Addressee;
 use crate::protocol::Request;
 use crate::rpc::{Dialer, Link, Message};
 
@@ -46,7 +48,7 @@ const MOST_COPIES: usize = 4;
 const MOST_IDLE: usize = 32;
 
 pub struct Bulk {
-    address: String,
+    addressee: Arc<Addressee>,
     dialer: Dialer,
     state: Mutex<State>,
     was_reset: Notify,
@@ -119,9 +121,9 @@ impl Journey {
 }
 
 impl Bulk {
-    pub fn new(address: &str, dialer: &Dialer) -> Self {
+    pub fn new(addressee: &Arc<Addressee>, dialer: &Dialer) -> Self {
         Self {
-            address: address.into(),
+            addressee: addressee.clone(),
             dialer: dialer.dialling_at_most(MOST_DIALS),
             state: <_>::default(),
             was_reset: Notify::new(),
@@ -204,7 +206,7 @@ impl Bulk {
         report_stuck: impl Fn() -> bool,
         report_arrival: impl FnOnce(),
     ) -> io::Result<Message> {
-        let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.address, &self.dialer));
+        let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.addressee, &self.dialer));
         let journey = Journey { began: Instant::now(), took: Duration::ZERO, bytes: request.bytes() };
         let (mut is_delivered, mut was_stuck) = (false, false);
         let watching = async {
@@ -272,7 +274,10 @@ mod tests {
     fn called_node() -> Listener {
         let security = Security::new(None, Role::Store).unwrap();
         let listener = security.listen("127.0.0.1:0".parse().unwrap(), &[Role::Store]).unwrap();
-        let bulk = Bulk::new(&listener.address().to_string(), &Dialer::new(security, <_>::default()));
+        let bulk = Bulk::new(
+            &Addressee::new(&listener.address().to_string(), true).into(),
+            &Dialer::new(security, <_>::default()),
+        );
         let packs = std::iter::repeat_n(Some(vec![0; 2 * SMALL_BYTES].into()), CALLS).chain([None]);
         tokio::spawn(async move {
             join_all(packs.map(|pack| bulk.exchange(Message::new(&(), pack), Duration::from_secs(3600), || false)))
@@ -287,7 +292,8 @@ mod tests {
         for _ in 0..=MOST_IN_TRANSIT {
             let (mut stream, mut greeting) = (listener.accept().await.handshake().await.unwrap().0, [0; 12]);
             stream.read_exact(&mut greeting).await.unwrap();
-            stream.write_all(&greeting).await.unwrap();
+            // An empty address follows the greeting.
+            stream.write_all(&[&greeting[..], &[0; 2]].concat()).await.unwrap();
             // The connection's purpose and the call's number come before the number of its parts.
             stream.read_exact(&mut [0; 9]).await.unwrap();
             parts.push(stream.read_u32_le().await.unwrap());
@@ -307,7 +313,7 @@ mod tests {
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await.handshake().await {
                 let answer = answer.clone();
-                tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), answer).await });
+                tokio::spawn(async move { serve(stream, <_>::default(), "", &Handle::current(), answer).await });
             }
         });
         for _ in 0..CALLS {

@@ -6,6 +6,7 @@
 //!
 //! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `zones`, `space`, `delays`, `hearing` and `steering` hold the decisions, and do no I/O.
 
+mod addressee;
 pub mod admin;
 mod agreement;
 mod beat;

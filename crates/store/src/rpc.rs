@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! greeting  "BTS", version: u8, the cluster key's check: u64 LE        from each side
+//! address   length: u16 LE, the node's advertised address              from the node that is called
 //! purpose   1 if the calls are readers', and otherwise 0: u8           from the caller
 //! frame     call: u64 LE, parts: u32 LE, each part's length: u32 LE, the parts
 //! ```
@@ -28,6 +29,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::addressee::Addressee;
 use crate::cluster_id::ClusterId;
 use crate::unavailable;
 
@@ -144,10 +146,17 @@ async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::InvalidData, problem))
 }
 
+async fn read_address(input: &mut (impl AsyncRead + Unpin)) -> io::Result<String> {
+    let mut address = vec![0; input.read_u16_le().await?.into()];
+    input.read_exact(&mut address).await?;
+    String::from_utf8(address).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}
+
 /// Answers a connection's calls, on the threads of `readers` if that is its purpose. `answer` gets the caller's cluster too.
 pub async fn serve<F>(
     mut stream: Stream,
     key: ClusterKey,
+    own_address: &str,
     readers: &Handle,
     answer: impl Fn(Message, Option<ClusterId>) -> F + Send + Sync + 'static,
 ) -> io::Result<()>
@@ -155,6 +164,8 @@ where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
     greet(&mut stream, key).await?;
+    stream.write_all(&[&(own_address.len() as u16).to_le_bytes(), own_address.as_bytes()].concat()).await?;
+    stream.flush().await?;
     let is_for_readers = timeout(GREETING_PATIENCE, stream.read_u8()).await?? == 1;
     let answering = answer_calls(stream, answer);
     if is_for_readers { AbortOnDropHandle::new(readers.spawn(answering)).await? } else { answering.await }
@@ -221,12 +232,13 @@ impl Dialer {
         Self { dials: Semaphore::new(dials).into(), ..self.clone() }
     }
 
-    async fn dial(self, address: String) -> io::Result<Stream> {
+    async fn dial(self, addressee: Arc<Addressee>) -> io::Result<Stream> {
         let _turn = self.dials.acquire().await;
-        let mut stream = self.security.connect(&address, Role::Store).await?;
+        let mut stream = self.security.connect(&addressee.address, Role::Store).await?;
         // What is unsent when the connection closes is no longer wanted.
         stream.socket().set_zero_linger()?;
         greet(&mut stream, self.key).await?;
+        addressee.check(&timeout(GREETING_PATIENCE, read_address(&mut stream)).await??)?;
         stream.write_u8(self.is_for_readers.into()).await?;
         stream.flush().await?;
         Ok(stream)
@@ -236,7 +248,7 @@ impl Dialer {
 /// A connection to a store node that is dialled when it is needed. A dial outlasts the call that began it, so that a
 /// stream of impatient calls neither floods a silent node with dials nor keeps a slow one from ever completing.
 pub struct Link {
-    address: String,
+    addressee: Arc<Addressee>,
     dialer: Dialer,
     connection: Mutex<Option<Arc<Connection>>>,
 }
@@ -258,8 +270,8 @@ impl Drop for Call<'_> {
 }
 
 impl Link {
-    pub fn new(address: &str, dialer: &Dialer) -> Self {
-        Self { address: address.into(), dialer: dialer.clone(), connection: <_>::default() }
+    pub fn new(addressee: &Arc<Addressee>, dialer: &Dialer) -> Self {
+        Self { addressee: addressee.clone(), dialer: dialer.clone(), connection: <_>::default() }
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -267,7 +279,7 @@ impl Link {
         request: Message,
         patience: Duration,
     ) -> Result<(T, Vec<Bytes>), Unavailable> {
-        outcome(&self.address, self.exchange(request, patience).await)
+        outcome(&self.addressee.address, self.exchange(request, patience).await)
     }
 
     pub async fn exchange(&self, request: Message, patience: Duration) -> io::Result<Message> {
@@ -302,9 +314,9 @@ impl Link {
         current.take_if(|connection| connection.closed.is_cancelled());
         let open = || {
             let (frames, queue) = mpsc::channel(MAX_CALLS);
-            let (calls, closed, dial_error) = <_>::default();
+            let ((calls, dial_error), closed) = (<_>::default(), self.addressee.connection_token());
             let connection = Arc::new(Connection { frames, calls, closed, dial_error });
-            self.dialer.runtime.spawn(connection.clone().run(self.dialer.clone().dial(self.address.clone()), queue));
+            self.dialer.runtime.spawn(connection.clone().run(self.dialer.clone().dial(self.addressee.clone()), queue));
             connection
         };
         current.get_or_insert_with(open).clone()
@@ -367,7 +379,8 @@ mod tests {
     async fn calls_that_give_up_share_one_dial_and_a_later_call_uses_it() {
         let security = Security::new(None, Role::Store).unwrap();
         let listener = security.listen("127.0.0.1:0".parse().unwrap(), &[Role::Store]).unwrap();
-        let link = Link::new(&listener.address().to_string(), &Dialer::new(security, <_>::default()));
+        let address = listener.address().to_string();
+        let link = Link::new(&Addressee::new(&address, false).into(), &Dialer::new(security, <_>::default()));
         for number in 0..5_u8 {
             let answer = link.exchange(Message::new(&number, []), Duration::from_millis(20)).await;
             assert_eq!(answer.unwrap_err().kind(), ErrorKind::TimedOut);
@@ -375,7 +388,7 @@ mod tests {
 
         let (stream, _) = listener.accept().await.handshake().await.unwrap();
         let echo = |request: Message, _| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
-        tokio::spawn(async move { serve(stream, <_>::default(), &Handle::current(), echo).await });
+        tokio::spawn(async move { serve(stream, <_>::default(), &address, &Handle::current(), echo).await });
         assert_eq!(link.call(Message::new(&9_u8, []), GREETING_PATIENCE).await, Ok((9_u8, vec![])));
     }
 

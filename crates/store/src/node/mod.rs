@@ -157,8 +157,8 @@ async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
         while connections.try_join_next().is_some() {}
         connections.spawn(async move {
             let Ok((stream, peer)) = incoming.handshake().await else { return };
-            let (is_store, key) = (peer.may_act_as(Role::Store), context.key);
-            let served = rpc::serve(stream, key, &readers, move |request, cluster| {
+            let (is_store, key, address) = (peer.may_act_as(Role::Store), context.key, context.address.clone());
+            let served = rpc::serve(stream, key, &address, &readers, move |request, cluster| {
                 context.clone().answer(request, cluster, is_store)
             })
             .await;

@@ -52,7 +52,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, _: u64, node: &BasicNode) -> Client {
-        Client { peer: self.context.view.peer(&node.addr), group: self.group, context: self.context.clone() }
+        Client { peer: self.context.view.member(&node.addr), group: self.group, context: self.context.clone() }
     }
 }
 

@@ -27,6 +27,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::addressee::Addressee;
 use crate::beat::{self, BEAT};
 use crate::delays::Judge;
 use crate::generation::Generation;
@@ -102,10 +103,19 @@ impl View {
         if let Some(peer) = peers.get(address) {
             return peer.clone();
         }
-        let peer = Arc::new(Peer::new(address, &self.dialer, &self.readers_dialer));
+        let may_be_alias = self.seeds.iter().any(|seed| seed == address) && self.own.as_deref() != Some(address);
+        let peer =
+            Arc::new(Peer::new(Addressee::new(address, may_be_alias).into(), &self.dialer, &self.readers_dialer));
         let polling = poll(self.this.clone(), peer.clone(), self.hurry.clone());
         self.dialer.runtime.spawn(self.stop.clone().run_until_cancelled_owned(polling));
         peers.insert(peer.address.clone(), peer.clone());
+        peer
+    }
+
+    /// As `peer`, for an address that a node advertises. No other node is heard there from now on.
+    pub fn member(&self, address: &str) -> Arc<Peer> {
+        let peer = self.peer(address);
+        peer.rule_out_alias();
         peer
     }
 
@@ -196,6 +206,8 @@ impl View {
         });
         if is_taken {
             layout.members.keys().for_each(|address| self.meet(address));
+            let is_known = |seed: &&String| layout.members.contains_key(*seed) || layout.bars.contains_key(*seed);
+            self.seeds.iter().filter(is_known).for_each(|seed| _ = self.member(seed));
         }
     }
 
@@ -361,6 +373,7 @@ impl View {
                 }
                 [&peer.control, &peer.questions, &peer.extents].into_iter().for_each(Link::reset);
                 peer.bulk.reset_if_silent(asked);
+                peer.addressee.release_alias();
                 let mut seen = peer.seen.lock();
                 seen.refused = (kind == Some(ErrorKind::ConnectionRefused)).then(|| seen.refused.unwrap_or(asked));
                 (seen.was_tried, seen.foreign) = (true, None);
@@ -386,8 +399,13 @@ impl View {
             status.layout.iter().for_each(|layout| self.follow_restore(layout));
             status.layout.iter().filter(|layout| !self.is_given_up(layout)).for_each(|layout| self.offer(layout));
         }
+        if self.seeds.contains(&status.address) {
+            self.member(&status.address);
+        }
+        // A layout may just have shown that the address is another node's own.
+        let lock_if_addressee = || Some(peer.seen.lock()).filter(|_| peer.addressee.check(&status.address).is_ok());
         if self.is_foreign(&status) {
-            let seen = &mut *peer.seen.lock();
+            let Some(mut seen) = lock_if_addressee() else { return };
             (seen.status, seen.foreign, seen.was_tried) = (None, Some(status.into()), true);
             seen.refused.get_or_insert(asked);
             return;
@@ -400,7 +418,8 @@ impl View {
             self.meet(&status.address);
         }
         let had_room = if status.disk.admits() == Some(Class::Slow) { asked } else { peer.seen().had_room };
-        *peer.seen.lock() = Seen {
+        let Some(mut seen) = lock_if_addressee() else { return };
+        *seen = Seen {
             is_down: false,
             status: Some(status.into()),
             foreign: None,

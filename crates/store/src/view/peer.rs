@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
+use crate::addressee::Addressee;
 use crate::beat::BEAT;
 use crate::bulk::Bulk;
 use crate::delays::Trouble;
@@ -26,6 +27,7 @@ const ROUND_TRIPS_KEPT: usize = 5;
 
 pub struct Peer {
     pub address: String,
+    pub(super) addressee: Arc<Addressee>,
     /// For small calls, which never wait behind a pack.
     pub control: Link,
     pub(super) bulk: Bulk,
@@ -69,7 +71,7 @@ impl Seen {
 }
 
 impl Peer {
-    pub(super) fn new(address: &str, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
+    pub(super) fn new(addressee: Arc<Addressee>, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
         let (asked, had_room) = (Instant::now(), Instant::now());
         let seen = Seen {
             status: None,
@@ -82,12 +84,13 @@ impl Peer {
             is_down: false,
         }
         .into();
-        let [questions, extents] = [(); _].map(|()| Link::new(address, readers_dialer));
-        let (control, bulk) = (Link::new(address, dialer), Bulk::new(address, dialer));
+        let [questions, extents] = [(); _].map(|()| Link::new(&addressee, readers_dialer));
+        let (control, bulk) = (Link::new(&addressee, dialer), Bulk::new(&addressee, dialer));
         let (address, (catch_up, round_trips, slowness, lagging, slow_path_since)) =
-            (address.to_string(), <_>::default());
+            (addressee.address.clone(), <_>::default());
         Self {
             address,
+            addressee,
             control,
             bulk,
             questions,
@@ -117,6 +120,15 @@ impl Peer {
     /// The address that the node gives as its own, if it has ever answered. A seed may be another name for it.
     pub fn advertised(&self) -> String {
         self.seen.lock().status.as_ref().map_or(&self.address, |status| &status.address).clone()
+    }
+
+    /// Notes that the address is a node's own, and forgets what any other node has said there.
+    pub(super) fn rule_out_alias(&self) {
+        let seen = &mut *self.seen.lock();
+        self.addressee.rule_out_alias();
+        for status in [&mut seen.status, &mut seen.foreign] {
+            status.take_if(|status| status.address != self.address);
+        }
     }
 
     pub fn fresh(&self) -> Option<Arc<Status>> {

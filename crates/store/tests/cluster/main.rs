@@ -11,6 +11,7 @@ mod identity;
 mod known_limits;
 mod ledger;
 mod membership;
+mod names;
 mod old_disks;
 mod receipts;
 mod relay;

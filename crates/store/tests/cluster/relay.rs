@@ -32,6 +32,10 @@ pub struct Faults {
     pub delays_pieces_with: OnceLock<Vec<u8>>,
     /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
     pub sticky_connections: AtomicUsize,
+    /// New connections go there instead, as by a name that is out of date.
+    pub leads_to: Mutex<Option<SocketAddr>>,
+    /// How many connections went there.
+    pub misled: AtomicUsize,
 }
 
 pub fn has_pack(bytes: &[u8]) -> bool {
@@ -43,7 +47,9 @@ pub async fn relay(from: SocketAddr, to: SocketAddr, cut: watch::Receiver<bool>,
     loop {
         let (mut near, mut cut, faults) = (listener.accept().await.unwrap().0, cut.clone(), faults.clone());
         tokio::spawn(async move {
-            let mut far = tokio::net::TcpStream::connect(to).await.ok()?;
+            let elsewhere = *faults.leads_to.lock().unwrap();
+            let mut far = tokio::net::TcpStream::connect(elsewhere.unwrap_or(to)).await.ok()?;
+            faults.misled.fetch_add(elsewhere.is_some().into(), Relaxed);
             near.set_nodelay(true).and(far.set_nodelay(true)).ok()?;
             let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
             let inward = async {
