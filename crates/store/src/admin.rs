@@ -9,13 +9,12 @@ use backtrail_model::ClusterKey;
 use backtrail_node::{Role, Security, parse};
 use tokio::time::sleep;
 
-use crate::DEFAULT_SHARDS;
-use crate::Zones;
 use crate::layout::{Layout, REPLICAS};
 use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::node_id;
 use crate::rpc::{Dialer, Message};
-use crate::view::View;
+use crate::view::{Live, View};
+use crate::{DEFAULT_SHARDS, Zones, backup};
 
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -48,6 +47,21 @@ pub enum Action {
         #[arg(long, default_value_t = DEFAULT_SHARDS)]
         shards: u32,
     },
+    /// Copy the whole store into a new folder, while it goes on taking writes
+    Backup {
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+    },
+    /// Make a new cluster of the empty, running nodes in --stores, with the traces of a backup
+    Restore {
+        /// A backup, or copies of the store nodes' data folders
+        #[arg(value_name = "DIR", required = true)]
+        folders: Vec<PathBuf>,
+
+        /// Restore what is intact, although some of the backup is damaged or missing
+        #[arg(long)]
+        despite_damage: bool,
+    },
     /// Move a node's replicas to the others, and wait until it can be stopped
     Remove {
         #[arg(value_name = "HOST:PORT", value_parser = parse::peer_address)]
@@ -67,6 +81,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     ensure!(!view.live().is_empty(), "no store node answers: check --stores, --cluster-key and --tls-dir");
     let outcome = match command.action {
         Action::Bootstrap { shards } => bootstrap(&view, shards).await?,
+        Action::Backup { folder } => backup::save(&view, &folder).await?,
+        Action::Restore { folders, despite_damage } => {
+            let advice = "stop every store node, and start those in --stores with empty folders";
+            let founders = founders(&view)?.with_context(|| format!("these nodes are in a cluster: {advice}"))?;
+            backup::restore(founders, folders, despite_damage).await?
+        }
         Action::Remove { address } => remove(&view, address).await?,
         Action::Abandon { address } => abandon(&view, address).await?,
     };
@@ -83,16 +103,27 @@ fn layout_with(view: &View, address: &str, also: impl Fn(&Layout) -> bool) -> an
     Ok(layout)
 }
 
-async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
+/// The nodes of a new cluster, or `None` if one is in a cluster already.
+fn founders(view: &View) -> anyhow::Result<Option<Vec<Live>>> {
     if view.layout().is_some() || view.live().iter().any(|(_, status)| status.cluster.is_some()) {
-        return Ok("These nodes are in a cluster already. Nothing was changed.".into());
+        return Ok(None);
     }
     for peer in view.peers() {
         ensure!(peer.fresh().is_some(), "{} does not answer, and might hold a cluster's data", peer.address);
     }
-    let live = view.live();
-    let founders: Vec<_> = live.iter().map(|(_, status)| status.address.clone()).collect();
-    let zones: Zones = live.iter().filter_map(|(_, it)| Some((it.address.clone(), it.zone.clone()?))).collect();
+    Ok(Some(view.live()))
+}
+
+pub(crate) fn addresses_and_zones(nodes: &[Live]) -> (Vec<String>, Zones) {
+    let zones = nodes.iter().filter_map(|(_, it)| Some((it.address.clone(), it.zone.clone()?))).collect();
+    (nodes.iter().map(|(_, status)| status.address.clone()).collect(), zones)
+}
+
+async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
+    let Some(live) = founders(view)? else {
+        return Ok("These nodes are in a cluster already. Nothing was changed.".into());
+    };
+    let (founders, zones) = addresses_and_zones(&live);
     let tell_all = |start| {
         let bootstrap = Inner::Bootstrap { founders: founders.clone(), zones: zones.clone(), shards, start };
         let request = Message::new(&Request::from(bootstrap), []);

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId {
-    /// A hash of the founders and the number of shards.
+    /// A hash of the founders and the number of shards, or of the cluster that this one was restored from.
     origin: u64,
     name: Option<u64>,
     is_closed: bool,
@@ -28,6 +28,20 @@ impl ClusterId {
     /// For a cluster from before version 0.5.0, whose founders are not on record.
     pub fn migrated(shards: u32) -> Self {
         Self::founded(&[], shards)
+    }
+
+    /// Draws the ID of a cluster that is restored from a backup of this one.
+    pub fn restored(self) -> Self {
+        Self { origin: self.origin_of_restores(), name: Some(rand::random()), is_closed: true }
+    }
+
+    /// Whether this cluster was restored from a backup of `other`, which an operator has thereby given up.
+    pub fn replaces(self, other: Self) -> bool {
+        self.origin == other.origin_of_restores()
+    }
+
+    fn origin_of_restores(self) -> u64 {
+        xxh3_64(&crate::encode(&("restored", self.origin, self.name)))
     }
 
     pub fn is_named(self) -> bool {

@@ -9,6 +9,7 @@
 mod addressee;
 pub mod admin;
 mod agreement;
+mod backup;
 mod beat;
 mod bulk;
 mod client;

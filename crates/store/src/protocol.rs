@@ -12,6 +12,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::backup::Step;
 use crate::cluster_id::ClusterId;
 use crate::delays::Delay;
 use crate::disk::log::Base;
@@ -144,6 +145,14 @@ pub enum Inner {
     },
     /// A `Base` that reaches this position, for a replica whose own is damaged.
     Base(Group, u64),
+    /// For a backup: an `Option<Page>`, which is `None` if the group went on without the entry `after`.
+    Page {
+        group: Group,
+        after: Option<LogId>,
+        through: u64,
+    },
+    /// For an empty node: a `Result<(), String>`, whose error is a refusal.
+    Restore(ClusterId, Box<Step>),
 }
 
 /// Why a trace's prior was not read.

@@ -1,5 +1,7 @@
 //! A replica's log: its segments, the entries that are still in memory, its vote and its base.
 
+mod read_only;
+
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;

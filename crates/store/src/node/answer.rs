@@ -48,6 +48,9 @@ impl Context {
             Request::Inner(Inner::Bootstrap { founders, zones, shards, start }) if is_store => {
                 plain(Box::pin(self.bootstrap(founders, zones, shards, start)).await?)
             }
+            Request::Inner(Inner::Restore(cluster, step)) if is_store => {
+                plain(Box::pin(self.restore(cluster, *step)).await.map_err(|refusal| format!("{refusal:#}")))
+            }
             _ if is_foreign || caller.is_none() => {
                 Err(unavailable(format!("{} is not in the caller's cluster", self.name)))
             }
@@ -153,7 +156,8 @@ impl Context {
                 plain(replica.fleet.lock().thresholds.summaries(news_since_unix_ms))
             }
             Inner::Tally(shard, question) => plain(Box::pin(self.answer_tally(shard, question)).await?),
-            Inner::Bootstrap { .. } => Err(unavailable("cannot relay that")),
+            Inner::Bootstrap { .. } | Inner::Restore(..) => Err(unavailable("cannot relay that")),
+            Inner::Page { group, after, through } => plain(Box::pin(self.replica(group)?.page(after, through)).await?),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
             Inner::Abandon { address, running } => plain(Box::pin(self.abandon(address, &running)).await?),
             Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),

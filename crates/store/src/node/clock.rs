@@ -90,6 +90,12 @@ impl TimeMemory {
         }
         Self { boot_id, past: saved.past.rebooted(now_us - saved.saved_us), confirmed_offset_us: None, ..saved }
     }
+
+    /// The past in a copy of a data folder, with its steady times counted from when it was saved.
+    pub fn past_when_saved(data_dir: &Path) -> Past {
+        let saved: Self = small::load(&data_dir.join(TIME_FILE)).ok().flatten().unwrap_or_default();
+        saved.past.shifted(-saved.saved_us)
+    }
 }
 
 /// The opinion of each member that was heard from lately, by address, and what those that stay agree on.
@@ -158,6 +164,14 @@ impl Context {
     /// For this node's status.
     pub(super) fn past(&self) -> Past {
         self.time.lock().past.shifted(-self.wall_clock.steady_us())
+    }
+
+    /// Takes and saves a backup's past. The time since the backup counts as none, like that of a machine that was off.
+    pub(super) fn inherit_past(&self, past: &Past) -> std::io::Result<()> {
+        let saved_us = self.wall_clock.steady_us();
+        self.time.lock().past = past.rebooted(saved_us);
+        let memory = TimeMemory { saved_us, ..self.time.lock().clone() };
+        small::save(&self.data_dir.join(TIME_FILE), &memory)
     }
 
     fn learn_past(&self, retention: Duration) {

@@ -81,6 +81,18 @@ impl Owner {
         Ok(None)
     }
 
+    /// As [`Self::load`], for a copy of a folder that must stay as it is.
+    pub fn peek(dir: &Path) -> io::Result<Option<Self>> {
+        let [first, copy] = FILES.map(|file| Self::read(&dir.join(file)).transpose());
+        let read = [first, copy].into_iter().flatten().min_by_key(Result::is_err);
+        Ok(read.transpose()?.map(|(owner, _)| owner))
+    }
+
+    fn founder(address: &str, layout: &Layout) -> Self {
+        let (joined, (declared, sightings, is_copy)) = (layout.version, <_>::default());
+        Self { address: address.into(), joined, layout: layout.clone(), declared, sightings, is_copy }
+    }
+
     fn read(path: &Path) -> io::Result<Option<(Self, u8)>> {
         let Some((version, bytes)) = small::load_bytes(path)? else { return Ok(None) };
         let former = |(address, layout): (String, FormerLayout)| Self {
@@ -138,12 +150,7 @@ pub fn bootstrap_in_zones(
     found(data_dir, lock(data_dir)?, address, &founding_layout(address, founders, zones, shards)?)
 }
 
-pub(super) fn founding_layout(
-    address: &str,
-    founders: &[String],
-    zones: &Zones,
-    shards: u32,
-) -> anyhow::Result<Layout> {
+pub fn founding_layout(address: &str, founders: &[String], zones: &Zones, shards: u32) -> anyhow::Result<Layout> {
     ensure!((1..=MAX_SHARDS).contains(&shards), "a cluster has 1 to {MAX_SHARDS} shards");
     ensure!(founders.iter().any(|founder| founder == address), "{address} is not among the founders");
     Ok(Layout::founding_in(founders, zones, shards))
@@ -151,14 +158,12 @@ pub(super) fn founding_layout(
 
 /// The folder must not be in use by a cluster. What an earlier try with other founders left in it is removed.
 pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout) -> anyhow::Result<()> {
-    let (joined, (declared, sightings, is_copy)) = (layout.version, <_>::default());
-    let owner = Owner { address: address.into(), joined, layout: layout.clone(), declared, sightings, is_copy };
+    let owner = Owner::founder(address, layout);
     if Owner::load(dir)?.as_ref() == Some(&owner) {
         return Ok(());
     }
     ensure!(!has_entries(dir), "{} holds a cluster's logs", dir.display());
-    FILES.iter().try_for_each(|file| disk::remove(&dir.join(file)))?;
-    (0..=MAX_SHARDS).try_for_each(|group| disk::remove(&group_dir(dir, group)))?;
+    clear(dir)?;
     for (nodes, group) in layout.places.iter().zip(0..).filter(|(nodes, _)| nodes.iter().any(|node| node == address)) {
         let log = Log::open(&group_dir(dir, group), Limits { bytes: u64::MAX, age: Duration::MAX }, lock.clone())?;
         log.append(vec![founding_entry(log_id(0, 0, 0), nodes)], || {});
@@ -167,7 +172,22 @@ pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout)
     Ok(owner.save(dir)?)
 }
 
-pub(super) fn group_dir(data_dir: &Path, group: Group) -> PathBuf {
+/// As [`found`], with the logs that a restore has gathered in `staging`.
+pub(super) fn move_in(staging: &Path, dir: &Path, address: &str, layout: &Layout) -> io::Result<()> {
+    clear(dir)?;
+    for group in (0..=layout.fleet_group()).filter(|&group| group_dir(staging, group).exists()) {
+        std::fs::rename(group_dir(staging, group), group_dir(dir, group))?;
+    }
+    File::open(dir)?.sync_all()?;
+    Owner::founder(address, layout).save(dir)
+}
+
+fn clear(dir: &Path) -> io::Result<()> {
+    FILES.iter().try_for_each(|file| disk::remove(&dir.join(file)))?;
+    (0..=MAX_SHARDS).try_for_each(|group| disk::remove(&group_dir(dir, group)))
+}
+
+pub fn group_dir(data_dir: &Path, group: Group) -> PathBuf {
     data_dir.join(format!("group-{group}"))
 }
 

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Context;
 use super::folder::{self, Owner};
+use super::restoring::Restoring;
 use crate::beat::{self, BEAT};
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
@@ -50,6 +51,7 @@ pub struct Members {
     /// The groups of which no live node has had a log since one of their nodes was abandoned. Only these may be founded
     /// again empty.
     pub given_up: Mutex<BTreeSet<Group>>,
+    pub restoring: Restoring,
 }
 
 /// The members by a coordinator's layout that is newer than this node's. A node that is restored from its days alone,
@@ -239,6 +241,9 @@ impl Context {
             return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
         }
         let layout = self.view.layout()?;
+        if self.view.successor(layout.cluster).is_some() {
+            return Some(self.describe_fork("a history"));
+        }
         if layout.shuts_out(&self.address, self.joined(&layout)) {
             return Some(format!(
                 "an operator has removed or abandoned this node, and {dir} is from before that: empty it to join again"
@@ -447,6 +452,18 @@ impl Context {
             Some(_) => return Err(unavailable(format!("{} is already in a cluster", self.name))),
             None => {}
         }
+        self.check_founders(&founders).await?;
+        let (this, founding) = (self.clone(), layout.clone());
+        let found = move || folder::found(&this.data_dir, this.lock.clone(), &this.address, &founding);
+        blocking(found).await.map_err(|error| unavailable(format!("{error:#}")))?;
+        if start {
+            self.view.offer(&layout);
+        }
+        Ok(())
+    }
+
+    /// Refuses to found a cluster without a node that this one's settings name.
+    pub(super) async fn check_founders(&self, founders: &[String]) -> Result<(), Unavailable> {
         // A peer may be another name for a founder, which shows once it has answered.
         let left_out = || self.view.seeds().map(|seed| seed.advertised()).find(|peer| !founders.contains(peer));
         if left_out().is_some() {
@@ -458,12 +475,6 @@ impl Context {
                  start that node and name it in --stores, or take it out of --peers",
                 self.name
             )));
-        }
-        let (this, founding) = (self.clone(), layout.clone());
-        let found = move || folder::found(&this.data_dir, this.lock.clone(), &this.address, &founding);
-        blocking(found).await.map_err(|error| unavailable(format!("{error:#}")))?;
-        if start {
-            self.view.offer(&layout);
         }
         Ok(())
     }

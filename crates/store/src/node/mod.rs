@@ -12,6 +12,7 @@ mod priors;
 pub mod proxy;
 mod readers;
 mod reads;
+mod restoring;
 mod retention;
 mod store;
 mod tally;
@@ -27,15 +28,14 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use backtrail_api::Api;
 use backtrail_node::{Listener, Node, Role, throttled};
-pub use clock::{WallClock, boot_id};
+pub use clock::{TimeMemory, WallClock, boot_id};
 pub use context::Context;
-pub use folder::{bootstrap, bootstrap_in_zones};
+pub use folder::{Owner, bootstrap, bootstrap_in_zones, founding_layout, group_dir};
 use futures::future::{join_all, try_join_all};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use self::folder::{Owner, group_dir};
 use crate::{Config, replica, rpc};
 
 const NOT_JOINED: (StatusCode, &str) =
@@ -93,7 +93,7 @@ async fn serve(
     let _on_return = shutdown.clone().drop_guard();
     let joining = async {
         while tokio::time::timeout(Duration::from_secs(5), context.view.wait_for_layout()).await.is_err() {
-            let advice = "check --peers, or, only if no node holds data, run `backtrail stores bootstrap`";
+            let advice = "check --peers, or, only if no node holds data, run `backtrail stores bootstrap` or `restore`";
             tracing::warn!("this node has no data, and no peer that it reached is in a cluster: {advice}");
         }
     };
@@ -106,6 +106,7 @@ async fn serve(
     unready.stopped().await;
 
     let layout = context.view.wait_for_layout().await;
+    context.forget_restore().await;
     context.save_layout().await.ok();
     tracing::info!(address = context.address, cluster = %layout.cluster, shards = layout.shards(), "the store node is starting");
     let searchers = readers::Readers::for_searches()?;

@@ -9,7 +9,7 @@ use crate::agreement::Opinion;
 use crate::layout::Layout;
 
 /// For a cluster that was never told a retention.
-const DEFAULT: Duration = Duration::from_secs(72 * 3600);
+pub(super) const DEFAULT: Duration = Duration::from_secs(72 * 3600);
 
 impl Context {
     /// This node's opinion: its own setting, or else the longest of the cluster's and of the other members' settings.

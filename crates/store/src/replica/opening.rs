@@ -140,10 +140,7 @@ fn stands_for_pair(partner: &Testimony, pair: BTreeSet<u64>, committed: Option<L
 impl Replica {
     pub(super) fn open(context: Arc<Context>, group: Group) -> io::Result<Arc<Self>> {
         let is_shard = context.view.layout().is_some_and(|layout| group < layout.shards());
-        let limits = Limits {
-            bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
-            age: (context.retention() / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
-        };
+        let limits = segment_limits(is_shard, context.retention());
         let is_sole_member = context.view.layout().is_some_and(|layout| layout.is_sole_member(&context.address));
         let holder = Holder { node: context.id, is_sole_member };
         let log = Log::open_for(Some(holder), &context.group_dir(group), limits, context.lock.clone())?;
@@ -182,6 +179,13 @@ impl Replica {
         replica.follow_horizon(progress.horizon);
         replica.restore(base.last.max(indexed), &base.state)?;
         Ok(replica.into())
+    }
+}
+
+pub fn segment_limits(is_shard: bool, retention: Duration) -> Limits {
+    Limits {
+        bytes: if is_shard { SHARD_SEGMENT_BYTES } else { FLEET_SEGMENT_BYTES },
+        age: (retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)),
     }
 }
 

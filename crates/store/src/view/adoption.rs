@@ -5,6 +5,7 @@ use std::sync::Arc;
 use backtrail_node::throttled;
 
 use super::{Peer, View};
+use crate::cluster_id::ClusterId;
 use crate::layout::Layout;
 use crate::protocol::Status;
 
@@ -26,12 +27,32 @@ impl View {
         self.layout().zip(status.joined).is_some_and(|(layout, joined)| layout.shuts_out(&status.address, joined))
     }
 
+    /// Keeps this node out of every other cluster. False if it is in a cluster already.
+    pub fn pledge(&self, cluster: ClusterId) -> bool {
+        let layout = self.layout.borrow();
+        if layout.is_none() {
+            *self.pledged.lock() = Some(cluster);
+        }
+        layout.is_none()
+    }
+
+    /// The status of a node whose cluster was restored from a backup of this one.
+    pub fn successor(&self, cluster: ClusterId) -> Option<Arc<Status>> {
+        let statuses = self.peers().into_iter().map(|peer| peer.seen()).filter_map(|seen| seen.foreign.or(seen.status));
+        statuses.into_iter().find(|status| status.cluster.is_some_and(|its| its.replaces(cluster)))
+    }
+
     /// A process that has no cluster takes the one that most of its seeds are in. A store node never changes it. A
     /// client does when most of its seeds are in another, and outnumber the nodes of its own: the store was made anew.
+    /// A restored cluster beats the one that it replaces, however many nodes are left of that.
     pub(super) fn choose_cluster(&self) {
         let own = self.layout();
         if own.is_some() && self.own.is_some() {
             return;
+        }
+        let successor = own.as_ref().and_then(|own| self.successor(own.cluster));
+        if let Some(restored) = successor.as_ref().and_then(|status| status.layout.as_ref()) {
+            return self.adopt(restored, own.as_deref());
         }
         let is_other = |peer: &Arc<Peer>| self.own.as_ref() != Some(&peer.advertised());
         let mut asked: Vec<_> = self.seeds().filter(is_other).collect();
@@ -44,7 +65,10 @@ impl View {
         let statuses: Vec<_> = asked.iter().filter_map(offer).collect();
         let is_new = |layout: &&Layout| own.as_ref().is_none_or(|own| !own.cluster.matches(layout.cluster));
         let layouts = statuses.iter().filter_map(|status| status.layout.as_ref()).filter(is_new);
-        let layouts: Vec<_> = layouts.filter(|layout| !self.is_given_up(layout)).collect();
+        let is_replaced = |cluster| {
+            own.as_ref().is_some_and(|own| own.cluster.replaces(cluster)) || self.successor(cluster).is_some()
+        };
+        let layouts: Vec<_> = layouts.filter(|it| !is_replaced(it.cluster) && !self.is_given_up(it)).collect();
         let support = |layout: &Layout| layouts.iter().filter(|other| other.cluster.matches(layout.cluster)).count();
         let Some(best) = layouts.iter().max_by_key(|layout| (support(layout), layout.version)) else { return };
         let is_majority = 2 * support(best) > asked.len();
@@ -53,13 +77,21 @@ impl View {
             Some(_) => is_majority && support(best) > self.live().len(),
         };
         if is_chosen {
-            self.take_layout(best, |known| known == own.as_deref());
-            let is_stranger = |peer: &&Arc<Peer>| peer.seen().status.is_some_and(|status| self.is_foreign(&status));
-            self.peers().iter().filter(is_stranger).for_each(|peer| peer.seen.lock().status = None);
-            self.hurry();
+            self.adopt(best, own.as_deref());
         } else if own.is_none() && are_all_tried {
             throttled!(warn, "the store nodes that answer are in different clusters, and none has most of them");
         }
+    }
+
+    /// Turns to the layout's cluster, unless this process no longer has the layout `own`.
+    fn adopt(&self, layout: &Layout, own: Option<&Layout>) {
+        self.take_layout(layout, |known| known == own);
+        if own.is_some() {
+            (*self.sightings.lock(), *self.led_generation.lock()) = <_>::default();
+        }
+        let is_stranger = |peer: &&Arc<Peer>| peer.seen().status.is_some_and(|status| self.is_foreign(&status));
+        self.peers().iter().filter(is_stranger).for_each(|peer| peer.seen.lock().status = None);
+        self.hurry();
     }
 
     /// Returns once the store has been made anew with another number of shards.

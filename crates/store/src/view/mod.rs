@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::addressee::Addressee;
 use crate::beat::{self, BEAT};
+use crate::cluster_id::ClusterId;
 use crate::delays::Judge;
 use crate::generation::Generation;
 use crate::layout::Layout;
@@ -47,6 +48,9 @@ const POLL_PATIENCE: Duration = Duration::from_secs(2);
 const FORGET: Duration = Duration::from_secs(60);
 const MAX_PEERS: usize = 1024;
 
+/// A node that answers, and its last status.
+pub type Live = (Arc<Peer>, Arc<Status>);
+
 pub struct View {
     dialer: Dialer,
     readers_dialer: Dialer,
@@ -55,6 +59,8 @@ pub struct View {
     seeds: Vec<String>,
     peers: Mutex<BTreeMap<String, Arc<Peer>>>,
     layout: watch::Sender<Option<Arc<Layout>>>,
+    /// The only cluster whose layout may become the first, once this node's disk has been prepared for it.
+    pledged: Mutex<Option<ClusterId>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
@@ -78,6 +84,7 @@ impl View {
             own,
             peers: Mutex::default(),
             layout: watch::Sender::default(),
+            pledged: Mutex::default(),
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             led_generation: Mutex::default(),
@@ -197,7 +204,8 @@ impl View {
 
     fn take_layout(&self, layout: &Layout, replaces: impl FnOnce(Option<&Layout>) -> bool) {
         let is_taken = self.layout.send_if_modified(|known| {
-            let is_taken = !layout.places.is_empty() && replaces(known.as_deref());
+            let is_allowed = self.pledged.lock().is_none_or(|pledged| pledged.matches(layout.cluster));
+            let is_taken = is_allowed && !layout.places.is_empty() && replaces(known.as_deref());
             if is_taken {
                 *known = Some(layout.clone().into());
                 *self.dialer.cluster.lock() = Some(layout.cluster);

@@ -1,4 +1,4 @@
-//! Which nodes are left over from a history that a restore gave up.
+//! Which nodes are left over from a history that was given up when old folders were put back without `stores restore`.
 //!
 //! Such a node can have the later era, if the store had grown from one node or gone on after an abandon since the backup.
 //! Abandoned nodes that start together look just like a restored store, but for one thing: a restored store includes a
@@ -46,7 +46,12 @@ impl Sighting {
 impl View {
     /// Whether a member of this layout runs in a restored store, or did when this process's own history last saw it.
     pub fn is_given_up(&self, layout: &Layout) -> bool {
-        let (own, live) = (self.layout().map(|own| Generation::of(own.version)), self.live());
+        let (own, mut live) = (self.layout(), self.live());
+        if own.as_ref().is_some_and(|own| !own.cluster.matches(layout.cluster)) {
+            return false;
+        }
+        live.retain(|(_, status)| status.cluster.is_some_and(|its| its.matches(layout.cluster)));
+        let own = own.map(|own| Generation::of(own.version));
         // A node that has just started has no status of itself yet. It counts only if it was never barred.
         let itself = self.own.as_ref().zip(own.map(|generation| Sighting { joined: 0, generation }));
         let present = live.iter().filter_map(|(_, status)| Some((&status.address, Sighting::of(status)?)));

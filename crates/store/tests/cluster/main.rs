@@ -1,6 +1,7 @@
 //! Whole store clusters, written to as a coordinator would and read over HTTP.
 
 mod absences;
+mod backup;
 mod clocks;
 mod damage;
 mod expiry;

@@ -1,0 +1,93 @@
+//! Backups of the whole store: `backtrail stores backup` and `backtrail stores restore`.
+//!
+//! A backup is a folder with one copy of each group's log, in the format of a data folder:
+//!
+//! ```text
+//! manifest   see `Manifest`; it is written last, so a backup without it is incomplete
+//! group-N/   the base and the segments of group N
+//! ```
+
+mod restore;
+mod save;
+mod source;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+pub use restore::restore;
+pub use save::save;
+use serde::{Deserialize, Serialize};
+
+use crate::blocking;
+use crate::cluster_id::ClusterId;
+use crate::disk::log::{Base, Log};
+use crate::layout::Layout;
+use crate::past::Past;
+use crate::raft::{Entry, Group, LogId};
+
+const MANIFEST_FILE: &str = "manifest";
+/// A command gives up on a node or a group that has not served one call in this time.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What a restore needs beside the logs.
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    cluster: ClusterId,
+    layout_version: u64,
+    retention: Option<Duration>,
+    /// With its steady times counted from the backup.
+    past: Past,
+    /// The last entry of each group's log.
+    ends: Vec<Option<LogId>>,
+}
+
+/// The next part of a log that is being copied.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Page {
+    /// It stands for every entry up to its last, also for those that were copied before it.
+    Base(Base),
+    Entries(Vec<Entry>),
+}
+
+impl Page {
+    /// Adds the page to a copy, durably. Adding it twice does no harm.
+    pub async fn add_to(self, log: &Arc<Log>) -> io::Result<()> {
+        match self {
+            Self::Base(base) => {
+                let log = log.clone();
+                blocking(move || log.shed(base)).await
+            }
+            Self::Entries(mut entries) => {
+                let next = log.last().next_index();
+                entries.retain(|entry| entry.log_id.index >= next);
+                if !entries.iter().zip(next..).all(|(entry, index)| entry.log_id.index == index) {
+                    return Err(io::Error::other(format!("a page does not follow position {next}")));
+                }
+                log.append(entries, || {});
+                log.flush().await.map_err(|_| io::Error::other("cannot write a log: is the disk full?"))
+            }
+        }
+    }
+}
+
+/// Marks all of a copy as committed, and closes it.
+pub async fn close(log: &Log) {
+    log.set_committed(log.last());
+    log.close().await;
+}
+
+/// What a restore asks of an empty node, in this order. Asking twice does no harm.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// The node is about to get `bytes` of logs, for its places in the new cluster's first layout.
+    Begin {
+        layout: Layout,
+        bytes: u64,
+    },
+    Add(Group, Page),
+    /// The logs become the node's own. Every node is prepared before any starts, or it would join the others empty.
+    Prepare(Past),
+    Start,
+}

@@ -1,0 +1,129 @@
+//! Making a new cluster of empty nodes from a backup.
+//!
+//! The new cluster has an ID of its own, so no node of the old one can take part in it. Each group gets its old log, and then
+//! the entries of a group that was founded anew. So it reads `maybe_lost` for a trace that it lacks, as after an abandon.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{anyhow, bail};
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::time::sleep;
+
+use super::source::Source;
+use super::{PATIENCE, Page, Step};
+use crate::admin::addresses_and_zones;
+use crate::beat::BEAT;
+use crate::blocking;
+use crate::generation::Generation;
+use crate::layout::Layout;
+use crate::node::founding_layout;
+use crate::protocol::{Inner, Request};
+use crate::raft::{Command, Entry, Group, Note, founding_entry, log_id, node_id};
+use crate::rpc::Message;
+use crate::view::Live;
+
+struct Restore {
+    source: Arc<Source>,
+    nodes: Vec<Live>,
+    layout: Layout,
+    unix_us: u64,
+}
+
+/// `nodes` are the founders of the new cluster.
+pub async fn restore(nodes: Vec<Live>, dirs: Vec<PathBuf>, despite_damage: bool) -> anyhow::Result<String> {
+    let source = Arc::new(blocking(move || Source::open(&dirs, despite_damage)).await?);
+    let restore = Restore::plan(source, nodes)?;
+    let Restore { source, nodes, layout, .. } = &restore;
+    let places = |node| (0..).zip(&layout.places).filter(move |(_, nodes)| nodes.contains(node));
+    let begin = |node| {
+        let bytes = places(node).map(|(group, _)| source.log(group).disk_bytes()).sum();
+        Step::Begin { layout: layout.clone(), bytes }
+    };
+    try_join_all(layout.members.keys().map(|node| restore.ask(node, begin(node)))).await?;
+    let damaged: usize = try_join_all((0..=source.shards()).map(|group| restore.send(group))).await?.iter().sum();
+    let past = || source.manifest.past.clone();
+    try_join_all(layout.members.keys().map(|node| restore.ask(node, Step::Prepare(past())))).await?;
+    // One founder that starts is enough, since the others hear of the cluster from it.
+    let started = join_all(layout.members.keys().map(|node| restore.ask(node, Step::Start))).await;
+    started.into_iter().min_by_key(Result::is_err).transpose()?;
+
+    let (old, new, count) = (source.manifest.cluster, layout.cluster, nodes.len());
+    let damage = format!(" {damaged} log entries were damaged, and their traces may get 503.");
+    let damage = if damaged > 0 { &damage } else { "" };
+    Ok(format!("Restored cluster {old} as cluster {new}, on {count} store nodes.{damage}"))
+}
+
+impl Restore {
+    fn plan(source: Arc<Source>, nodes: Vec<Live>) -> anyhow::Result<Self> {
+        let mut clocks: Vec<_> = nodes.iter().map(|(_, status)| status.unix_us).collect();
+        clocks.sort_unstable();
+        let unix_us = clocks[clocks.len() / 2];
+        let (founders, zones) = addresses_and_zones(&nodes);
+        let (mut layout, old) = (founding_layout(&founders[0], &founders, &zones, source.shards())?, &source.manifest);
+        let generations = (0..=source.shards()).map(|group| Generation::of_entry(source.log(group).last()));
+        let latest = generations.fold(Generation::of(old.layout_version), Generation::max);
+        layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
+        (layout.cluster, layout.retention) = (old.cluster.restored(), old.retention);
+        Ok(Self { source, nodes, layout, unix_us })
+    }
+
+    /// Gives the group's log to each of its nodes, and counts the entries that were damaged.
+    async fn send(&self, group: Group) -> anyhow::Result<usize> {
+        let (log, mut damaged) = (self.source.log(group), 0);
+        self.add(group, Page::Base(log.base())).await?;
+        let mut next = log.base_last().next_index();
+        while next < log.last().next_index() {
+            let source = self.source.clone();
+            let (entries, is_damaged) = blocking(move || source.read(group, next)).await?;
+            (next, damaged) = (next + entries.len() as u64, damaged + usize::from(is_damaged));
+            self.add(group, Page::Entries(entries)).await?;
+        }
+        self.add(group, Page::Entries(self.founding_entries(group, next))).await?;
+        Ok(damaged)
+    }
+
+    /// The entries that hand the group to its new nodes, from this position on. Their term is the layout's version.
+    fn founding_entries(&self, group: Group, position: u64) -> Vec<Entry> {
+        let nodes = &self.layout.places[group as usize];
+        let id = |index| log_id(self.layout.version, node_id(&nodes[0]), index);
+        let mut notes = vec![Note::Refounded];
+        if group == self.layout.fleet_group() {
+            notes.push(Note::Layout(self.layout.clone()));
+        }
+        let entry = |(note, index)| {
+            let payload = EntryPayload::Normal(Command::new(note, Bytes::new(), self.unix_us));
+            Entry { log_id: id(index), payload }
+        };
+        [founding_entry(id(position), nodes)].into_iter().chain(notes.iter().zip(position + 1..).map(entry)).collect()
+    }
+
+    async fn add(&self, group: Group, page: Page) -> anyhow::Result<()> {
+        let request = self.request(Step::Add(group, page));
+        try_join_all(self.layout.places[group as usize].iter().map(|node| self.call(node, &request))).await.map(drop)
+    }
+
+    async fn ask(&self, node: &String, step: Step) -> anyhow::Result<()> {
+        self.call(node, &self.request(step)).await
+    }
+
+    fn request(&self, step: Step) -> Message {
+        Message::new(&Request::from(Inner::Restore(self.layout.cluster, Box::new(step))), [])
+    }
+
+    /// Calls again after a broken connection, which must not cost a restore that has run for hours.
+    async fn call(&self, node: &String, request: &Message) -> anyhow::Result<()> {
+        let (peer, _) = self.nodes.iter().find(|(_, status)| status.address == *node).expect("it is a founder");
+        let began = Instant::now();
+        loop {
+            match peer.extents.call::<Result<(), String>>(request.clone(), PATIENCE).await {
+                Ok((done, _)) => return done.map_err(|refusal| anyhow!("{node}: {refusal}")),
+                Err(error) if began.elapsed() > PATIENCE => bail!(error),
+                Err(_) => sleep(BEAT).await,
+            }
+        }
+    }
+}
