@@ -210,6 +210,9 @@ async fn abandon(view: &View, address: String) -> anyhow::Result<String> {
         silent if silent.is_empty() => silent,
         silent => format!(" A group that has lost its quorum still waits for {silent}: start or abandon each."),
     };
-    let told = live.len();
-    Ok(format!("{told} store nodes no longer wait for {address}. Empty its data folder before it runs again.{advice}"))
+    Ok(format!(
+        "{} store nodes no longer wait for {address}. Empty its data folder before it runs again, or else take it out \
+         of the others' --peers.{advice}",
+        live.len()
+    ))
 }

@@ -17,6 +17,8 @@ const START_BITS: u32 = 30;
 const FIRST_UNIX_S: u64 = 1_735_689_600;
 /// A clock that is further on is wrong. It must leave room for the starts that follow, each one higher.
 const LATEST_START: u64 = (1 << START_BITS) - (1 << 24);
+/// Voters that start within this many seconds of each other share one new generation.
+const STARTS_TOGETHER_S: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Generation(u64);
@@ -62,9 +64,62 @@ impl Generation {
         Self((self.0 + 1).max(self.era_start() + unix_s.saturating_sub(FIRST_UNIX_S).min(LATEST_START)))
     }
 
+    /// Gives a new era its start, which a wrong clock must not put before that of the `layout`.
+    pub fn dated(self, layout: Self, unix_s: u64) -> Self {
+        self.next_start(layout.start_unix_s().max(unix_s))
+    }
+
     /// Whether an entry of this term founded its group anew. No election gives a generation's first term.
     pub fn is_refounding(term: u64) -> bool {
         term > 0 && term == Self::of(term).first_term()
+    }
+}
+
+/// What a replica knows at the end of its rejoin handshake.
+pub struct Rejoin {
+    /// Of the log that ends latest, and of the highest vote.
+    pub latest: Generation,
+    pub voted: Generation,
+    pub is_sole_voter: bool,
+    /// The layout gives the group no other node.
+    pub is_placed_alone: bool,
+    /// It is a voter, and no other voter has joined yet.
+    pub is_first_voter: bool,
+    /// Nodes that it no longer waits for may hold later entries.
+    pub may_have_lost: bool,
+    pub layout: Generation,
+    pub now_s: u64,
+}
+
+/// The generation in which a replica takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    Follow(Generation),
+    /// The replica votes for itself in the generation's first term.
+    Begin(Generation),
+    /// The replica founds the group anew, which notes that entries may be lost.
+    Refound(Generation),
+}
+
+impl Rejoin {
+    pub fn start(&self) -> Start {
+        let Self { latest, voted, now_s, .. } = *self;
+        let next_era = latest.max(voted).next_era().dated(self.layout, now_s);
+        if self.is_sole_voter && self.may_have_lost {
+            Start::Refound(next_era)
+        } else if self.is_sole_voter && self.is_placed_alone {
+            // It may be a copy from before the group grew, which must not outrank the grown group.
+            Start::Follow(latest)
+        } else if self.is_sole_voter {
+            Start::Begin(next_era)
+        } else if voted >= latest.next_start(now_s.saturating_sub(STARTS_TOGETHER_S)) {
+            // Another voter has just begun the generation, and no log has reached it yet.
+            Start::Follow(voted)
+        } else if self.is_first_voter {
+            Start::Begin(latest.max(voted).next_start(now_s))
+        } else {
+            Start::Follow(latest)
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use crate::fleet::Question;
 use crate::generation::Generation;
 use crate::hearing::Testimony;
 use crate::layout::Layout;
+use crate::membership::Hearsay;
 use crate::node::proxy::Get;
 use crate::past::Past;
 use crate::placement::Body;
@@ -31,10 +32,8 @@ use crate::zones::{Exposure, Zones};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// [`Status`]. A store node gives its own address, which is how a new one joins. `members` are the active ones of
-    /// the caller's layout, if this node's may be older. `named` are the silent nodes in a client's settings, if the
-    /// store may be of one node.
-    Status { from: Option<String>, layout_version: u64, members: Vec<String>, named: Vec<String> },
+    /// [`Status`]. A store node gives its own address, which is how a new one joins.
+    Status { from: Option<String>, hearsay: Hearsay },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
     /// With another shard's pack, to keep: its [`Body`].

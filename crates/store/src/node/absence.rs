@@ -95,7 +95,7 @@ impl Context {
             }
             if self.may_have_grown() {
                 return Err(unavailable(
-                    "this node's folder is a copy, and waits for a coordinator to confirm that it is alone",
+                    "this node waits for a coordinator to confirm that it is the store's only one",
                 ));
             }
             if *absence == Absence::Unknown && *blind_spots != BlindSpots::default() {

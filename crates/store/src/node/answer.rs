@@ -38,11 +38,12 @@ impl Context {
         let is_foreign = own.zip(caller).is_some_and(|(own, caller)| !own.matches(caller));
         match request {
             Request::Status { .. } if is_foreign => plain(self.status(0)),
-            Request::Status { from, layout_version, members, named } => {
+            Request::Status { from, hearsay } => {
                 if let Some(address) = from.filter(|address| is_store && *address != self.address) {
                     self.view.meet(&address);
                 }
-                self.take_hearsay(layout_version, members, named);
+                let layout_version = hearsay.layout_version;
+                self.take_hearsay(hearsay);
                 plain(self.status(layout_version))
             }
             Request::Inner(Inner::Bootstrap { founders, zones, shards, start }) if is_store => {

@@ -129,7 +129,7 @@ impl Context {
 
     /// Whether the data folder shows that it is a copy.
     pub fn is_restored(&self) -> bool {
-        self.members.is_restored.load(Relaxed)
+        self.members.member.lock().is_copy()
     }
 
     /// Whether the delays that the nodes measure point to this one.
@@ -209,10 +209,10 @@ impl Context {
     }
 
     pub fn status(&self, known_version: u64) -> Status {
-        let declared = self.members.declared.lock().clone().into_iter().collect();
+        let declared = self.members.member.lock().declared().clone().into_iter().collect();
         let given_up = self.members.given_up.lock().clone();
         let sightings = self.view.sightings.lock().clone();
-        let (layout, joined) = (self.view.layout(), *self.members.joined.lock());
+        let (layout, joined) = (self.view.layout(), self.members.member.lock().joined());
         let groups = 0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group);
         Status {
             name: self.name.clone(),
@@ -237,7 +237,7 @@ impl Context {
             layout: layout.filter(|layout| layout.version > known_version).map(Arc::unwrap_or_clone),
             declared,
             given_up,
-            rumoured: self.awaited_strangers(),
+            rumoured: self.with_member(|member, layout| member.awaited_strangers(layout, self)).unwrap_or_default(),
             sightings,
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),

@@ -30,7 +30,7 @@ pub struct Owner {
     /// [barred](crate::layout::Bar).
     pub joined: u64,
     pub layout: Layout,
-    /// See [`super::members::Members::declared`].
+    /// See [`crate::membership::Member::declared`].
     pub declared: BTreeMap<String, u64>,
     /// A file of version 3 may end before them, or before the [`Stamp`] that follows them.
     pub sightings: Sightings,

@@ -1,8 +1,8 @@
 //! Who belongs to the cluster: founding it, taking nodes in, and giving them up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
@@ -16,7 +16,8 @@ use super::restoring::Restoring;
 use crate::beat::{self, BEAT};
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
-use crate::raft::{Group, Note, node_id};
+use crate::membership::{Contact, Hearsay, Member, Peers, Saved};
+use crate::raft::{Group, Note};
 use crate::replica::Replica;
 use crate::zones::Zones;
 use crate::{blocking, unavailable};
@@ -30,129 +31,64 @@ const PARTING_PATIENCE: Duration = Duration::from_secs(4);
 /// What a node knows of the members beyond the layout.
 #[derive(Default)]
 pub struct Members {
-    /// This folder's [`Owner::joined`], once it has one.
-    pub joined: Mutex<Option<u64>>,
-    /// The folder was empty when this process began, and the node has not been ready since.
-    pub is_new: AtomicBool,
+    pub member: Mutex<Member>,
     /// The version of the layout that is on this node's disk.
     pub saved_version: AtomicU64,
-    /// The nodes that an operator has declared gone and that the layout does not show so yet, each with the version
-    /// of the layout at that time. The fleet's group may have no quorum to commit it.
-    pub declared: Mutex<BTreeMap<String, u64>>,
     /// What this process last saved. It is held while the layout is saved.
     saved: tokio::sync::Mutex<Option<Owner>>,
-    /// The nodes that a copy of a sole survivor's folder calls abandoned. They may have joined again since it was made,
-    /// so each is awaited until it answers or is abandoned again.
-    pub doubted: Mutex<BTreeSet<String>>,
-    /// The folder is a copy, and nothing has shown yet that no other node holds later entries. See
-    /// [`Context::unheard_since_restore`] and [`Context::may_have_grown`].
-    pub is_restored: AtomicBool,
-    hearsay: Mutex<Hearsay>,
     /// The groups of which no live node has had a log since one of their nodes was abandoned. Only these may be founded
     /// again empty.
     pub given_up: Mutex<BTreeSet<Group>>,
     pub restoring: Restoring,
 }
 
-/// The members by a coordinator's layout that is newer than this node's. A node that is restored from its days alone,
-/// settings included, can learn in no other way that it has company. The layout itself is taken only from store nodes.
-#[derive(Default)]
-struct Hearsay {
-    version: u64,
-    members: Vec<String>,
-    /// The nodes that coordinators' settings name. They count only for a copy of a node that was always alone.
-    named: BTreeSet<String>,
-    /// Those that an operator has abandoned since this process began.
-    dismissed: BTreeSet<String>,
+impl Peers for Context {
+    fn named(&self) -> Vec<(String, Contact)> {
+        self.view.seeds().map(|seed| (seed.advertised(), seed.contact())).collect()
+    }
+
+    fn contact(&self, address: &str) -> Contact {
+        self.view.peer(address).contact()
+    }
+
+    fn has_coordinator(&self) -> bool {
+        self.notes.coordinator_count() > 0
+    }
 }
 
 impl Context {
+    /// Puts a question or an event to the state machine. `None` while the node is in no cluster.
+    pub fn with_member<T>(&self, act: impl FnOnce(&mut Member, &Layout) -> T) -> Option<T> {
+        self.view.layout().map(|layout| act(&mut self.members.member.lock(), &layout))
+    }
+
     /// The nodes that nobody waits for.
     pub fn abandoned(&self) -> BTreeSet<u64> {
-        let (layout, mut doubted) = (self.view.layout(), self.rumoured());
-        doubted.extend(self.members.doubted.lock().iter().cloned());
-        let committed = layout.iter().flat_map(|layout| layout.abandoned()).filter(|node| !doubted.contains(node));
-        committed.chain(self.members.declared.lock().keys()).map(|address| node_id(address)).collect()
+        self.with_member(|member, layout| member.abandoned(layout, self)).unwrap_or_default()
     }
 
-    /// The other members of a newer layout that this node has only heard of, and the silent nodes that may be such.
     pub fn rumoured(&self) -> Vec<String> {
-        // A node that it has polled is awaited for a minute, so it polls none while a peer may yet tell it more.
-        let heeds_names = self.is_lone_copy() && !self.has_peer_that_may_know_more();
-        let (hearsay, version) = (self.members.hearsay.lock(), self.view.layout().map_or(0, |layout| layout.version));
-        let members = hearsay.members.iter().filter(|_| hearsay.version > version);
-        let named = hearsay.named.iter().filter(|node| heeds_names && self.has_never_answered(node));
-        let others = members.chain(named).filter(|node| **node != self.address && !hearsay.dismissed.contains(*node));
-        others.cloned().collect()
+        self.with_member(|member, layout| member.rumoured(layout, self)).unwrap_or_default()
     }
 
-    /// The nodes outside its layout that it waits for, and that an operator may therefore abandon.
-    pub fn awaited_strangers(&self) -> Vec<String> {
-        let is_alone = self.view.layout().is_some_and(|layout| layout.active().count() == 1);
-        let silent_peers = self.view.seeds().filter(|seed| is_alone && seed.fresh().is_none());
-        silent_peers.map(|seed| seed.advertised()).chain(self.rumoured()).collect()
-    }
-
-    fn has_never_answered(&self, address: &str) -> bool {
-        let seen = self.view.peer(address).seen();
-        seen.status.or(seen.foreign).is_none()
-    }
-
-    /// Whether this is a copy of a node that was always alone, as far as it has heard.
-    fn is_lone_copy(&self) -> bool {
-        self.members.is_restored.load(Relaxed) && self.view.layout().is_some_and(|layout| layout.was_always_alone())
-    }
-
-    /// Whether a node in its settings has a newer layout, or has not answered and is not abandoned. An emptied one knows nothing.
-    fn has_peer_that_may_know_more(&self) -> bool {
-        let version = self.view.layout().map_or(0, |layout| layout.version);
-        let is_awaited = |node| node != self.address && !self.members.declared.lock().contains_key(&node);
-        self.view.seeds().filter(|seed| is_awaited(seed.advertised())).any(|seed| {
-            let seen = seed.seen();
-            seen.status.map_or(seen.foreign.is_none(), |status| status.saved_version > version)
-        })
-    }
-
-    /// Whether this folder may be a copy from before the store grew. Its peers or a coordinator's settings can tell.
     pub fn may_have_grown(&self) -> bool {
-        self.is_lone_copy()
-            && (self.notes.coordinator_count() == 0
-                || self.has_peer_that_may_know_more()
-                || !self.rumoured().is_empty())
+        self.with_member(|member, layout| member.may_have_grown(layout, self)).unwrap_or_default()
     }
 
-    /// The active members that a restored node still waits for. Copies are of different times, so a node that the
-    /// earlier ones do not count as a voter can have the longest log.
-    pub fn unheard_since_restore(&self, is_heard: impl Fn(u64) -> bool) -> Vec<String> {
-        let layout = self.view.layout().filter(|_| self.members.is_restored.load(Relaxed));
-        let abandoned = self.abandoned();
-        let is_awaited = |node: &&String| {
-            let id = node_id(node);
-            !is_heard(id) && !abandoned.contains(&id) && self.view.peer(node).seen().foreign.is_none()
+    /// Takes what the folder says, if it has been in a cluster. `peers` are the addresses in the settings.
+    pub(super) fn recall(&self, owner: Option<Owner>, peers: &[String]) {
+        let Some(Owner { joined, layout, declared, sightings, is_copy, .. }) = owner else {
+            *self.members.member.lock() = Member::with_empty_folder(&self.address);
+            return;
         };
-        layout.iter().flat_map(|layout| layout.active()).filter(is_awaited).cloned().collect()
+        let saved = Saved { joined, declared, is_copy };
+        *self.members.member.lock() = Member::with_folder(&self.address, saved, &layout, peers);
+        *self.view.sightings.lock() = sightings;
+        self.view.offer(&layout);
     }
 
-    /// Takes what the folder says of the members, before its layout is offered.
-    pub(super) fn recall(&self, saved: &Owner) {
-        *self.members.joined.lock() = Some(saved.joined);
-        *self.members.declared.lock() = saved.declared.clone();
-        if saved.is_copy && saved.layout.active().count() == 1 {
-            *self.members.doubted.lock() = saved.layout.abandoned().cloned().collect();
-        }
-        self.members.is_restored.store(saved.is_copy, Relaxed);
-    }
-
-    pub(super) fn take_hearsay(&self, version: u64, members: Vec<String>, mut named: Vec<String>) {
-        if self.is_lone_copy() {
-            named.retain(|node| !self.members.declared.lock().contains_key(node));
-            self.members.hearsay.lock().named.extend(named);
-        }
-        let is_outdated = |layout: Arc<Layout>| layout.version < version && layout.active().count() == 1;
-        if !members.is_empty() && self.view.layout().is_some_and(is_outdated) {
-            let hearsay = &mut *self.members.hearsay.lock();
-            (hearsay.version, hearsay.members) = (version, members);
-        }
+    pub(super) fn take_hearsay(&self, hearsay: Hearsay) {
+        self.with_member(|member, layout| member.take_hearsay(layout, hearsay));
         self.rumoured().iter().for_each(|address| self.view.meet(address));
     }
 
@@ -161,13 +97,13 @@ impl Context {
             return Err(unavailable(format!("{address} still answers {}", self.name)));
         }
         tracing::warn!(node = address, "an operator has abandoned a store node");
-        self.members.hearsay.lock().dismissed.insert(address.clone());
-        self.members.doubted.lock().remove(&address);
         let layout = self.layout()?;
         let held: Vec<Group> =
             (0..=layout.fleet_group()).filter(|&it| self.gives_up(&layout, it, &address, running)).collect();
         self.members.given_up.lock().extend(held);
-        self.members.declared.lock().insert(address, layout.version);
+        let is_stalled = |&group: &Group| self.replica(group).and_then(|replica| replica.leadership()).is_err();
+        let stalled: Vec<_> = (0..=layout.fleet_group()).filter(is_stalled).collect();
+        self.members.member.lock().abandon(&layout, self, address, &stalled);
         // A full disk must not keep an operator from ending a stall.
         self.save_layout().await.ok();
         Ok(())
@@ -193,14 +129,10 @@ impl Context {
         self.members.given_up.lock().contains(&group)
     }
 
-    /// A node that was starting when the operator spoke, or has restarted since, learns it from the others.
     fn share_declared(&self, layout: &Layout) {
-        let (live, mut declared) = (self.view.live(), self.members.declared.lock());
-        declared.extend(live.iter().flat_map(|(_, status)| status.declared.clone()));
-        live.iter().for_each(|(_, status)| _ = declared.remove(&status.address));
-        declared.retain(|address, version| {
-            layout.bars.get(address).is_none_or(|bar| !bar.is_abandoned && bar.version <= *version)
-        });
+        let live = self.view.live();
+        let live: Vec<_> = live.iter().map(|(_, status)| (&status.address, &status.declared[..])).collect();
+        self.members.member.lock().share_declared(layout, &live);
     }
 
     /// A node may be told of an abandon only after the layout has taken the abandoned node's places away.
@@ -211,15 +143,10 @@ impl Context {
     }
 
     fn end_doubts(&self, layout: &Layout) {
-        self.members.doubted.lock().retain(|node| layout.is_abandoned(node) && self.has_never_answered(node));
-        let is_running = |group| self.replica(group).is_ok_and(|replica| replica.status().is_running);
-        let is_over = || match layout.active().count() {
-            1 => !self.may_have_grown(),
-            _ => (0..=layout.fleet_group()).all(|group| is_running(group) && self.view.leader(group).is_some()),
-        };
-        if self.members.is_restored.load(Relaxed) && is_over() {
-            self.members.is_restored.store(false, Relaxed);
-        }
+        let is_running = |group| self.replica(group).is_ok_and(|replica| replica.is_running());
+        let is_led = |group| is_running(group) && self.view.leader(group).is_some();
+        let are_groups_led = (0..=layout.fleet_group()).all(is_led);
+        self.members.member.lock().end_doubts(layout, self, are_groups_led);
     }
 
     /// Returns why this node must stop, as soon as it must.
@@ -244,7 +171,7 @@ impl Context {
         if self.view.successor(layout.cluster).is_some() {
             return Some(self.describe_fork("a history"));
         }
-        if layout.shuts_out(&self.address, self.joined(&layout)) {
+        if self.members.member.lock().is_shut_out(&layout) {
             return Some(format!(
                 "an operator has removed or abandoned this node, and {dir} is from before that: empty it to join again"
             ));
@@ -260,15 +187,6 @@ impl Context {
         self.view.is_stranger(layout, &self.address)
             && 2 * layout.active().filter(agrees).count() > layout.active().count()
             && self.replicas().iter().any(|replica| replica.log.committed_at_start().is_some())
-    }
-
-    /// This folder's [`Owner::joined`]. An abandon can commit after its node was emptied and started, and does not bar a
-    /// folder that is so new.
-    fn joined(&self, layout: &Layout) -> u64 {
-        let is_new = self.members.is_new.load(Relaxed) && layout.is_abandoned(&self.address);
-        let mut joined = self.members.joined.lock();
-        joined.take_if(|joined| is_new && layout.shuts_out(&self.address, *joined));
-        *joined.get_or_insert(layout.version)
     }
 
     /// Has the node stop, because one of its replicas holds entries that its group went on without.
@@ -292,12 +210,13 @@ impl Context {
     /// Saves the layout and the declared nodes, unless they are on disk or would keep this folder from ever opening again.
     pub(super) async fn save_layout(&self) -> Result<(), Unavailable> {
         let mut saved = self.members.saved.lock().await;
-        let (layout, declared) = (self.layout()?, self.members.declared.lock().clone());
-        let (joined, sightings) = (self.joined(&layout), self.view.sightings.lock().clone());
-        let is_copy = self.members.is_restored.load(Relaxed) || !self.members.doubted.lock().is_empty();
-        let address = self.address.clone();
+        let layout = self.layout()?;
+        let Some(Saved { joined, declared, is_copy }) = self.members.member.lock().prepare_save(&layout) else {
+            return Ok(());
+        };
+        let (address, sightings) = (self.address.clone(), self.view.sightings.lock().clone());
         let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings, is_copy };
-        if saved.as_ref() == Some(&owner) || layout.shuts_out(&self.address, joined) {
+        if saved.as_ref() == Some(&owner) {
             return Ok(());
         }
         let (dir, lock) = (self.data_dir.clone(), self.lock.clone());
@@ -327,18 +246,10 @@ impl Context {
         }
     }
 
-    /// The next layout's draft: the present one, with the abandoned nodes that it does not show yet.
     fn draft(&self, fleet: &Replica) -> Result<Layout, Unavailable> {
-        // A new generation outranks every layout of the histories that it replaces.
-        let least = Generation::of(fleet.leadership()?.term).first_term();
-        let mut draft = Arc::unwrap_or_clone(self.layout()?);
-        self.share_declared(&draft);
-        if Generation::of(draft.version).has_earlier_era_than(Generation::of(least)) {
-            draft.in_earlier_era = draft.members.keys().cloned().collect();
-        }
-        draft.version = least.max(draft.version + 1);
-        self.members.declared.lock().keys().for_each(|address| draft.abandon(address));
-        Ok(draft)
+        let (term, layout) = (fleet.leadership()?.term, self.layout()?);
+        self.share_declared(&layout);
+        Ok(self.members.member.lock().draft(&layout, term))
     }
 
     /// As the leader of the fleet's group: takes in new nodes, and moves replicas from lost or crowded nodes to those
@@ -349,13 +260,11 @@ impl Context {
         for (_, status) in self.view.live() {
             // A node is ready once it has its places, so it must get them in the layout that takes it in.
             let Some(joined) = status.joined.filter(|_| status.has_counted_bytes()) else { continue };
-            // A copy of this disk from today names no other node. Only the settings could tell it whom to hear from.
-            if layout.members.len() == 1 && !self.view.is_seed(&status.address) {
+            if !self.members.member.lock().take_in(&layout, self, &mut next, (&status.address, joined)) {
                 let advice = "restart this node with the new one in its --peers";
                 throttled!(warn, node = status.address, "a second store node is waiting to join: {advice}");
                 continue;
             }
-            next.take_in(&status.address, joined);
             next.set_zone(&status.address, status.zone.as_ref());
         }
         next.members.retain(|address, standing| {

@@ -60,12 +60,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let threads = readers::Readers::start(config.worker_threads())?;
     let readers = threads.handle();
     let context = Context::new(&config, &node, address, lock, readers);
-    context.members.is_new.store(saved.is_none(), std::sync::atomic::Ordering::Relaxed);
-    if let Some(saved) = saved {
-        context.recall(&saved);
-        *context.view.sightings.lock() = saved.sightings;
-        context.view.offer(&saved.layout);
-    }
+    context.recall(saved, &config.peers);
     context.view.export_metrics(&node.metrics);
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
     metrics::export_zones(&node.metrics, Arc::downgrade(&context));

@@ -41,7 +41,7 @@ pub async fn run(context: Arc<Context>, node: Node, shutdown: CancellationToken)
             context.hear_of_coordinators(),
             async {
                 context.catch_up().await;
-                context.members.is_new.store(false, Relaxed);
+                context.members.member.lock().note_ready();
                 tracing::info!("the store node is ready");
                 loop {
                     let layout = context.view.wait_for_layout().await;

@@ -124,6 +124,7 @@ impl Replica {
         *failed_bytes = 0;
         self.hear(opened).await?;
         self.begin_receipt();
+        self.context.with_member(|member, _| member.note_rejoined(self.group));
         let raft = self.start_raft().await?;
         let steering = async {
             loop {

@@ -157,7 +157,7 @@ impl Replica {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        let (lead, is_running) = (self.lead(), self.raft.get().is_some());
+        let (lead, is_running) = (self.lead(), self.is_running());
         let (testimony, log_bytes) = (self.log.testimony(), self.log.disk_bytes());
         ReplicaStatus {
             testimony,
@@ -167,6 +167,11 @@ impl Replica {
             is_running,
             lead,
         }
+    }
+
+    /// Whether it has finished its rejoin handshake, and takes part in Raft.
+    pub fn is_running(&self) -> bool {
+        self.raft.get().is_some()
     }
 
     /// Whether this node is in the group, by the newest membership in its log.

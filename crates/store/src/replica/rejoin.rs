@@ -20,8 +20,9 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::beat::BEAT;
 use crate::blocking;
-use crate::generation::Generation;
-use crate::hearing::{Finding, judge};
+use crate::generation::{Generation, Rejoin, Start};
+use crate::hearing::Finding;
+use crate::membership::Handshake;
 use crate::protocol::{Inner, Request};
 use crate::raft::{Command, Entry, LogId, Membership, Note, Vote, founding_entry, log_id, node_id};
 use crate::rpc::Message;
@@ -29,8 +30,6 @@ use crate::view::Peer;
 
 /// Coordinators have this long to tell a node that starts as a sole voter that the cluster has grown.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
-/// Voters that start within this many seconds of each other share one new generation.
-const STARTS_TOGETHER_S: u64 = 5;
 /// A hearing that takes longer gives way to a receipt.
 const RESUME_AFTER: Duration = Duration::from_millis(500);
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
@@ -59,21 +58,19 @@ impl Replica {
         }
         heard.insert(self.context.id, self.log.testimony());
         // The peers are listed again, to include those that the statuses above have named.
-        let known = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
-        // A sole voter's layout may be from before a removed node joined again, and no other voter can tell it so.
-        let is_alone = heard[&self.context.id].membership.voter_ids().eq([self.context.id]);
-        let known = known.filter(|address| is_alone || view.layout().is_none_or(|it| !it.has_dismissed(address)));
-        let known = known.chain(self.context.rumoured()).map(|address| (node_id(&address), address)).collect();
-        // An abandon from before the group's logs went missing does not give them up.
-        let counts = heard.values().any(|one| one.last.is_some()) || self.context.is_given_up(self.group);
-        let abandoned = if counts { self.context.abandoned() } else { <_>::default() };
-        let finding = judge(self.context.id, &heard, &known, &abandoned);
-        match &finding {
-            Finding::Join { membership, .. } if self.raft.get().is_none() && !self.has_running_voter(membership) => {
-                let unheard = self.context.unheard_since_restore(|node| heard.contains_key(&node));
-                if unheard.is_empty() { finding } else { Finding::Waiting(unheard) }
+        let polled = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
+        let context = &*self.context;
+        let handshake =
+            Handshake { heard: &heard, polled: polled.collect(), is_given_up: context.is_given_up(self.group) };
+        let finding = context.with_member(|member, layout| member.finding(layout, context, handshake));
+        match finding.unwrap_or(Finding::Waiting(Vec::new())) {
+            ref finding @ Finding::Join { ref membership, .. }
+                if !self.is_running() && !self.has_running_voter(membership) =>
+            {
+                let unheard = context.with_member(|member, layout| member.unheard_by_copy(layout, context, &heard));
+                unheard.filter(|unheard| !unheard.is_empty()).map_or(finding.clone(), Finding::Waiting)
             }
-            _ => finding,
+            finding => finding,
         }
     }
 
@@ -104,7 +101,8 @@ impl Replica {
                 // Statuses from different moments can look like lost entries, so all are asked for again.
                 Finding::Refound { .. } if !is_second_hearing => (since, is_second_hearing) = (Instant::now(), true),
                 Finding::Refound { term } => {
-                    return self.refound(self.date_era(Generation::of(term)).first_term()).await;
+                    let era = Generation::of(term).dated(self.layout_generation(), context.now_us() / 1_000_000);
+                    return self.refound(era.first_term()).await;
                 }
                 Finding::Waiting(_) if began.elapsed() < Duration::from_secs(3) => {
                     context.view.hurry();
@@ -113,7 +111,7 @@ impl Replica {
                 Finding::Waiting(nodes) => {
                     if !nodes.is_empty() {
                         let advice = "if one is gone for good, run `backtrail stores abandon ADDRESS`, \
-                                      or take it out of --peers if it never joined";
+                                      or take it out of --peers if it never joined or was abandoned before";
                         throttled!(warn, ?nodes, "replicas must hear from these nodes before they vote; {advice}");
                     } else if context.places(self.group).contains(&context.address) && !context.has_log(self.group) {
                         let advice = "mount its disks, or if they are lost, stop this node and `abandon` it";
@@ -161,30 +159,29 @@ impl Replica {
 
     async fn join(
         self: &Arc<Self>,
-        mut latest: Generation,
-        mut vote: Option<Vote>,
+        latest: Generation,
+        vote: Option<Vote>,
         floor: Option<LogId>,
         membership: Membership,
     ) -> io::Result<()> {
-        let (context, voted) =
-            (&self.context, vote.map(|vote| Generation::of(vote.leader_id.term)).unwrap_or_default());
-        let (is_sole_voter, now_s) = (membership.voter_ids().eq([context.id]), context.now_us() / 1_000_000);
-        let begun = if is_sole_voter && self.is_placed_alone() {
-            // It may be a copy from before the group grew, which must not outrank the grown group.
-            self.joined.was_alone.store(true, Relaxed);
-            None
-        } else if is_sole_voter {
-            Some(self.date_era(latest.max(voted).next_era()))
-        } else if voted >= latest.next_start(now_s.saturating_sub(STARTS_TOGETHER_S)) {
-            // Another voter has just begun the generation, and no log has reached it yet.
-            latest = voted;
-            None
-        } else {
-            let is_first = membership.voter_ids().any(|id| id == context.id) && !self.has_running_voter(&membership);
-            is_first.then(|| latest.max(voted).next_start(now_s))
+        let context = &self.context;
+        let rejoin = Rejoin {
+            latest,
+            voted: vote.map(|vote| Generation::of(vote.leader_id.term)).unwrap_or_default(),
+            is_sole_voter: membership.voter_ids().eq([context.id]),
+            is_placed_alone: self.is_placed_alone(),
+            is_first_voter: membership.voter_ids().any(|id| id == context.id) && !self.has_running_voter(&membership),
+            may_have_lost: context.with_member(|member, _| member.may_have_lost(self.group)).unwrap_or_default(),
+            layout: self.layout_generation(),
+            now_s: context.now_us() / 1_000_000,
         };
-        vote = begun.map(|generation| Vote::new(generation.first_term(), context.id)).or(vote);
-        *self.joined.generation.lock() = begun.unwrap_or(latest);
+        let (generation, vote) = match rejoin.start() {
+            Start::Refound(era) => return self.refound(era.first_term()).await,
+            Start::Begin(generation) => (generation, Some(Vote::new(generation.first_term(), context.id))),
+            Start::Follow(generation) => (generation, vote),
+        };
+        self.joined.was_alone.store(rejoin.is_sole_voter && rejoin.is_placed_alone, Relaxed);
+        *self.joined.generation.lock() = generation;
         let replica = self.clone();
         blocking(move || replica.log.remember(membership)).await?;
         *self.floor.lock() = floor;
@@ -194,16 +191,17 @@ impl Replica {
         }
     }
 
-    /// Gives a new era its start, which a wrong clock must not put before the layout's.
-    fn date_era(&self, era: Generation) -> Generation {
-        let known_s = self.context.view.layout().map_or(0, |layout| Generation::of(layout.version).start_unix_s());
-        era.next_start(known_s.max(self.context.now_us() / 1_000_000))
+    fn layout_generation(&self) -> Generation {
+        self.context.view.layout().map(|layout| Generation::of(layout.version)).unwrap_or_default()
     }
 
     /// Writes the only two entries that an era's first term ever has: the new membership, and the date.
     async fn refound(&self, term: u64) -> io::Result<()> {
         let (context, next) = (&self.context, self.log.last().next_index());
-        tracing::warn!(group = self.group, "the quorum was abandoned or emptied; the group goes on from this replica");
+        tracing::warn!(
+            group = self.group,
+            "nodes that may hold later entries are gone; the group goes on from this replica"
+        );
         *self.joined.generation.lock() = Generation::of(term);
         self.log.save_vote(Vote::new(term, context.id)).await?;
         let founding = founding_entry(log_id(term, context.id, next), std::slice::from_ref(&context.address));

@@ -33,6 +33,7 @@ use crate::cluster_id::ClusterId;
 use crate::delays::Judge;
 use crate::generation::Generation;
 use crate::layout::Layout;
+use crate::membership::Hearsay;
 use crate::protocol::{Lead, Request, Status};
 use crate::raft::{Group, node_id};
 use crate::rpc::{Dialer, Link, Message};
@@ -64,7 +65,7 @@ pub struct View {
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
-    led_generation: Mutex<Generation>,
+    led_generation: Mutex<Option<Generation>>,
     hurry: Arc<Notify>,
     judge: Mutex<Judge>,
     found_slow: Notify,
@@ -128,11 +129,6 @@ impl View {
 
     pub fn peers(&self) -> Vec<Arc<Peer>> {
         self.peers.lock().values().cloned().collect()
-    }
-
-    /// Whether this process's settings name the node with this advertised address.
-    pub fn is_seed(&self, address: &str) -> bool {
-        self.seeds.iter().any(|seed| self.peer(seed).advertised() == address)
     }
 
     pub fn seeds(&self) -> impl Iterator<Item = Arc<Peer>> {
@@ -261,7 +257,7 @@ impl View {
         let leaders: Vec<_> = leaders.collect();
         if let Some(Some((fleets, _))) = leaders.last() {
             let mut led = self.led_generation.lock();
-            *led = Generation::of(fleets.term).max(*led);
+            *led = Some(Generation::of(fleets.term)).max(*led);
         }
         let leaders: Vec<_> = leaders.into_iter().map(|leader| Some(leader?.1.clone())).collect();
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
@@ -368,7 +364,9 @@ impl View {
         let may_be_alone = self.own.is_none() && layout.is_none_or(|layout| layout.was_always_alone());
         let silent = self.seeds().filter(|seed| may_be_alone && seed.address != peer.address && seed.fresh().is_none());
         let named = silent.map(|seed| seed.address.clone()).collect();
-        let request = Message::new(&Request::Status { from: self.own.clone(), layout_version, members, named }, []);
+        let (is_client, has_seen_leader) = (self.own.is_none(), self.led_generation.lock().is_some());
+        let hearsay = Hearsay { layout_version, members, named, is_client, has_seen_leader };
+        let request = Message::new(&Request::Status { from: self.own.clone(), hearsay }, []);
         let asked = Instant::now();
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {

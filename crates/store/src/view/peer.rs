@@ -13,6 +13,7 @@ use crate::addressee::Addressee;
 use crate::beat::BEAT;
 use crate::bulk::Bulk;
 use crate::delays::Trouble;
+use crate::membership::Contact;
 use crate::protocol::Status;
 use crate::replica::CatchUp;
 use crate::rpc::{Dialer, Link, Message, outcome};
@@ -133,6 +134,17 @@ impl Peer {
 
     pub fn fresh(&self) -> Option<Arc<Status>> {
         self.seen.lock().fresh().cloned()
+    }
+
+    pub fn contact(&self) -> Contact {
+        let seen = self.seen.lock();
+        match (&seen.status, &seen.foreign) {
+            (Some(status), _) => {
+                Contact::Heard { saved_version: status.saved_version, is_live: seen.fresh().is_some() }
+            }
+            (None, Some(_)) => Contact::Foreign,
+            (None, None) => Contact::Never,
+        }
     }
 
     /// Its last status still counts, but the next one is late.

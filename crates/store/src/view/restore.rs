@@ -83,7 +83,7 @@ impl View {
     /// Whether the fleet's group has had no leader in this layout's era, and a node that it shuts out has a sighting
     /// against it. A client that had heard that node first would not have taken the layout.
     fn was_taken_rashly(&self, layout: &Layout) -> bool {
-        if !self.led_generation.lock().has_earlier_era_than(Generation::of(layout.version)) {
+        if !self.led_generation.lock().unwrap_or_default().has_earlier_era_than(Generation::of(layout.version)) {
             return false;
         }
         let foreign = self.peers().into_iter().filter_map(|peer| peer.seen().foreign);

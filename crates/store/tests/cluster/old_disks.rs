@@ -85,7 +85,16 @@ async fn a_coordinator_tells_a_copy_with_its_old_settings_that_the_cluster_has_g
 
 #[tokio::test]
 async fn a_copy_with_its_old_settings_denies_nothing_and_waits_for_the_nodes_that_a_new_coordinator_names() {
-    let (mut cluster, writer) = restored_with_its_old_settings(copy).await;
+    check_waits_for_the_nodes_that_a_new_coordinator_names(copy).await;
+}
+
+#[tokio::test]
+async fn a_rolled_back_volume_denies_nothing_and_waits_for_the_nodes_that_a_new_coordinator_names() {
+    check_waits_for_the_nodes_that_a_new_coordinator_names(roll_back).await;
+}
+
+async fn check_waits_for_the_nodes_that_a_new_coordinator_names(restore: fn(&Path, &Path)) {
+    let (mut cluster, writer) = restored_with_its_old_settings(restore).await;
     let stored = writer.stored.clone();
     drop(writer);
     let trace = *stored.last_key_value().unwrap().0;
@@ -110,7 +119,7 @@ async fn a_copy_with_its_old_settings_denies_nothing_and_waits_for_the_nodes_tha
         cluster.abandon(node).await;
     }
     assert!(matches!(writer.reply().await, StoreReply::Seal { result: SealResult::Committed, .. }));
-    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
+    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "maybe_lost".into())));
 }
 
 /// Its settings are from when the store had two nodes, so only a coordinator names the third.
@@ -150,19 +159,18 @@ async fn a_copy_goes_on_once_its_silent_peer_and_the_node_that_a_coordinator_nam
     assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
     assert_eq!(cluster.metric(0, "led_groups").await, 0);
     cluster.abandon(2).await;
-    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "unknown".into())));
+    assert_eq!(cluster.read(0, trace, "1").await, Err((404, "maybe_lost".into())));
 }
 
-/// A rightful restore of a lone node, with the later nodes empty, looks the same.
+/// A copy that an operator means to go back to looks the same, so it grows again.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a lone copy grows again")]
-async fn known_issue_a_copy_whose_only_peer_is_emptied_while_no_coordinator_runs_denies_no_later_trace() {
+async fn a_copy_whose_only_peer_is_emptied_while_no_coordinator_runs_denies_no_later_trace() {
     let (mut cluster, trace, _) = copy_that_knows_one_peer().await;
     cluster.wipe(1);
     (0..2).for_each(|node| cluster.run(node));
     cluster.await_voters(2).await;
     let read = cluster.read(0, trace, "1").await;
-    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a lone copy grows again");
+    assert_eq!(read, Err((404, "maybe_lost".into())));
 }
 
 /// The tests of a copy that nobody calls rest on this.
@@ -206,11 +214,10 @@ async fn a_grown_cluster_gives_up_nothing_to_a_copy_of_its_former_self() {
 
 /// Nothing that the node has or hears shows that it ever had company.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a restored lone node denies later traces")]
-async fn known_issue_a_volume_that_is_rolled_back_to_before_the_store_grew_denies_no_later_trace() {
+async fn a_volume_that_is_rolled_back_to_before_the_store_grew_denies_no_later_trace() {
     let (cluster, stored) = copy_that_has_led_again().await;
     let read = cluster.try_read(0, *stored.last_key_value().unwrap().0).await;
-    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a restored lone node denies later traces");
+    assert_eq!(read.map_err(|(status, _)| status), Err(503));
 }
 
 #[tokio::test]
@@ -254,14 +261,23 @@ async fn regrown_after_an_abandon() -> (Cluster, Writer, std::path::PathBuf) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a rolled-back survivor runs alone")]
-async fn known_issue_a_volume_that_is_rolled_back_to_when_the_others_were_abandoned_waits_for_them() {
+async fn a_volume_that_is_rolled_back_to_when_the_others_were_abandoned_waits_for_them() {
     let (mut cluster, writer, old) = regrown_after_an_abandon().await;
     roll_back(&old, &cluster.data(0));
+    let stored = writer.stored.clone();
     let mut writer = writer.restarted(&cluster);
-    cluster.run(0);
-    let stored = tokio::time::timeout(std::time::Duration::from_secs(60), writer.store(1)).await;
-    assert!(stored.is_err(), "KNOWN ISSUE: a rolled-back survivor runs alone, and acknowledges traces");
+    let sent = writer.send(1);
+    // The coordinator has the old layout after the first start, and must not vouch for it at the second.
+    for _ in 0..2 {
+        cluster.run(0);
+        until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+        let early = tokio::time::timeout(std::time::Duration::from_secs(2), writer.reply()).await;
+        assert!(early.is_err(), "it acknowledged a trace alone: {early:?}");
+        cluster.stop(0).await;
+    }
+    (0..3).for_each(|node| cluster.run(node));
+    writer.collect(sent).await;
+    cluster.check(&cluster.up(), &stored).await;
 }
 
 #[tokio::test]
@@ -289,7 +305,9 @@ async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_ar
     for node in 1..3 {
         cluster.abandon(node).await;
     }
+    // With no coordinator that has seen it at work, only its settings can tell it from a volume that was rolled back.
     cluster.stop(0).await;
+    cluster.stores[0].config.peers.clear();
     cluster.run(0);
     writer = writer.restarted(&cluster);
     writer.store(5).await;

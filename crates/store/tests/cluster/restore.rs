@@ -1,4 +1,4 @@
-//! Backups as docs/backup.md makes them, and copies that mix files of different ages.
+//! Copies of data folders that are put back, and copies that mix files of different ages.
 
 use std::path::PathBuf;
 
@@ -133,11 +133,11 @@ async fn a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a history that is dated ahead wins")]
-async fn known_issue_a_missed_node_from_when_the_clocks_were_ahead_takes_nothing_from_the_restored_store() {
+async fn a_missed_node_from_when_the_clocks_were_ahead_takes_nothing_from_the_restored_store() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.crash_together(&[0, 1, 2]).await;
-    (0..3).for_each(|node| copy(&cluster.data(node), &backup(&cluster, node)));
+    let copies: Vec<_> = (0..3).map(|node| backup(&cluster, node)).collect();
+    (0..3).for_each(|node| copy(&cluster.data(node), &copies[node]));
     let added = cluster.add();
     cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(86_400));
     (0..4).for_each(|node| cluster.run(node));
@@ -145,13 +145,14 @@ async fn known_issue_a_missed_node_from_when_the_clocks_were_ahead_takes_nothing
     cluster.crash_together(&[0, 1, 2, added]).await;
     cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(0));
     cluster.set_clocks(10);
-    (0..3).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
-    (0..3).for_each(|node| cluster.run(node));
-    cluster.settle().await;
-    cluster.writer().store(20).await;
+    cluster.empty(&[0, 1, 2]).await;
+    cluster.restore(&copies).await;
+    let mut writer = cluster.writer();
+    writer.store(20).await;
     cluster.run(added);
-    until("a node exits", async || (0..4).any(|node| cluster.has_ended(node))).await;
-    assert!(!(0..3).any(|node| cluster.has_ended(node)), "KNOWN ISSUE: a history that is dated ahead wins");
+    assert!(cluster.refusal(added).await.contains("the cluster went on without"));
+    writer.store(20).await;
+    cluster.check(&cluster.up(), &writer.stored).await;
 }
 
 #[tokio::test]
