@@ -2,6 +2,7 @@
 //!
 //! The new cluster has an ID of its own, so no node of the old one can take part in it. Each group gets its old log, and then
 //! the entries of a group that was founded anew. So it reads `maybe_lost` for a trace that it lacks, as after an abandon.
+//! The roster lacks any host that joined after the backup, so it is in doubt until an operator confirms it.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use super::{PATIENCE, Page, Step};
 use crate::admin::addresses_and_zones;
 use crate::beat::BEAT;
 use crate::blocking;
+use crate::fleet::Declaration;
 use crate::generation::Generation;
 use crate::layout::Layout;
 use crate::node::founding_layout;
@@ -92,7 +94,7 @@ impl Restore {
         let id = |index| log_id(self.layout.version, node_id(&nodes[0]), index);
         let mut notes = vec![Note::Refounded];
         if group == self.layout.fleet_group() {
-            notes.push(Note::Layout(self.layout.clone()));
+            notes.extend([Note::Layout(self.layout.clone()), Note::Declare(Declaration::RosterInDoubt)]);
         }
         let entry = |(note, index)| {
             let payload = EntryPayload::Normal(Command::new(note, Bytes::new(), self.unix_us));

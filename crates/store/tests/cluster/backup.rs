@@ -69,6 +69,7 @@ async fn a_backup_made_under_load_is_restored_on_other_nodes_and_later_traces_re
     });
     let during = std::mem::take(&mut writer.stored);
     writer.store(10).await;
+    assert_eq!(cluster.answer(0, "/api/v1/fleet").await.1["roster_confirmed"], true);
     let (after, saved) = (std::mem::replace(&mut writer.stored, before), contents(&backup));
 
     // The writer knows only the first of these, and goes on running.
@@ -76,6 +77,7 @@ async fn a_backup_made_under_load_is_restored_on_other_nodes_and_later_traces_re
     cluster.empty(&nodes).await;
     cluster.restore(std::slice::from_ref(&backup)).await;
     assert_ne!(cluster.id().await, old_id);
+    assert_eq!(cluster.answer(0, "/api/v1/fleet").await.1["roster_confirmed"], false);
     assert!(contents(&backup) == saved, "the restore changed the backup");
     writer.store(10).await;
     cluster.check(&nodes, &writer.stored).await;
