@@ -40,7 +40,7 @@ def related(sdk):
         if span["name"] == "related work":
             [(job_trace, job)] = [(link["traceId"], link["spanId"]) for link in span["links"]]
             job = spans[job_trace, job]
-            assert job_trace != trace and [(link["traceId"], link["spanId"]) for link in job["links"]] == [(trace, own)]
+            assert job_trace != trace and (trace, own) in [(link["traceId"], link["spanId"]) for link in job["links"]]
             pairs.append((spans[trace, span["parentSpanId"]]["name"], job["name"]))
     return sorted(pairs)
 
@@ -101,6 +101,25 @@ def test_a_job_that_a_queue_hands_to_an_older_task_is_related_to_its_request(sdk
 
     asyncio.run(run())
     assert related(sdk) == [("request", "job")]
+
+
+def test_a_task_that_a_request_starts_keeps_later_requests_jobs_out_of_its_trace(sdk):
+    async def work(jobs):
+        for _ in range(2):
+            job(sdk, await jobs.get())
+
+    async def run():
+        with sdk.tracer.start_as_current_span("request"):
+            worker = asyncio.create_task(work(jobs := asyncio.Queue()))
+            jobs.put_nowait("own job")
+        with sdk.tracer.start_as_current_span("later request"):
+            jobs.put_nowait("later job")
+        await worker
+
+    asyncio.run(run())
+    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    assert traces["own job"] == traces["request"] != traces["later job"]
+    assert related(sdk) == [("later request", "later job"), ("request", "later job")]
 
 
 def test_a_request_that_takes_what_another_has_put_in_a_queue_keeps_its_own_trace(sdk):

@@ -13,25 +13,32 @@ from opentelemetry.trace import SpanContext
 
 #: The agent follows no more links than this, and a worker would otherwise link every later job.
 _MOST_LINKED = 32
-_KEY = create_key("backtrail-handoff")
+# Who started this worker or callback, and who gave it its latest job.
+_STARTER, _GIVER = create_key("backtrail-starter"), create_key("backtrail-giver")
 
 
 @dataclass(slots=True)
 class _Handoff:
-    starter: SpanContext
+    span: SpanContext
     linked: Iterator[int] = field(default_factory=itertools.count)
 
 
-def after(starter: SpanContext | None, context: Context) -> Context:
-    """`context`, in which new traces are linked with `starter` and with no earlier one."""
-    return set_value(_KEY, _Handoff(starter) if starter and starter.is_valid else None, context)
+def started_by(starter: SpanContext) -> Context:
+    """A context with no span, in which new traces are linked with `starter`."""
+    return set_value(_STARTER, _Handoff(starter), Context()) if starter.is_valid else Context()
 
 
-def is_pending() -> bool:
-    return get_value(_KEY) is not None
+def given_by(giver: SpanContext | None, context: Context) -> Context:
+    """`context`, in which new traces are linked with `giver`, and no longer with an earlier job's."""
+    return set_value(_GIVER, giver and _Handoff(giver), context)
 
 
-def take_starter(context: Context | None) -> SpanContext | None:
-    """The span to link with a trace that begins in this context."""
-    handoff = get_value(_KEY, context)
-    return handoff.starter if isinstance(handoff, _Handoff) and next(handoff.linked) < _MOST_LINKED else None
+def has_giver() -> bool:
+    return get_value(_GIVER) is not None
+
+
+def take(context: Context | None) -> list[SpanContext]:
+    """The spans to link with a trace that begins in this context, one for each request."""
+    found = (get_value(key, context) for key in (_STARTER, _GIVER))
+    spans = (it.span for it in found if isinstance(it, _Handoff) and next(it.linked) < _MOST_LINKED)
+    return list({span.trace_id: span for span in spans}.values())

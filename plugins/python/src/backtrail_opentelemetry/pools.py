@@ -49,7 +49,7 @@ def _inherit(greenlet: Any) -> None:
     own = get_current_span().get_span_context()
     if greenlet.gr_context is None and own.is_valid:
         variables = contextvars.Context()
-        variables.run(contexts.attach, set_span_in_context(_Lent(own), handoffs.after(own, Context())))
+        variables.run(contexts.attach, set_span_in_context(_Lent(own), handoffs.started_by(own)))
         greenlet.gr_context = variables
 
 
@@ -92,7 +92,7 @@ def _apart(callback: Any) -> Any:
         return threading.get_ident(), get_current_span().get_span_context().trace_id
 
     def call(owner: tuple[int, int], starter: SpanContext, /, *args: Any) -> Any:
-        return callback(*args) if caller() == owner else _run_in(handoffs.after(starter, Context()), callback, *args)
+        return callback(*args) if caller() == owner else _run_in(handoffs.started_by(starter), callback, *args)
 
     own = get_current_span().get_span_context()
     return functools.partial(call, caller(), own) if callable(callback) else callback

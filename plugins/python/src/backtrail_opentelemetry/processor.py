@@ -182,8 +182,9 @@ class Processor(SpanProcessor):
             if visit and parent and not consumes:
                 visit.process.unended.add(span, parent.span_id, (visit, role))
         set_place(own, Place(visit, role, request, sys.exc_info()[1]))
-        if parent is None and request is None and (starter := handoffs.take_starter(parent_context)):
-            self._link_with_starter(span, starter)
+        if parent is None and request is None:
+            for starter in handoffs.take(parent_context):
+                self._link_with_starter(span, starter)
 
     def _link_with_starter(self, root: Span, starter: SpanContext) -> None:
         """Adds a span to the starter's trace, and links it with the root of a new trace both ways."""

@@ -75,6 +75,10 @@ class Visit:
     def is_open(self) -> bool:
         return self._open > 0
 
+    def has_ended(self) -> bool:
+        """False for another process's visit, of which that is not known."""
+        return self.process is not None and not self._open
+
     def enter(self) -> bool:
         """Keeps the visit open until a matching `call` or `end_span`, unless it has ended."""
         with self.process.lock:

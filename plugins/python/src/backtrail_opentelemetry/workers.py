@@ -8,11 +8,11 @@ from types import ModuleType
 from typing import Any
 
 from opentelemetry import context as contexts
-from opentelemetry.context import Context
 from opentelemetry.trace import SpanContext, get_current_span
 
 from . import handoffs, pools
 from .patches import on_import
+from .processor import place_of
 
 # Attributes of a queue, of a process and of a pipe's ends.
 _GIVERS, _STARTER, _WRITER = "_backtrail_givers", "_backtrail_starter", "_backtrail_writer"
@@ -43,7 +43,7 @@ def _watch_queues(module: ModuleType) -> None:
 
 
 def _watch_queue(kind: Any) -> None:
-    """A worker that is in no trace takes on the span under which its item was put. The queue's lock is held in both."""
+    """Remembers the span under which each item was put. The queue's lock is held in both methods."""
     stock_put, stock_get = kind._put, kind._get
 
     def put(queue: Any, item: object) -> None:
@@ -62,11 +62,22 @@ def _watch_queue(kind: Any) -> None:
             # An application may remove items by hand.
             if not (queue._qsize if hasattr(queue, "_qsize") else queue.qsize)():
                 givers.clear()
-        if (giver or handoffs.is_pending()) and not _current().is_valid:
-            contexts.attach(handoffs.after(giver, contexts.get_current()))
+        if giver or handoffs.has_giver():
+            _take_job(giver)
         return item
 
     kind._put, kind._get = put, get
+
+
+def _take_job(giver: SpanContext | None) -> None:
+    """An open request is only borrowing the item. A worker may have kept the context of a request that is over."""
+    own = _current()
+    if not own.is_valid:
+        contexts.attach(handoffs.given_by(giver, contexts.get_current()))
+    elif giver and giver.trace_id != own.trace_id:
+        place = place_of(own)
+        if place and place.visit and place.visit.has_ended():
+            contexts.attach(handoffs.given_by(giver, handoffs.started_by(own)))
 
 
 def _watch_processes(module: ModuleType) -> None:
@@ -84,7 +95,7 @@ def _watch_processes(module: ModuleType) -> None:
     def bootstrap(process: Any, *args: Any, **kwargs: Any) -> object:
         if (starter := vars(process).get(_STARTER)) and not _current().is_valid:
             own = get_current_span(pools.context_under(*starter)).get_span_context()
-            contexts.attach(handoffs.after(own, Context()))
+            contexts.attach(handoffs.started_by(own))
         return stock_bootstrap(process, *args, **kwargs)
 
     kind.start, kind._bootstrap = start, bootstrap
@@ -113,7 +124,7 @@ def _watch_pipes(module: Any) -> None:
         if _forker and _forker.trace_id == _current().trace_id:
             writer = vars(end).get(_WRITER)
             if writer is None or writer[:] != _trace_of(_forker):
-                contexts.attach(handoffs.after(_forker, Context()))
+                contexts.attach(handoffs.started_by(_forker))
         return message
 
     module.Pipe, kind._recv_bytes, kind.send = pipe, receive, _noting_writer(kind.send, lambda end: end)
