@@ -17,4 +17,6 @@ The reset code that tells the two apart was thought to be out of reach, but the 
 
 **Tests.** Four whose names begin with "a gRPC loop". Three of them failed without their fix.
 
-**What is left.** A cancel before the first answer fires `failed`, where `cancelled` would be right. So does one whose reset is over 25 ms behind, and a client that gives up within 25 ms of the abort hides it.
+**Before the first answer.** There the span's record now waits the 25 ms, and is then written once, as `cancelled` or as failed. Exporters get the span at once, with the code `CANCELLED`.
+
+**What is left.** A cancel whose reset is over 25 ms behind fires `failed`. A client that gives up within 25 ms of the abort makes it `cancelled`, or hides it after the first answer.

@@ -22,5 +22,5 @@ which a paused agent did not take kept the process from ending, so such a write 
 Only 48 KiB go with the failure, since more might not fit in the socket's buffer, and the failure would be lost too. Up to 1 MiB more follow on a second connection, whole or not at all.
 Test: `what does not fit beside a failure follows it at once`, in both plug-ins.
 
-**Still open.** What the kernel does not take at once could only be saved by making the request wait for its agent, which may be paused:
-`known_issue_a_failure_takes_a_large_visits_unsent_lines_with_it`.
+**Still open.** What the kernel does not take at once could only be saved by making the request wait for its agent, which may be paused.
+The failure still fires, with a gap, and [the promises](../../docs/promises.md#where-the-promises-stop) say so.

@@ -14,4 +14,4 @@
 
 **Cost.** Three known issues: a spawned process and a callback start traces of their own, and an HTTPS response that is cut off after `end()` fires nothing.
 
-**Still open.** A forked queue worker keeps its request's context, as it did before these fixes. A fork for one request's work looks the same, so this is a known issue too.
+**Later.** All three have been mended, and so has a forked worker that kept its request's context: see [detached work](../detached-work.md) and [cut responses](responses-that-their-server-cut-off-fired-nothing.md).

@@ -14,5 +14,6 @@ Both servers were also run under their stock instrumentation, on asyncio and uvl
 
 **Cost.** A handler that writes a whole response to the raw transport and closes it has failed too, unless the request is a `CONNECT`.
 
-**Still open.** Under TLS, uvloop reports no end of file, and calls back in the same way whichever side closed. Taking that for the server's doing would fire for every client that leaves. The context of the callback tells them apart on asyncio alone.
-A handler that returns while its transport is still closing is seen, and one that returns later is not: `test_known_issue_a_handler_that_closes_a_tls_connection_under_uvloop_and_goes_on_has_failed`.
+**Under TLS on uvloop.** That loop reports no end of file, and calls back in the same way whichever side closed, so a handler that closed and returned later fired nothing. There `request.transport` is now a proxy that notes
+`close` and `abort`. The test has a stand-in transport. Real uvloop was run once: both ways of closing failed, and none of six cases did in which the client left first by a FIN, a reset or a TLS alert.
+A handler that closes through `request.protocol.transport`, or from another task's context, is still not seen.

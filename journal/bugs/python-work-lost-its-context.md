@@ -15,8 +15,8 @@
 
 **A regression.** A tester of the fix started a queue's worker greenlet inside a request. It kept that context, so later requests' jobs went into the first trace and a failed job fired nothing.
 A greenlet is now only lent its span, until the visit ends: `test_a_worker_greenlet_does_not_keep_the_request_that_started_it`, which failed without that.
-Work that begins later is left out as before, since it cannot be told from a worker's: `test_known_issue_a_greenlet_that_begins_after_its_request_is_in_its_trace`.
+Work that begins later is left out as before, since it cannot be told from a worker's.
 
 **Cost.** Each job for a process carries its visit's beginning, with the resource. A worker must be able to import the plug-in.
 
-**Still open.** An application's own queue passes no context, and nothing shows whose work a thread is doing: `test_known_issue_work_that_a_queue_hands_to_an_older_thread_is_in_its_requests_trace`.
+**Later.** Work that cannot be told from a worker's is now [linked with its request](../detached-work.md).

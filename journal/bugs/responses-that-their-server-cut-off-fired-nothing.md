@@ -11,7 +11,8 @@
 | A Tornado handler raises after `finish()` | its span has ended | the exception fails the request, as under ASGI | `test_a_tornado_handler_that_raises_after_its_response_has_failed` |
 | A Node server destroys the socket after `end()` | an ended response counted as sent | it counts so only if its bytes had reached the kernel before the socket was destroyed | "a response that the server cuts off after its end has failed" |
 
-**Still open.** The Node fix was [undone for HTTPS](plug-in-fixes-that-put-work-in-the-wrong-trace.md), where it failed whole responses.
+**HTTPS.** The first Node fix was [undone for HTTPS](plug-in-fixes-that-put-work-in-the-wrong-trace.md), where it failed whole responses. The plug-in now reads two queues as the socket is destroyed: the TCP handle's beneath TLS, and
+the stream's above it. On Node 20, over 7 sizes from 5 bytes to 20 MB, 4 ways of writing and 4 moments of destroying, it agreed with the client in 112 of 112 cases, 28 of them cut.
 
 **Rejected.** Looking for the exception when a WSGI body is closed: a list or a file is not wrapped. Node's write callback: it gets no error when its socket is destroyed.
 

@@ -7,7 +7,6 @@ const { Link } = require("../src/link.js");
 const otlp = require("../src/otlp.js");
 const { Spool } = require("../src/spool.js");
 const { spools, stampOf, startAgent } = require("./agent.js");
-const { knownIssue } = require("./known-issue.js");
 
 const SOURCE = '{"scopeSpans":[{"scope":{}}]}';
 const HEARTBEAT = "1 1 note 700\n.";
@@ -159,8 +158,8 @@ test("what does not fit beside a failure follows it at once", async (t) => {
   assert.ok((await stampsBeforeKill(t, 60 << 10, true)).includes("earlier"));
 });
 
-knownIssue("a_failure_takes_a_large_visits_unsent_lines_with_it", "only 1 MiB is hurried", async (t, issue) => {
-  if (!(await stampsBeforeKill(t, 2 << 20)).includes("earlier")) throw issue;
+test("a failure just before a kill reaches the agent, though its visit is too large to follow", async (t) => {
+  assert.ok((await stampsBeforeKill(t, 2 << 20)).includes("failure"));
 });
 
 test("a failure that the agent does not read keeps no process from ending", async (t) => {
