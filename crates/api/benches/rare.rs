@@ -88,6 +88,7 @@ fn seal(number: u64, source: &Arc<Source>) -> Seal {
         triggers: vec![TriggerNote { host: source.host.clone(), class, unix_us: 0, cause: Default::default() }],
         stored_by: None,
         round: None,
+        filing: Default::default(),
         headline: Headline { start_unix_ns, duration_ns, spans: 1, hosts: 1, ..Headline::default() },
         as_of_unix_us: 0,
         watched_until_unix_us: 0,

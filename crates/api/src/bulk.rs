@@ -87,10 +87,9 @@ async fn statuses_in_json(reader: &Reader, traces: &[TraceId]) -> Vec<Value> {
 }
 
 fn status_in_json(trace: TraceId, state: &str, revisions: &[Revision]) -> Value {
-    let show =
-        |revision: &Revision| json!({"complete": revision.complete, "stored_at": time_us(revision.committed_unix_us)});
-    let mut status =
-        json!({"trace_id": trace.to_string(), "state": state, "revisions": Vec::from_iter(revisions.iter().map(show))});
+    let show = |(unix_us, complete): (u64, bool)| json!({"complete": complete, "stored_at": time_us(unix_us)});
+    let shown: Vec<Value> = revisions.iter().flat_map(Revision::verdicts).map(show).collect();
+    let mut status = json!({"trace_id": trace.to_string(), "state": state, "revisions": shown});
     if revisions.last().is_some_and(|last| last.may_have_lost_next) {
         status["maybe_lost_revisions"] = true.into();
     }

@@ -110,7 +110,7 @@ impl Summary {
             latest_revision: opened.latest_revision,
             readable_revisions: opened.latest_revision.is_none().then_some(opened.readable_revisions),
             maybe_lost_revisions: opened.may_have_lost_revisions,
-            stored_at: time_us(opened.revisions[opened.revision() - 1].committed_unix_us),
+            stored_at: time_us(opened.committed_unix_us()),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,
             service: evidence.headline.service.clone(),

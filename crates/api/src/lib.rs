@@ -2,6 +2,7 @@
 
 mod bulk;
 mod compat;
+mod docket;
 mod error;
 mod fleet;
 mod forward;
@@ -29,6 +30,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use backtrail_node::Metrics;
 use bytes::Bytes;
+pub use docket::{Docket, Entered};
 pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
@@ -36,7 +38,7 @@ pub use inventory::Declaration;
 pub use reader::blocking;
 pub use search::SearchBytes;
 pub use store::{
-    Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Store, Stored, Stretch,
+    Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Ruled, Store, Stored, Stretch,
     Unavailable,
 };
 use tokio::runtime::Handle;

@@ -72,7 +72,7 @@ pub(crate) struct Opened {
     pub may_have_lost_revisions: bool,
     pub evidence: Evidence,
     pub outline: Outline,
-    /// This revision is the last.
+    /// They end with this revision's seal, and its rulings up to this revision.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
     seal: Option<Content>,
@@ -188,6 +188,13 @@ impl Reader {
         }
     }
 
+    /// Opens the revision that a trace's seal made. Seals count from 1.
+    pub async fn find_seal(&self, trace: TraceId, seal: usize) -> Result<Opened, Failure> {
+        let all = self.revisions(&[trace]).await.remove(0)?;
+        let rulings: usize = all.iter().take(seal - 1).map(|revision| revision.rulings.len()).sum();
+        self.find(trace, Wanted::Number(seal + rulings)).await
+    }
+
     /// Whether the store has no revision of a trace that had one, or may have lost a later one.
     pub async fn has_lost_part(&self, trace: TraceId) -> bool {
         let revisions = self.revisions(&[trace]).await.remove(0);
@@ -196,44 +203,44 @@ impl Reader {
 
     /// Opens one of a stored trace's revisions, or says that there is no such one.
     pub async fn choose(&self, trace: TraceId, mut all: Vec<Revision>, wanted: Wanted) -> Result<Opened, Failure> {
-        if matches!(wanted, Wanted::Number(number) if number > all.len()) {
+        if matches!(wanted, Wanted::Number(number) if number > Revision::count(&all)) {
             all = self.store.current_revisions(trace.shard(self.store.shards()), &[trace]).await?.remove(0);
         }
-        let wants_later = !matches!(wanted, Wanted::Number(number) if number <= all.len());
+        let count = Revision::count(&all);
+        let wants_later = !matches!(wanted, Wanted::Number(number) if number <= count);
         if wants_later && all.iter().any(|revision| revision.is_unconfirmed) {
-            return Err(Unavailable(format!("a lost log entry may have held its revision {}", all.len() + 1)).into());
+            return Err(Unavailable(format!("a lost log entry may have held its revision {}", count + 1)).into());
         }
         match wanted {
             Wanted::Number(_) if wants_later && all.last().is_some_and(|last| last.may_have_lost_next) => {
-                let why = format!("it has {} revisions, and the store may have lost later ones", all.len());
-                Err(Failure::absent(trace, "maybe_lost", &why, json!({"readable_revisions": all.len()})))
+                let why = format!("it has {count} revisions, and the store may have lost later ones");
+                Err(Failure::absent(trace, "maybe_lost", &why, json!({"readable_revisions": count})))
             }
-            Wanted::Number(number) if !(1..=all.len()).contains(&number) => {
-                let why = format!("its latest revision is {}", all.len());
-                Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": all.len()})))
+            Wanted::Number(number) if !(1..=count).contains(&number) => {
+                let why = format!("its latest revision is {count}");
+                Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": count})))
             }
             Wanted::Number(number) => Ok(self.open(trace, all, number).await?),
-            Wanted::Latest => {
-                let number = all.len();
-                Ok(self.open(trace, all, number).await?)
-            }
+            Wanted::Latest => Ok(self.open(trace, all, count).await?),
         }
     }
 
     /// Opens revision `number`, from 1, which must be among `all`.
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
-        let readable_revisions = all.len();
+        let readable_revisions = Revision::count(&all);
         let may_have_lost_revisions = all.last().is_some_and(|last| last.may_have_lost_next);
         let is_confirmed = !may_have_lost_revisions && all.iter().all(|revision| !revision.is_unconfirmed);
         let latest_revision = is_confirmed.then_some(readable_revisions);
-        all.truncate(number);
-        let mut seal = self.content(trace, all[number - 1].seal).await?;
+        Revision::truncate(&mut all, number);
+        let last = all.last().expect("revisions count from 1");
+        let mut seal = self.content(trace, last.seal).await?;
         let mut evidence = seal.evidence.take().ok_or_else(|| Unavailable("a revision points at a chunk".into()))?;
         // Only coordinators read the skeleton, and a large trace's takes megabytes.
         evidence.skeleton = Vec::new();
+        last.changes().for_each(|change| change.apply(&mut evidence.gaps));
         let outline = Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps);
         let seal_bytes = held_bytes(&seal);
-        let is_small = all[number - 1].seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
+        let is_small = last.seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
         let seal = is_small.then_some(seal);
         Ok(Opened {
             trace,
@@ -319,7 +326,11 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
 
 impl Opened {
     pub fn revision(&self) -> usize {
-        self.revisions.len()
+        Revision::count(&self.revisions)
+    }
+
+    pub fn committed_unix_us(&self) -> u64 {
+        self.revisions.iter().flat_map(Revision::verdicts).next_back().map_or(0, |(unix_us, _)| unix_us)
     }
 
     /// Its gaps as [lines of text](warnings), after its [`Self::loss_warning`].
@@ -333,7 +344,7 @@ impl Opened {
 
     /// The outline by which search finds and lists it.
     pub fn searched_outline(&self) -> Outline {
-        let (first, last) = (&self.revisions[0], &self.revisions[self.revision() - 1]);
+        let (first, last) = (&self.revisions[0], &self.revisions[self.revisions.len() - 1]);
         self.outline.on_stores_clock(&self.evidence.headline).as_stored(first.committed_unix_us, last.committed_unix_us)
     }
 

@@ -1,12 +1,16 @@
 //! What the API needs of a store node.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use async_trait::async_trait;
+use backtrail_model::ruling::{Change, Filing};
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::{Docket, Entered};
 
 /// The answer cannot be known now. The text says why, to an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -21,11 +25,12 @@ pub struct Stored {
     pub location: Location,
 }
 
-/// One committed revision. Its spans are those of its own entries and of every earlier revision's.
+/// One committed seal, and the rulings between it and the next. Readers count the seal and each of those as a revision.
+/// Its spans are those of its own entries and of every earlier seal's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     pub committed_unix_us: u64,
-    /// Its seal's [`backtrail_pack::Entry::complete`].
+    /// The seal has no gap, and nothing is `carried`.
     pub complete: bool,
     /// In order of their index.
     pub chunks: Vec<Stored>,
@@ -34,9 +39,49 @@ pub struct Revision {
     pub is_unconfirmed: bool,
     /// It is the last that is left, and the next may have been lost with abandoned nodes or in a restore.
     pub may_have_lost_next: bool,
+    pub sealer: u64,
+    pub filing: Filing,
+    /// The doubts that rulings added before the seal, and that it keeps.
+    pub carried: Vec<Change>,
+    pub rulings: Vec<Ruled>,
+}
+
+/// A revision that a decree made. It has the spans of the one before, and other gaps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ruled {
+    pub position: u64,
+    pub committed_unix_us: u64,
+    pub complete: bool,
+    pub changes: Vec<Change>,
 }
 
 impl Revision {
+    /// The number that readers know the last of these by, with all its rulings.
+    pub fn count(revisions: &[Self]) -> usize {
+        revisions.iter().map(|revision| 1 + revision.rulings.len()).sum()
+    }
+
+    /// Keeps what readers know as the revisions up to this number.
+    pub(crate) fn truncate(revisions: &mut Vec<Self>, mut number: usize) {
+        revisions.retain_mut(|revision| {
+            let Some(left) = number.checked_sub(1) else { return false };
+            revision.rulings.truncate(left);
+            number = left - revision.rulings.len();
+            true
+        });
+    }
+
+    /// For the seal and then each ruling, when it was committed and whether it left the trace complete.
+    pub fn verdicts(&self) -> impl DoubleEndedIterator<Item = (u64, bool)> {
+        let ruled = self.rulings.iter().map(|ruled| (ruled.committed_unix_us, ruled.complete));
+        [(self.committed_unix_us, self.complete)].into_iter().chain(ruled)
+    }
+
+    /// What turns the seal's own gaps into those after its last ruling.
+    pub fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.carried.iter().chain(self.rulings.iter().flat_map(|ruled| &ruled.changes))
+    }
+
     /// Its own entries, in the order in which their spans are read.
     pub fn entries(&self) -> impl Iterator<Item = Stored> + '_ {
         self.chunks.iter().copied().chain([self.seal])
@@ -59,7 +104,8 @@ pub struct Glance {
 
 impl Glance {
     pub fn of(revisions: &[Revision]) -> Self {
-        Self { revisions: revisions.len(), complete: revisions.last().is_some_and(|latest| latest.complete) }
+        let latest = revisions.last().and_then(|last| last.verdicts().next_back());
+        Self { revisions: Revision::count(revisions), complete: latest.is_some_and(|(_, complete)| complete) }
     }
 }
 
@@ -87,7 +133,7 @@ pub struct BlindSpots {
     pub unnamed_refusals_until_unix_ms: Option<u64>,
 }
 
-/// One committed pack.
+/// One committed pack, or decree.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     /// Its place in the shard's order of commits: above zero, rising, and the same on every replica for ever.
@@ -97,6 +143,15 @@ pub struct Commit {
     pub head: Bytes,
     /// The places in its directory of the seals that became revisions here: not repeats, and not losers.
     pub sealed: Vec<u32>,
+    /// A decree has no head and no seals.
+    pub decree: Option<Arc<Entered>>,
+}
+
+impl From<Arc<Entered>> for Commit {
+    fn from(entered: Arc<Entered>) -> Self {
+        let Entered { position, committed_unix_us, .. } = *entered;
+        Self { position, committed_unix_us, head: Bytes::new(), sealed: Vec::new(), decree: Some(entered) }
+    }
 }
 
 /// This node's replica of a shard.
@@ -158,7 +213,7 @@ pub struct Fleet {
     pub is_unconfirmed: bool,
 }
 
-/// A store node. Only `replicas`, `losses`, `commits` and `disk_bytes` are about this node alone; the
+/// A store node. Only `replicas`, `losses`, `docket`, `commits` and `disk_bytes` are about this node alone; the
 /// other methods answer for the cluster, asking other nodes where they must, and give up within a few seconds.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -199,6 +254,9 @@ pub trait Store: Send + Sync + 'static {
 
     /// By the local replica.
     fn losses(&self, shard: u32) -> Result<Losses, Unavailable>;
+
+    /// The local replica's rulings.
+    fn docket(&self, shard: u32) -> Result<Docket, Unavailable>;
 
     /// Up to `limit` of the local replica's commits after position `after`, in order, leaving none out but expired
     /// ones. Fewer than `limit` only at the end of what the replica has applied.

@@ -12,6 +12,7 @@ pub mod identity;
 pub mod plain;
 pub mod proto;
 pub mod record;
+pub mod ruling;
 pub mod schema;
 mod seal;
 pub mod service;

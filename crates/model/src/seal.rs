@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ruling::Filing;
 use crate::{Cause, Class, Text, TraceId};
 
 /// Where spans come from: an OTLP resource and scope.
@@ -234,7 +235,8 @@ pub struct Chunk {
     pub spans: Vec<SpanGroup>,
 }
 
-/// A request to write revision `base + 1`. It commits only if the trace's latest revision is `base`.
+/// A request to write revision `base + 1`. It commits only if the trace's latest revision is `base`. These numbers count
+/// only seals, so no [ruling](crate::ruling) makes one lose.
 ///
 /// The revision's spans are those of revision `base`, of the attempt's chunks and of `spans`, where identical spans
 /// of one source count once. Its gaps, triggers, headline and skeleton replace those of revision `base`.
@@ -263,6 +265,7 @@ pub struct Seal {
     pub watched_until_unix_us: u64,
     /// The sealer's latest round of roll calls that told the fleet to watch the trace, if any did.
     pub round: Option<u64>,
+    pub filing: Filing,
     /// The evidence behind the verdict, which only coordinators read, to make the next revision.
     pub skeleton: Vec<u8>,
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use backtrail_model::ruling::Filing;
 use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch, plain};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,8 @@ use crate::format_3;
 use crate::section::{self, PackError, VERSION};
 
 const MAGIC: [u8; 3] = *b"BTP";
+/// The first format whose directory ends with each entry's filing.
+const FILINGS_FROM: u8 = 7;
 const PREFIX_LEN: usize = Directory::PREFIX_LEN;
 
 /// A range of a pack's bytes.
@@ -59,6 +62,9 @@ pub struct Entry {
     /// It is a seal with no gaps.
     pub complete: bool,
     pub location: Location,
+    /// A directory lists these apart, after all else.
+    #[serde(skip)]
+    pub filing: Filing,
 }
 
 /// A pack's entries, in the order in which they were given to the [`crate::Packer`].
@@ -128,8 +134,10 @@ impl Directory {
         let (version, extent) = Self::locate(pack)?;
         let content = section::open(extent.of(pack)?)?;
         let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = postcard::take_from_bytes(content)?;
-        let (stored_by, watches) =
-            if version > format_3::VERSION { postcard::from_bytes(rest)? } else { Default::default() };
+        let ((stored_by, watches), rest) =
+            if version > format_3::VERSION { postcard::take_from_bytes(rest)? } else { Default::default() };
+        let filings: Vec<Filing> = if version >= FILINGS_FROM { postcard::from_bytes(rest)? } else { Vec::new() };
+        entries.iter_mut().zip(filings).for_each(|(entry, filing)| entry.filing = filing);
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
         for Entry { location, .. } in &mut entries {
             location.note = location.note.moved(end)?;
@@ -147,11 +155,12 @@ pub(crate) fn join(
     notes: &[u8],
     blocks: &[u8],
 ) -> Vec<u8> {
-    let mut pack = Vec::with_capacity(32 + entries.len() * 96 + notes.len() + blocks.len());
+    let mut pack = Vec::with_capacity(32 + entries.len() * 112 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
-    let extent =
-        section::write(&mut pack, |out| plain::append(&(notes.len() as u32, entries, stored_by, watches), out));
+    let filings: Vec<Filing> = entries.iter().map(|entry| entry.filing).collect();
+    let content = (notes.len() as u32, entries, stored_by, watches, filings);
+    let extent = section::write(&mut pack, |out| plain::append(&content, out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

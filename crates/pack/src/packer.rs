@@ -54,14 +54,14 @@ impl<'a> Item<'a> {
         }
     }
 
-    fn entry(self, location: Location) -> Entry {
+    pub fn entry(self, location: Location) -> Entry {
         let complete = self.seal().is_some_and(|seal| seal.gaps.is_empty());
         match self {
-            Self::Seal(&Seal { trace, attempt, class, base, chunks, .. }) => {
-                Entry { trace, attempt, class, part: Part::Seal { base, chunks }, complete, location }
+            Self::Seal(&Seal { trace, attempt, class, base, chunks, filing, .. }) => {
+                Entry { trace, attempt, class, part: Part::Seal { base, chunks }, complete, location, filing }
             }
             Self::Chunk(&Chunk { trace, attempt, class, index, .. }) => {
-                Entry { trace, attempt, class, part: Part::Chunk { index }, complete, location }
+                Entry { trace, attempt, class, part: Part::Chunk { index }, complete, location, filing: <_>::default() }
             }
         }
     }

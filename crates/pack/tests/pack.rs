@@ -147,6 +147,7 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
         trigger_count: backtrail_model::TriggerCount::Exact(vec![(trace.to_le_bytes(), 40)]),
         stored_by: None,
         round: None,
+        filing: Default::default(),
         skeleton: trace.to_le_bytes().into(),
     }
 }

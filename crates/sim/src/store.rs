@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use backtrail_api::{Docket, Entered, Revision};
 use backtrail_model::proto::{Fields, SpanHead, Value};
-use backtrail_model::{Attempt, Class, HostId, Seal, SpanGroup, TraceId};
-use backtrail_pack::{Entry, Part};
+use backtrail_model::ruling::Decree;
+use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanGroup, TraceId};
+use backtrail_pack::{Entry, Item};
 use backtrail_store::fleet::{Dispatcher, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
 use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Watched};
@@ -24,16 +26,35 @@ pub struct Store {
     /// Until this time the disks have no room for this class or a lower one.
     pub full: Option<(Class, Time)>,
     pub catalog: MemoryCatalog,
+    /// The entries in its one shard's log.
+    position: u64,
+    docket: Docket,
     chunks: BTreeMap<(Attempt, u32), Spans>,
     latest: BTreeMap<TraceId, (Time, Prior)>,
     shard: MemoryShard,
     watched: Vec<(Time, Watched)>,
 }
 
+/// What a request wrote.
+pub enum Written<'a> {
+    Seal(Commit<'a>),
+    Decree(Vec<Ruled>),
+}
+
 /// A seal that was written, with the spans that it adds to its base.
 pub struct Commit<'a> {
     pub seal: &'a Seal,
     pub spans: Spans,
+    /// Its own, and those that it carries from earlier rulings.
+    pub gaps: Vec<Gap>,
+}
+
+/// A revision that a decree made.
+pub struct Ruled {
+    pub trace: TraceId,
+    pub gaps: Vec<Gap>,
+    /// What those who poll the trace are told.
+    pub is_called_complete: bool,
 }
 
 fn spans_of(groups: &[SpanGroup]) -> Spans {
@@ -49,15 +70,61 @@ fn spans_of(groups: &[SpanGroup]) -> Spans {
 
 impl Store {
     /// Returns the entry's answer, and whether it was written now.
-    fn write(&mut self, trace: TraceId, attempt: Attempt, class: Class, part: Part, now: Time) -> (SealResult, bool) {
-        let entry = Entry { trace, attempt, class, part, complete: false, location: Default::default() };
+    fn write(&mut self, entry: Entry, now: Time) -> (SealResult, bool) {
         let refused = self.full.filter(|&(_, until)| now < until).map(|(class, _)| class);
         let admits = Class::ALL.into_iter().find(|&class| Some(class) > refused);
         let Ok(decision) = shard::decide(&self.catalog, std::slice::from_ref(&entry), Horizon::default(), admits);
         if !decision.written.is_empty() {
-            self.catalog.insert(Key::of(&entry), Placed::of(&entry, now, now));
+            self.position += 1;
+            self.catalog.insert(Key::of(&entry), Placed::of(&entry, self.position, now));
         }
         (decision.results[0], !decision.written.is_empty())
+    }
+
+    fn last_seal(&self, trace: TraceId) -> Option<Revision> {
+        let Ok(history) = shard::ruled_history(&self.catalog, &self.docket, trace, Horizon::default());
+        history.revisions().pop()
+    }
+
+    fn prior(&self, trace: TraceId, now: Time) -> Option<Prior> {
+        let (at, prior) = self.latest.get(&trace)?;
+        let prior = Prior { age_ms: (now - at) / MS, ruled_through: self.docket.last_position(), ..prior.clone() };
+        Some(shard::with_rulings(prior, &self.last_seal(trace)?))
+    }
+
+    fn seal<'a>(&mut self, seal: &'a Seal, now: Time) -> (SealResult, Option<Commit<'a>>) {
+        let (result, is_written) = self.write(Item::Seal(seal).entry(<_>::default()), now);
+        if !is_written {
+            return (result, None);
+        }
+        let mut spans = spans_of(&seal.spans);
+        spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
+        let Seal { trace, class, triggers, trigger_count, gaps, headline, skeleton, .. } = seal.clone();
+        let mut skeletons = self.latest.remove(&trace).map_or(Vec::new(), |(_, prior)| prior.skeletons);
+        let revision = seal.base + 1;
+        skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
+        let (age_ms, ruled, ruled_through) = Default::default();
+        let prior =
+            Prior { revision, age_ms, triggers, trigger_count, gaps, ruled, ruled_through, headline, skeletons };
+        self.latest.insert(trace, (now, prior));
+        self.shard.commits.extend(seal.stored_by.map(|by| (trace, by)));
+        let (sealer, batch) = (seal.attempt.sealer, seal.filing.cohort.map(|cohort| cohort.batch));
+        self.watched.extend(seal.watch().map(|watch| (now, Watched { trace, class, sealer, watch, batch })));
+        (result, self.prior(trace, now).map(|prior| Commit { seal, spans, gaps: prior.gaps }))
+    }
+
+    fn rule(&mut self, decree: &Decree, now: Time) -> Vec<Ruled> {
+        if self.docket.has(decree) {
+            return Vec::new();
+        }
+        self.position += 1;
+        let position = self.position;
+        self.docket.enter(Entered { position, committed_unix_us: now, after: 0, decree: decree.clone() }.into());
+        let ruled = |&trace: &TraceId| {
+            let last = self.last_seal(trace)?.rulings.pop().filter(|last| last.position == position)?;
+            Some(Ruled { trace, gaps: self.prior(trace, now)?.gaps, is_called_complete: last.complete })
+        };
+        self.latest.keys().filter_map(ruled).collect()
     }
 
     /// One round of what the fleet's leader does several times a second.
@@ -69,12 +136,12 @@ impl Store {
         }
     }
 
-    pub fn apply<'a>(&mut self, request: &'a StoreRequest, now: Time) -> (Option<StoreReply>, Option<Commit<'a>>) {
-        let mut commit = None;
+    pub fn apply<'a>(&mut self, request: &'a StoreRequest, now: Time) -> (Option<StoreReply>, Option<Written<'a>>) {
+        let mut written = None;
         let reply = match request {
             StoreRequest::Chunk(chunk) => {
                 let (attempt, index) = (chunk.attempt, chunk.index);
-                let (result, is_written) = self.write(chunk.trace, attempt, chunk.class, Part::Chunk { index }, now);
+                let (result, is_written) = self.write(Item::Chunk(chunk).entry(<_>::default()), now);
                 if is_written {
                     self.chunks.insert((attempt, index), spans_of(&chunk.spans));
                 }
@@ -82,29 +149,16 @@ impl Store {
                 StoreReply::Chunk { attempt, index, result }
             }
             StoreRequest::Seal(seal) => {
-                let part = Part::Seal { base: seal.base, chunks: seal.chunks };
-                let (result, is_written) = self.write(seal.trace, seal.attempt, seal.class, part, now);
-                if is_written {
-                    let mut spans = spans_of(&seal.spans);
-                    spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
-                    let Seal { triggers, trigger_count, gaps, headline, skeleton, .. } = (**seal).clone();
-                    let mut skeletons =
-                        self.latest.remove(&seal.trace).map_or(Vec::new(), |(_, prior)| prior.skeletons);
-                    let revision = seal.base + 1;
-                    skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
-                    let prior = Prior { revision, age_ms: 0, triggers, trigger_count, gaps, headline, skeletons };
-                    self.latest.insert(seal.trace, (now, prior));
-                    self.shard.commits.extend(seal.stored_by.map(|by| (seal.trace, by)));
-                    let (trace, class, sealer) = (seal.trace, seal.class, seal.attempt.sealer);
-                    self.watched.extend(seal.watch().map(|watch| (now, Watched { trace, class, sealer, watch })));
-                    commit = Some(Commit { seal, spans });
-                }
+                let (result, commit) = self.seal(seal, now);
+                written = commit.map(Written::Seal);
                 StoreReply::Seal { attempt: seal.attempt, result }
             }
+            StoreRequest::Rule(decree) => {
+                written = Some(Written::Decree(self.rule(decree, now)));
+                StoreReply::Ruled(decree.serial)
+            }
             &StoreRequest::Prior { trace, ticket } => {
-                let prior =
-                    self.latest.get(&trace).map(|(at, prior)| Prior { age_ms: (now - at) / MS, ..prior.clone() });
-                StoreReply::Prior { ticket, prior: prior.map(Box::new) }
+                StoreReply::Prior { ticket, prior: self.prior(trace, now).map(Box::new) }
             }
             StoreRequest::Sync(sync) => {
                 let sync = &mut sync.clone();
@@ -120,6 +174,6 @@ impl Store {
             }
             StoreRequest::Pending { .. } => return (None, None),
         };
-        (Some(reply), commit)
+        (Some(reply), written)
     }
 }

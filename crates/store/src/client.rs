@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::{Duration, Instant};
 
+use backtrail_model::ruling::Decree;
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
@@ -14,7 +15,7 @@ use backtrail_pack::{Directory, Effort, Packer};
 use backtrail_wire::store::{AwaitedHosts, SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
@@ -187,6 +188,10 @@ impl Shared {
                         self.spawn(self.clone().read_watched(shards, live, during_unix_us));
                         continue;
                     }
+                    StoreRequest::Rule(decree) => {
+                        self.spawn(self.clone().rule(shards, decree));
+                        continue;
+                    }
                     StoreRequest::Pending { query, pending } => {
                         answers.push((query, pending));
                         continue;
@@ -323,6 +328,13 @@ impl Shared {
             }
         }
         self.replies.send(vec![StoreReply::Watched(watched)]).ok();
+    }
+
+    async fn rule(self: Arc<Self>, shards: u32, decree: Arc<Decree>) {
+        let enter =
+            |shard| self.insist::<()>(shard, Request::Rule(shard, decree.for_shard(shard, shards).into()), None);
+        join_all((0..shards).map(enter)).await;
+        self.replies.send(vec![StoreReply::Ruled(decree.serial)]).ok();
     }
 
     async fn insist<T: DeserializeOwned>(&self, group: Group, request: Request, pack: Option<Bytes>) -> T {

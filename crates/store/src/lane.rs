@@ -175,6 +175,7 @@ mod tests {
                 trigger_count: Default::default(),
                 stored_by: None,
                 round: None,
+                filing: Default::default(),
                 skeleton,
             };
             lane.push(Write::Seal(seal.into()), PACK_BYTES / 2, since, UNIX_US);

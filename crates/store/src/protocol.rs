@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
+use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
@@ -56,6 +57,8 @@ pub enum Request {
     Inner(Inner),
     /// A page of `Watched` seals, and the position of the next if there is one.
     Watched { shard: Group, live: Vec<u64>, during_unix_us: std::ops::Range<u64>, from: Option<u64> },
+    /// Nothing, once the shard has committed it.
+    Rule(Group, Box<Decree>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use backtrail_model::TraceId;
+use backtrail_model::ruling::Decree;
 use backtrail_wire::store::Sync;
 use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
@@ -104,6 +105,8 @@ pub enum Note {
     Layout(Layout),
     Declare(backtrail_api::Declaration),
     Thresholds(Vec<backtrail_model::SavedThreshold>),
+    /// With a position that all the seals which it names come after.
+    Decree(Box<Decree>, u64),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use backtrail_api::{Revision, Stored};
+use backtrail_api::{Docket, Revision, Stored};
+use backtrail_model::ruling::Filing;
 use backtrail_model::{Attempt, Class, RefusalReason, TraceId};
 use backtrail_pack::{Entry, Part};
-use backtrail_wire::store::SealResult;
+use backtrail_wire::store::{Prior, SealResult};
 use serde::{Deserialize, Serialize};
 
 /// A seal past this many revisions of one trace is refused as too large.
@@ -39,13 +40,15 @@ pub struct Placed {
     /// For a seal, the number of its attempt's chunks that belong to it.
     pub chunks: u32,
     pub complete: bool,
+    /// Versions before 0.6.0 wrote none.
+    pub filing: Filing,
 }
 
 impl Placed {
     pub fn of(entry: &Entry, position: u64, unix_us: u64) -> Self {
         let chunks = if let Part::Seal { chunks, .. } = entry.part { chunks } else { 0 };
         let stored = Stored { position, location: entry.location };
-        Self { unix_us, stored, attempt: entry.attempt, chunks, complete: entry.complete }
+        Self { unix_us, stored, attempt: entry.attempt, chunks, complete: entry.complete, filing: entry.filing }
     }
 }
 
@@ -103,6 +106,30 @@ impl History {
     }
 }
 
+/// The trace's seals, with the revisions that rulings have made of them.
+pub fn ruled_history<C: Catalog>(
+    catalog: &C,
+    docket: &Docket,
+    trace: TraceId,
+    horizon: Horizon,
+) -> Result<History, C::Error> {
+    let known = docket.last_position();
+    let mut history = history(catalog, trace, horizon)?;
+    if let History::Revisions(revisions) = &mut history {
+        docket.rule(trace, revisions, known);
+    }
+    Ok(history)
+}
+
+/// Applies to a prior the rulings on its seal.
+pub fn with_rulings(mut prior: Prior, latest: &Revision) -> Prior {
+    prior.ruled = latest.changes().cloned().collect();
+    prior.ruled.iter().for_each(|change| change.apply(&mut prior.gaps));
+    prior.ruled_through = latest.rulings.last().map_or(0, |last| last.position).max(prior.ruled_through);
+    prior
+}
+
+/// The trace's seals alone.
 pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Result<History, C::Error> {
     let mut revisions = Vec::<Revision>::new();
     while let Some(seal) = catalog.get(Key::Revision(trace, revisions.len() as u32 + 1))? {
@@ -119,6 +146,10 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     seal: seal.stored,
                     is_unconfirmed: false,
                     may_have_lost_next: false,
+                    sealer: seal.attempt.sealer,
+                    filing: seal.filing,
+                    carried: Vec::new(),
+                    rulings: Vec::new(),
                 });
             }
             _ => return Ok(History::Expired),
@@ -217,7 +248,15 @@ mod tests {
 
     fn entry(sealer: u64, part: Part) -> Entry {
         let attempt = Attempt { sealer, ..Default::default() };
-        Entry { trace: TRACE, attempt, class: Class::Error, part, complete: true, location: Default::default() }
+        Entry {
+            trace: TRACE,
+            attempt,
+            class: Class::Error,
+            part,
+            complete: true,
+            location: <_>::default(),
+            filing: <_>::default(),
+        }
     }
 
     fn seal(sealer: u64, base: u32, chunks: u32) -> Entry {

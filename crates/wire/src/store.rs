@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::ruling::{Change, Decree};
 use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{
     Attempt, Chunk, Class, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry,
@@ -29,6 +30,8 @@ pub enum StoreRequest {
         live: Vec<u64>,
         during_unix_us: std::ops::Range<u64>,
     },
+    /// Changes the doubts of seals that have been committed, in every shard.
+    Rule(Arc<Decree>),
     /// Answers [`StoreReply::IsPending`]. It has no reply.
     Pending {
         query: u64,
@@ -61,6 +64,8 @@ pub enum StoreReply {
     Sync(Box<Synced>),
     /// In any order, and some may come twice.
     Watched(Vec<Watched>),
+    /// Every shard has committed the decree with this serial number.
+    Ruled(u64),
     /// A store node was asked for a trace that it lacks, and wants to know whether it is being collected.
     IsPending {
         query: u64,
@@ -79,12 +84,18 @@ pub enum SealResult {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prior {
+    /// It counts only seals, as [`Seal::base`] does. The numbers that readers see count rulings too.
     pub revision: u32,
     /// The time since that revision was committed.
     pub age_ms: u64,
     pub triggers: Vec<backtrail_model::TriggerNote>,
     pub trigger_count: backtrail_model::TriggerCount,
+    /// With `ruled` applied.
     pub gaps: Vec<backtrail_model::Gap>,
+    /// What rulings have changed, which the skeletons may not show.
+    pub ruled: Vec<Change>,
+    /// The position in its shard's log up to which `ruled` is known to reach.
+    pub ruled_through: u64,
     pub headline: backtrail_model::Headline,
     /// Those of the revisions that [`Prior::chain`] gives, in that order.
     pub skeletons: Vec<serde_bytes::ByteBuf>,
@@ -200,6 +211,8 @@ pub struct Watched {
     pub class: Class,
     pub sealer: u64,
     pub watch: Watch,
+    /// The batch by which rulings name it, if they can.
+    pub batch: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod backend;
 mod labelled;
+mod news;
 mod outbox;
 mod progress;
 mod request;

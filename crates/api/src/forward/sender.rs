@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use backtrail_model::TraceId;
-use backtrail_pack::Entry;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::labelled::{Labelled, probe};
+use super::news::Parts;
 use super::outbox::{Origin, Outbox, Request, new_backoff};
 use super::request::{count_spans, each_field, traces_in};
 use super::{Forwarder, IDLE_INTERVAL};
@@ -24,6 +24,8 @@ const COMMITS_AT_ONCE: usize = 32;
 const TRACES_AHEAD: usize = 16;
 /// A failed request may hang each time, so a backlog gets this many times as long as sending it again took.
 const BACKLOG_SHARE: u32 = 3;
+
+type Wanted = (TraceId, Vec<Revision>, (usize, usize));
 
 /// What a shard's sender shares with the tasks beside it.
 pub(super) struct Shard<'a> {
@@ -101,7 +103,7 @@ impl<'a> Sender<'a> {
                 self.unconfirmed.remove(&origin.position);
             })?;
             (self.reading, self.read_through) = (None, commit.position);
-            forwarder.progress().note_expired(commit.sealed.len() as u64 - revisions);
+            forwarder.progress().note_expired((commit.sealed.len() as u64).saturating_sub(revisions));
             // Otherwise the cursor could not pass this commit until the next batch was full.
             if has_sent {
                 self.flush().await;
@@ -116,25 +118,31 @@ impl<'a> Sender<'a> {
         if commit.position <= self.shard.expired_through() {
             return Ok((0, false));
         }
-        let (seals, reader) = (commit.seals()?, self.shard.api.reader());
-        let traces: Vec<TraceId> = seals.iter().map(|(entry, _)| entry.trace).collect();
-        let found = reader.revisions(&traces).await;
-        let open = move |((entry, number), found): ((Entry, u32), Result<Vec<Revision>, Unavailable>)| {
-            let reader = reader.clone();
-            async move {
-                let (all, number) = (found?, number as usize);
-                if all.len() < number {
-                    return Ok(None);
-                }
-                reader.open(entry.trace, all, number).await.map(Some)
+        let (mut parts, mut revisions, mut has_sent) = (Parts::of(commit), 0, false);
+        while let Some(news) = parts.next(&*self.shard.api.store, self.shard.number).await? {
+            let traces: Vec<TraceId> = news.iter().map(|&(trace, _)| trace).collect();
+            let mut wanted = Vec::new();
+            for ((trace, news), all) in news.into_iter().zip(self.shard.api.reader().revisions(&traces).await) {
+                let all = all?;
+                wanted.extend(news.find(&all).filter(|_| parts.is_new(trace, &all)).map(|found| (trace, all, found)));
             }
+            revisions += wanted.len() as u64;
+            has_sent |= self.add_revisions(wanted, origin).await?;
+        }
+        Ok((revisions, has_sent))
+    }
+
+    /// Each comes with what [`News::find`](super::news::News::find) gave. Returns whether a full batch was sent.
+    async fn add_revisions(&mut self, wanted: Vec<Wanted>, origin: Origin) -> Result<bool, Unavailable> {
+        let (reader, mut has_sent) = (self.shard.api.reader(), false);
+        let open = move |(trace, all, (number, sent)): Wanted| {
+            let reader = reader.clone();
+            async move { Ok::<_, Unavailable>((reader.open(trace, all, number).await?, sent)) }
         };
-        let mut opened = stream::iter(seals.into_iter().zip(found)).map(open).map(ahead).buffered(TRACES_AHEAD).boxed();
-        let (mut revisions, mut has_sent) = (0, false);
-        while let Some(opened) = opened.try_next().await? {
-            let Some(opened) = opened else { continue };
+        let mut opened = stream::iter(wanted).map(open).map(ahead).buffered(TRACES_AHEAD).boxed();
+        while let Some((opened, sent)) = opened.try_next().await? {
             self.unconfirmed.entry(origin.position).or_default().push(opened.trace);
-            let earlier = &opened.revisions[..opened.revision() - 1];
+            let earlier = &opened.revisions[..sent];
             let window =
                 Window { after_entries: earlier.iter().flat_map(Revision::entries).count(), ..Window::default() };
             let mut pieces = spans::render(&opened, window, Labelled::of(&opened));
@@ -149,9 +157,8 @@ impl<'a> Sender<'a> {
                     self.batch.extend_from_slice(resource_spans);
                 }
             }
-            revisions += 1;
         }
-        Ok((revisions, has_sent))
+        Ok(has_sent)
     }
 
     /// Sends the batch once, and returns when the outbox has room for another.

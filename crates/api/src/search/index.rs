@@ -19,7 +19,7 @@ use super::outdated::Restated;
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
-use crate::{Commit, Losses, Replica, Revision, Store, Stored, Unavailable};
+use crate::{Commit, Docket, Losses, Replica, Revision, Store, Stored, Unavailable};
 
 /// A segment takes the first of these sizes, and on average the second more. See [`is_last`].
 const LEAST_SEGMENT_BYTES: usize = 3 << 20;
@@ -64,6 +64,8 @@ pub(super) struct View {
     /// See [`Replica::horizon`].
     pub horizon: u64,
     pub losses: Losses,
+    /// `None` while the shard has no rulings.
+    pub docket: Option<Docket>,
 }
 
 struct ShardIndex {
@@ -160,6 +162,7 @@ impl Index {
 impl ShardIndex {
     async fn update(&mut self, store: &dyn Store, replica: Replica) -> Result<View, Unavailable> {
         let (Replica { oldest_position, horizon, .. }, losses) = (replica, store.losses(self.shard)?);
+        let docket = Some(store.docket(self.shard)?).filter(|docket| docket.last_position() > 0);
         let mut segments = match self.segments.take() {
             Some(segments) => segments,
             None => {
@@ -187,7 +190,7 @@ impl ShardIndex {
         self.bytes.drafted.fetch_add(drafted, Relaxed);
         self.bytes.drafted.fetch_sub(std::mem::replace(&mut self.counted, drafted), Relaxed);
         let (draft, runs) = (self.draft.clone(), self.runs.clone());
-        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon, losses };
+        let view = View { segments: segments.values().cloned().collect(), draft, runs, horizon, losses, docket };
         self.segments = Some(segments);
         result.map(|()| view)
     }
@@ -358,6 +361,8 @@ async fn add(store: &dyn Store, shard: u32, commit: &Commit, draft: &mut Arc<Dra
             // An earlier seal's filter has the terms of a cause and of gaps that may have changed since.
             has_exact_filters: revision == 1,
             outline: outline.as_stored(lineage.first_commit_unix_us, commit.committed_unix_us),
+            sealer: entry.attempt.sealer,
+            cohort: entry.filing.cohort,
         };
         wanted.extend(lineage.entries.iter().flatten().map(|&entry| (rows.len(), entry)));
         let others = seal_filter.into_iter().chain(lineage.entries.is_none().then_some(MATCH_ALL));
@@ -422,6 +427,9 @@ fn copies_earlier_filters(revisions: &[Revision]) -> bool {
 impl Commit {
     /// The seals that became revisions here, each with its revision's number.
     pub(crate) fn seals(&self) -> Result<Vec<(Entry, u32)>, Unavailable> {
+        if self.decree.is_some() {
+            return Ok(Vec::new());
+        }
         let directory = Directory::parse(&self.head)?;
         let seal = |&place: &u32| match directory.entries.get(place as usize) {
             Some(&entry @ Entry { part: Part::Seal { base, .. }, .. }) => Ok((entry, base + 1)),

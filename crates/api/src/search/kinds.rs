@@ -18,7 +18,7 @@ use crate::Api;
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
-use crate::reader::{Reader, Wanted};
+use crate::reader::Reader;
 
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
@@ -77,7 +77,7 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
 
 /// The index has only a kind's hash, so its words come from its newest trace.
 async fn describe(reader: &Reader, timeline: &Timeline, kind: u64, tally: Tally) -> (Tally, Result<Value, Failure>) {
-    let example = reader.find(tally.newest.key.trace, Wanted::Number(tally.newest.revision as usize)).await;
+    let example = reader.find_seal(tally.newest.key.trace, tally.newest.revision as usize).await;
     let described = example.map(|example| {
         let cause = Outline::cause(&example.evidence.headline, &example.evidence.triggers);
         json!({

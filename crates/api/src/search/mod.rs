@@ -12,6 +12,7 @@ mod indexer;
 mod kinds;
 mod outdated;
 mod query;
+mod ruled;
 mod run;
 mod scheduler;
 mod segment;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+use backtrail_pack::Verdict;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -163,9 +165,10 @@ impl Api {
                 let traces: Vec<_> = batch.iter().map(|candidate| candidate.key.trace).collect();
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
                     let (reader, terms, scheduler) = (reader.clone(), terms.clone(), self.scheduler.clone());
-                    let through = page.through[&candidate.key.trace.shard(shards)];
+                    let (through, verdict) = (page.through[&candidate.key.trace.shard(shards)], bounds.verdict);
                     ahead(async move {
-                        let examined = scheduler.read(confirm(&reader, &terms, candidate, revisions?, through)).await?;
+                        let examined =
+                            scheduler.read(confirm(&reader, &terms, verdict, candidate, revisions?, through)).await?;
                         Ok(examined.map(|opened| keep(&opened)))
                     })
                 };
@@ -264,6 +267,7 @@ impl<T> Examined<T> {
 async fn confirm(
     reader: &Reader,
     terms: &Terms,
+    verdict: Option<Verdict>,
     candidate: Candidate,
     revisions: Vec<Revision>,
     through: u64,
@@ -271,13 +275,14 @@ async fn confirm(
     if revisions.iter().take_while(|revision| revision.seal.position <= through).count() > candidate.revision as usize {
         return Ok(Examined::Differs);
     }
-    examine(reader, terms, candidate, revisions).await
+    examine(reader, terms, verdict, candidate, revisions).await
 }
 
-/// Opens the candidate's revision, and checks it against the terms.
+/// Opens the candidate's seal with all its rulings, and checks it against the terms and the verdict.
 async fn examine(
     reader: &Reader,
     terms: &Terms,
+    verdict: Option<Verdict>,
     candidate: Candidate,
     revisions: Vec<Revision>,
 ) -> Result<Examined<Opened>, Unavailable> {
@@ -288,8 +293,10 @@ async fn examine(
         return Ok(Examined::Differs);
     }
     let read = async {
+        let number = Revision::count(&revisions[..number]);
         let opened = reader.open(trace, revisions, number).await?;
-        Ok(if terms.are_met_by(&opened).await? { Examined::Matches(opened) } else { Examined::Differs })
+        let has_verdict = verdict.is_none_or(|verdict| verdict == opened.outline.verdict);
+        Ok(if has_verdict && terms.are_met_by(&opened).await? { Examined::Matches(opened) } else { Examined::Differs })
     };
     match read.await {
         Err(_) if reader.revisions(&[trace]).await.remove(0).is_ok_and(|all| !has_it(&all)) => Ok(Examined::Lost),

@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use backtrail_model::ruling::{Cohort, HostSum};
 use backtrail_model::{Category, TraceId};
 use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
 use sbbf_rs_safe::Filter;
@@ -29,7 +30,7 @@ use super::timeline::covering;
 const MAGIC: [u8; 4] = *b"BTS\x06";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
-const ROW_LEN: usize = 72;
+const ROW_LEN: usize = 96;
 /// See [`Table::stretches`].
 const MOST_STRETCHES: usize = 16;
 pub(super) const EXTENSION: &str = "segment";
@@ -37,11 +38,12 @@ pub(super) const EXTENSION: &str = "segment";
 /// The commits that a segment covers: those after the first position, up to the second.
 pub(super) type Commits = (u64, u64);
 
-/// One revision.
+/// One seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Row {
     pub trace: TraceId,
     pub position: u64,
+    /// It counts only seals.
     pub revision: u32,
     /// The position of its trace's oldest entry, with which the trace expires.
     pub oldest_position: u64,
@@ -49,6 +51,9 @@ pub(super) struct Row {
     pub has_exact_filters: bool,
     /// [As stored](Outline::as_stored). Its `spans` is not kept.
     pub outline: Outline,
+    /// With `cohort`, how rulings name it.
+    pub sealer: u64,
+    pub cohort: Option<Cohort>,
 }
 
 impl Row {
@@ -56,11 +61,25 @@ impl Row {
         let Outline { start_unix_ns, duration_ns, active_ns, class, is_manual, verdict, kind, .. } = self.outline;
         let rest = u64::from(self.revision) | (class as u64) << 32 | (verdict as u64) << 40;
         let rest = rest | u64::from(self.has_exact_filters) << 48 | u64::from(is_manual) << 49;
+        let (batch, silent, state) =
+            self.cohort.map_or((0, 0, 0), |it| (it.batch, it.silent.0, 1 + u64::from(it.lacks_nothing_else)));
+        let rest = rest | state << 56;
         out.extend_from_slice(&self.trace.0);
         out.extend(
-            [self.position, start_unix_ns, duration_ns, kind, rest, active_ns, self.oldest_position]
-                .iter()
-                .flat_map(|word| word.to_le_bytes()),
+            [
+                self.position,
+                start_unix_ns,
+                duration_ns,
+                kind,
+                rest,
+                active_ns,
+                self.oldest_position,
+                self.sealer,
+                batch,
+                silent,
+            ]
+            .iter()
+            .flat_map(|word| word.to_le_bytes()),
         );
     }
 
@@ -76,6 +95,12 @@ impl Row {
             revision: word(4) as u32,
             oldest_position: word(6),
             has_exact_filters: word(4) >> 48 & 1 == 1,
+            sealer: word(7),
+            cohort: (word(4) >> 56 > 0).then(|| Cohort {
+                batch: word(8),
+                silent: HostSum(word(9)),
+                lacks_nothing_else: word(4) >> 56 == 2,
+            }),
             outline: Outline {
                 start_unix_ns: word(1),
                 duration_ns: word(2),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View};
 use super::query::{Bounds, Hashes, all_of};
+use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Commits, Row, Segment};
 use super::skip::Skipper;
@@ -175,7 +176,7 @@ impl Best<'_> {
         let candidate = row.candidate();
         if met == all_of(self.seek.hashes.len())
             && self.dropped <= Some(candidate.key)
-            && self.seek.bounds.admit(&row.outline)
+            && self.view.admits(&self.seek.bounds, &row) != Admitted::No
             && self.seek.below.is_none_or(|below| candidate.key < below)
             && self.seek.through.is_none_or(|through| row.position <= through)
             && !self.view.is_void(&row)
@@ -219,7 +220,7 @@ impl View {
             segments.filter_map(|segment| Some((segment.newest_up_to(ceiling)?, segment))).collect();
         segments.sort_unstable_by_key(|&(newest, _)| Reverse(newest));
         let (mut buffers, mut unscanned) = (Default::default(), None);
-        let conditions = [seek.hashes.clone(), seek.bounds.hashes()].concat();
+        let conditions = [seek.hashes.clone(), self.unruled(&seek.bounds).hashes()].concat();
         let mut skipper = Skipper::new(&self.runs, &conditions, allowance);
         for (newest, segment) in segments {
             // Until the scan has passed the ceiling it has nothing to show, and so it may use all the time.

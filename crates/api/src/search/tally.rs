@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::View;
 use super::query::all_of;
+use super::ruled::Admitted;
 use super::scheduler::Allowance;
 use super::segment::Row;
 use super::shard::{Candidate, Unreadable};
@@ -150,6 +151,7 @@ pub(super) struct Census {
     held: Vec<Row>,
     /// Such rows that will not be read.
     unread: Tallies,
+    verdict: Option<Verdict>,
     allowance: Allowance,
 }
 
@@ -178,14 +180,14 @@ impl View {
             }
             let is_superseded =
                 if row.revision > 1 { !superseded.insert(row.trace) } else { superseded.remove(&row.trace) };
-            if is_superseded
-                || met & needed != needed
-                || row.oldest_position <= self.horizon
-                || !bounds.admit(&row.outline)
-            {
+            if is_superseded || met & needed != needed || row.oldest_position <= self.horizon {
                 return;
             }
-            if has_no_terms || (Some(met) == sure && row.has_exact_filters) {
+            let admitted = self.admits(bounds, &row);
+            if admitted == Admitted::No {
+                return;
+            }
+            if admitted == Admitted::Yes && (has_no_terms || (Some(met) == sure && row.has_exact_filters)) {
                 tallies.add(&row, &timeline);
             } else if held.len() < MAX_HELD {
                 held.push(row);
@@ -205,7 +207,7 @@ impl View {
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         tallies.searched_back_to_unix_ns = segments.map(|segment| segment.table.times.end().saturating_add(1)).max();
-        Ok(Census { tallies, timeline, held, unread, allowance: allowance.clone() })
+        Ok(Census { tallies, timeline, held, unread, verdict: bounds.verdict, allowance: allowance.clone() })
     }
 }
 
@@ -289,7 +291,10 @@ impl Census {
     ) -> Option<Result<Vec<(Row, Examined<()>)>, Unavailable>> {
         let traces: Vec<_> = batch.iter().map(|row| row.trace).collect();
         let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
-            Ok::<_, Unavailable>((row, examine(reader, terms, row.candidate(), revisions?).await?.map(drop)))
+            Ok::<_, Unavailable>((
+                row,
+                examine(reader, terms, self.verdict, row.candidate(), revisions?).await?.map(drop),
+            ))
         };
         let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);
         let checks = stream::iter(lookups).map(|(row, revisions)| self.allowance.scheduler.read(check(row, revisions)));

@@ -14,6 +14,7 @@ use opentelemetry_proto::tonic::trace::v1::{Span, TracesData};
 use prost::Message;
 
 use crate::memory::SHARDS;
+use crate::rulings::{decree, filed, lost};
 use crate::support::*;
 
 #[derive(Default)]
@@ -104,6 +105,22 @@ async fn each_span_goes_once_with_the_verdict_of_its_revision() {
     assert!(taken[0].1.contains(&text("backtrail.verdict", "partial")) && taken[0].1.contains(&text("host.name", "h")));
     assert!(format!("{:?}", taken[0].1).contains("missing spans of host-9: running"));
     assert!(taken[1].1.contains(&text("backtrail.verdict", "complete")));
+}
+
+#[tokio::test]
+async fn a_ruling_that_changes_a_verdict_is_forwarded_once_and_with_no_span_again() {
+    let (node, _, backend) = start().await;
+    node.put(&[filed(one(1, 0, "a"), 1, &[]), filed(one(2, 0, "b"), 2, &["quiet"]), filed(one(3, 0, "c"), 9, &[])]);
+    node.put(&[filed(one(1, 1, "late"), 2, &[])]);
+    node.store.rule(&decree(1, [lost(1..=2, "gone")]));
+    node.store.rule(&decree(2, [lost(1..=2, "gone too")]));
+    node.put(&[4, 5, 6, 7, 8, 9].map(|trace| one(trace, 0, "z")));
+    let names = taken(&backend, 11).await;
+    until(async || node.ok("/api/v1/forwarding").await["revisions"] == 11).await;
+    assert_eq!(names[..5], ["a", "b", "backtrail.revision", "c", "late"]);
+    let taken = &backend.lock().unwrap().taken;
+    let (_, labels) = taken.iter().find(|(name, _)| name == "backtrail.revision").unwrap();
+    assert!(labels.contains(&text("backtrail.verdict", "unverified")) && format!("{labels:?}").contains("on gone:"));
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ mod kinds;
 mod memory;
 mod output;
 mod read;
+mod rulings;
 mod search;
 mod search_limits;
 mod support;

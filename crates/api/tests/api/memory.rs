@@ -1,10 +1,13 @@
 //! A store of real packs in memory, with faults that a test can switch on.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use async_trait::async_trait;
-use backtrail_api::{Absence, Api, Commit, Fleet, Glance, Replica, Revision, Store, Stored, Unavailable};
+use backtrail_api::{
+    Absence, Api, Commit, Docket, Entered, Fleet, Glance, Replica, Revision, Store, Stored, Unavailable,
+};
+use backtrail_model::ruling::Decree;
 use backtrail_model::{Attempt, HostId, Text, TraceId};
 use backtrail_pack::{Directory, Effort, Extent, Item, Note, Packer, Part};
 use bytes::Bytes;
@@ -47,6 +50,7 @@ pub struct State {
     packs: BTreeMap<(u32, u64), Commit>,
     revisions: HashMap<TraceId, Vec<Revision>>,
     chunks: HashMap<Attempt, Vec<Stored>>,
+    dockets: [Docket; SHARDS as usize],
 }
 
 #[derive(Default)]
@@ -72,6 +76,18 @@ impl Memory {
             }
         }
         state.position
+    }
+
+    /// Commits the decree in every shard.
+    pub fn rule(&self, decree: &Decree) {
+        let state = &mut *self.state();
+        for shard in 0..SHARDS {
+            state.position += 1;
+            let (position, decree) = (state.position, decree.for_shard(shard, SHARDS));
+            let entered = Arc::new(Entered { position, committed_unix_us: 1_800_000_100_000_000, after: 0, decree });
+            state.dockets[shard as usize].enter(entered.clone());
+            state.packs.insert((shard, position), entered.into());
+        }
     }
 
     /// Expires traces, and keeps their commits.
@@ -119,6 +135,10 @@ impl State {
                         seal,
                         is_unconfirmed: false,
                         may_have_lost_next: false,
+                        sealer: entry.attempt.sealer,
+                        filing: entry.filing,
+                        carried: Vec::new(),
+                        rulings: Vec::new(),
                     };
                     self.revisions.entry(entry.trace).or_default().push(revision);
                     sealed.push(place);
@@ -126,7 +146,7 @@ impl State {
                 Part::Seal { .. } => {}
             }
         }
-        self.packs.insert((shard, position), Commit { position, committed_unix_us, head: pack, sealed });
+        self.packs.insert((shard, position), Commit { position, committed_unix_us, head: pack, sealed, decree: None });
     }
 }
 
@@ -141,7 +161,13 @@ impl Store for Memory {
     }
 
     async fn revisions(&self, shard: u32, traces: &[TraceId]) -> Vec<Result<Vec<Revision>, Unavailable>> {
-        traces.iter().map(|trace| Ok(self.reach(shard)?.revisions.get(trace).cloned().unwrap_or_default())).collect()
+        let ruled = |&trace: &TraceId| {
+            let state = self.reach(shard)?;
+            let mut revisions = state.revisions.get(&trace).cloned().unwrap_or_default();
+            state.dockets[shard as usize].rule(trace, &mut revisions, state.position);
+            Ok(revisions)
+        };
+        traces.iter().map(ruled).collect()
     }
 
     async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable> {
@@ -205,6 +231,10 @@ impl Store for Memory {
 
     fn losses(&self, _: u32) -> Result<backtrail_api::Losses, Unavailable> {
         Ok(<_>::default())
+    }
+
+    fn docket(&self, shard: u32) -> Result<Docket, Unavailable> {
+        Ok(self.state().dockets[shard as usize].clone())
     }
 
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {

@@ -162,6 +162,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
         spans,
         stored_by: None,
         round: None,
+        filing: Default::default(),
         skeleton: Vec::new(),
     }
 }

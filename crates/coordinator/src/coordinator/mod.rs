@@ -151,6 +151,7 @@ impl Coordinator {
         self.set_time(now);
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
+            StoreReply::Ruled(_) => return,
             StoreReply::Watched(watched) => {
                 let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
                 self.absences.inherit(&watched, *store_clock, *now);

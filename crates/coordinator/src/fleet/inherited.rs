@@ -153,7 +153,7 @@ impl Inherited {
         let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
         let last_syncs = self.succession.iter().flat_map(|succession| &succession.last_syncs_unix_ms);
         let mut alive_unix_ms: HashMap<u64, u64> = last_syncs.copied().collect();
-        for Watched { trace, class, sealer, watch } in watched {
+        for Watched { trace, class, sealer, watch, .. } in watched {
             let alive = alive_unix_ms.entry(*sealer).or_default();
             *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
             let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();

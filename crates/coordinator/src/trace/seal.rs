@@ -293,6 +293,7 @@ impl Collection {
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + watch as u64,
             round: self.round,
+            filing: Default::default(),
             skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
         });
         (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));

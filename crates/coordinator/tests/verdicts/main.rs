@@ -18,6 +18,7 @@ mod ranks;
 mod reasons;
 mod rig;
 mod scaling;
+mod shard;
 mod silence;
 mod stalls;
 mod succession;

@@ -15,7 +15,9 @@ use backtrail_model::{
 use backtrail_wire::link::{
     Cursor, Goodbye, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
-use backtrail_wire::store::{Manual, Prior, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
+use backtrail_wire::store::{Manual, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
+
+use crate::shard::Shard;
 
 pub const TRACE: TraceId = TraceId([7; 16]);
 pub const TICK_MS: u64 = 5;
@@ -109,7 +111,9 @@ pub struct Rig {
     pub now_ms: u64,
     pub trace: TraceId,
     pub hosts: Vec<Host>,
+    /// One that a ruling made is a copy of its seal, with other gaps.
     pub revisions: Vec<(u64, Seal)>,
+    pub shard: Shard,
     /// Those of other traces, which only an heir reads.
     pub other_seals: Vec<(u64, Seal)>,
     pub roster: Vec<RosterEntry>,
@@ -161,6 +165,7 @@ impl Rig {
             export_delay,
             hosts: (0..hosts).map(host).collect(),
             revisions,
+            shard: Shard::default(),
             other_seals: Vec::new(),
             roster,
             roster_version: 1,
@@ -581,37 +586,24 @@ impl Rig {
         if let (StoreRequest::Seal(_), Some(held)) = (&request, &mut self.held_seals) {
             return held.push(request);
         }
+        if let (StoreRequest::Rule(_), Some(held)) = (&request, &mut self.shard.held_decrees) {
+            return held.push(request);
+        }
         let reply = match request {
             StoreRequest::Seal(seal) if self.is_store_full => {
                 StoreReply::Seal { attempt: seal.attempt, result: SealResult::Refused(RefusalReason::StoreFull) }
             }
-            StoreRequest::Seal(seal) if seal.base as usize == self.revisions.len() => {
-                let attempt = seal.attempt;
-                self.revisions.push((self.now_ms, Seal::clone(&seal)));
-                StoreReply::Seal { attempt, result: SealResult::Committed }
+            StoreRequest::Seal(seal) => StoreReply::Seal { attempt: seal.attempt, result: self.commit(&seal) },
+            StoreRequest::Rule(decree) => {
+                self.rule(&decree);
+                StoreReply::Ruled(decree.serial)
             }
-            StoreRequest::Seal(seal) => StoreReply::Seal { attempt: seal.attempt, result: SealResult::Conflict },
             StoreRequest::Chunk(chunk) => {
                 StoreReply::Chunk { attempt: chunk.attempt, index: chunk.index, result: Ok(()) }
             }
             StoreRequest::Prior { ticket, .. } => {
                 self.prior_reads += 1;
-                let revision = self.revisions.len() as u32;
-                let skeleton = |number: u32| self.revisions[number as usize - 1].1.skeleton.clone().into();
-                let prior =
-                    self.revisions.last().cloned().map(|(at, Seal { triggers, trigger_count, gaps, headline, .. })| {
-                        let skeletons = Prior::chain(revision).map(skeleton).collect();
-                        Box::new(Prior {
-                            revision,
-                            age_ms: self.now_ms - at,
-                            triggers,
-                            trigger_count,
-                            gaps,
-                            headline,
-                            skeletons,
-                        })
-                    });
-                StoreReply::Prior { ticket, prior }
+                StoreReply::Prior { ticket, prior: self.prior().map(Box::new) }
             }
             StoreRequest::Sync(sync) => {
                 self.last_syncs_ms.insert(sync.vitals.sealer, self.now_ms);
@@ -636,13 +628,11 @@ impl Rig {
                         class: seal.class,
                         sealer: seal.attempt.sealer,
                         watch: seal.watch()?,
+                        batch: seal.filing.cohort.map(|cohort| cohort.batch),
                     })
                 };
-                let seals = self
-                    .revisions
-                    .iter()
-                    .chain(&self.other_seals)
-                    .filter(|(at_ms, _)| during_unix_us.contains(&(at_ms * 1000)));
+                let seals =
+                    self.seals().chain(&self.other_seals).filter(|(at_ms, _)| during_unix_us.contains(&(at_ms * 1000)));
                 StoreReply::Watched(seals.filter_map(watched).collect())
             }
             StoreRequest::Pending { pending, .. } => return self.pending = pending,

@@ -87,6 +87,7 @@ impl Workload {
             trigger_count: Default::default(),
             stored_by: None,
             round: None,
+            filing: Default::default(),
             skeleton,
         }
     }

@@ -7,6 +7,7 @@ mod late;
 mod ledger;
 mod missing;
 mod reasons;
+mod rulings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -74,7 +75,10 @@ impl fmt::Display for Violation {
     }
 }
 
+#[derive(Clone)]
 pub struct Revision {
+    /// A ruling made it. It has its seal's times and sealer, since it has that seal's evidence.
+    pub is_ruled: bool,
     pub sealer: usize,
     pub class: Class,
     /// The time that the revision states, or its trigger's if that is later.
@@ -167,18 +171,19 @@ impl Oracle {
     }
 
     pub fn committed(&mut self, commit: Commit<'_>, sealer: usize, sealed: Time, truth: &Truth, now: Time) {
-        let Commit { seal, mut spans } = commit;
+        let Commit { seal, mut spans, gaps } = commit;
         let Some(trace) = truth.trace(seal.trace) else {
             return self.report(Check::UnflaggedStored, seal.trace, "no request had this ID");
         };
         let revisions = self.revisions.entry(seal.trace).or_default();
-        if revisions.len() != seal.base as usize {
+        if revisions.iter().filter(|revision| !revision.is_ruled).count() != seal.base as usize {
             return self.report(Check::Rewritten, seal.trace, format!("revision {} was written again", seal.base + 1));
         }
         spans.extend(revisions.last().into_iter().flat_map(|base| &base.spans));
         let stated = |unix_us: u64| unix_us.saturating_sub(UNIX_US);
         let (stated_as_of, watched_until) = (stated(seal.as_of_unix_us), stated(seal.watched_until_unix_us));
         revisions.push(Revision {
+            is_ruled: false,
             sealer,
             class: seal.class,
             as_of: stated_as_of.max(trace.flagged),
@@ -197,6 +202,8 @@ impl Oracle {
             }
             Err(violation) => self.violations.push(violation),
         }
+        // The gaps that it carries were tried with their rulings.
+        revisions.last_mut().expect("it was just pushed").gaps = gaps;
     }
 
     pub fn finish(&mut self, end: &Aftermath<'_>) {

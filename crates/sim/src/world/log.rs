@@ -91,6 +91,12 @@ impl World<'_> {
         self.log(|| format!("coordinator-{coordinator} > store: {text}"));
     }
 
+    pub(super) fn log_ruled(&self, coordinator: usize, ruled: &crate::store::Ruled) {
+        if self.follow.as_ref().is_some_and(|follow| follow.trace == ruled.trace) {
+            self.log(|| format!("coordinator-{coordinator} > store: Ruling, {:?}", ruled.gaps));
+        }
+    }
+
     pub(super) fn log_truth(&self) {
         let Some(trace) = self.follow.as_ref().and_then(|follow| self.truth.trace(follow.trace)) else { return };
         println!("flagged at {} us: {:?}", trace.flagged, trace.triggers);

@@ -8,6 +8,7 @@ use rand::Rng;
 use super::{Event, World};
 use crate::agenda::{SECOND, Time};
 use crate::bug::{Bug, Mistake};
+use crate::store::Written;
 
 impl World<'_> {
     fn store_delay(&mut self) -> Time {
@@ -59,10 +60,17 @@ impl World<'_> {
             }
             return;
         }
-        let (reply, commit) = self.store.apply(&request, self.now);
+        let (reply, written) = self.store.apply(&request, self.now);
         self.observe_roster(&request);
-        if let Some(commit) = commit {
-            self.oracle.committed(commit, coordinator, sent, &self.truth, self.now);
+        match written {
+            Some(Written::Seal(commit)) => self.oracle.committed(commit, coordinator, sent, &self.truth, self.now),
+            Some(Written::Decree(all)) => {
+                for ruled in all {
+                    self.log_ruled(coordinator, &ruled);
+                    self.oracle.ruled(ruled, coordinator, sent, &self.truth, self.now);
+                }
+            }
+            None => {}
         }
         self.log_store(coordinator, &request, reply.as_ref());
         if let Some(reply) = reply.filter(|_| !is_copy) {

@@ -89,6 +89,7 @@ impl Load {
             headline: Headline { spans: self.spans.into(), hosts: HOSTS, ..Default::default() },
             stored_by: None,
             round: None,
+            filing: Default::default(),
             skeleton: Vec::new(),
         };
         self.clients[self.sent as usize % self.clients.len()].0.send(StoreRequest::Seal(seal.into()));

@@ -1,4 +1,5 @@
-//! A shard's index: from a revision or a chunk to its place in the log, and from a trace to its refusals.
+//! A shard's index: from a revision or a chunk to its place in the log, and from a trace to its refusals. It
+//! also keeps the shard's decrees, which are all held in memory.
 //!
 //! It is an LSM tree with no journal of its own. The log is its journal, and an index that is damaged is deleted and
 //! built again from the log.
@@ -8,7 +9,9 @@ use std::hash::Hash;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use backtrail_api::{Docket, Entered};
 use backtrail_model::TraceId;
 use foldhash::HashMap;
 use lsm_tree::compaction::filter::Context;
@@ -23,7 +26,7 @@ use crate::fleet::Filed;
 use crate::raft::LogId;
 use crate::shard::{Catalog, Horizon, Key, Placed};
 
-/// Longer than every other key, and after them all.
+/// Longer than every trace's key, and after them all. Only decrees follow: the key of each is this and its position.
 const PROGRESS_KEY: &[u8] = &[0xff; 37];
 
 /// What the tree holds for certain.
@@ -47,6 +50,7 @@ type FirstRevisions = Vec<(TraceId, Placed)>;
 pub struct Saving {
     placed: Arc<HashMap<Key, Placed>>,
     refusals: Arc<HashMap<TraceId, (u64, Filed)>>,
+    decrees: Arc<HashMap<u64, Arc<Entered>>>,
     void: BTreeSet<u64>,
 }
 
@@ -58,6 +62,10 @@ pub struct Index {
     placed: Unsaved<Key, Placed>,
     /// Each with the position of its entry. The key in the tree is the trace's ID alone.
     refusals: Unsaved<TraceId, (u64, Filed)>,
+    decrees: Unsaved<u64, Arc<Entered>>,
+    pub docket: Docket,
+    /// The horizon at the last save. A read that is under way may not have seen a later one, so the docket lags by a save.
+    forgettable: AtomicU64,
     /// The positions of the packs that count as never written. They are saved after the [`Progress`].
     void: RwLock<BTreeSet<u64>>,
 }
@@ -120,8 +128,10 @@ impl Index {
         let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
         let tree = config.open().map_err(damage)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        // Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
-        let padded = |value: Slice| Slice::from([&value[..], &[0; 6]].concat());
+        let docket = Docket::default();
+        for item in tree.range([PROGRESS_KEY, &[0]].concat().., SeqNo::MAX, None) {
+            decode(item.value().map(Some))?.into_iter().for_each(|entered| docket.enter(entered));
+        }
         let (progress, void): (_, BTreeSet<u64>) =
             decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
@@ -132,6 +142,9 @@ impl Index {
                 forget,
                 placed: Unsaved::new(),
                 refusals: Unsaved::new(),
+                decrees: Unsaved::new(),
+                docket,
+                forgettable: 0.into(),
                 void: void.into(),
             },
             progress,
@@ -144,6 +157,11 @@ impl Index {
 
     pub fn insert_refusals(&self, position: u64, filed: impl IntoIterator<Item = (TraceId, Filed)>) {
         self.refusals.insert(filed.into_iter().map(|(trace, filed)| (trace, (position, filed))));
+    }
+
+    pub fn insert_decree(&self, entered: Arc<Entered>) {
+        self.decrees.insert([(entered.position, entered.clone())]);
+        self.docket.enter(entered);
     }
 
     pub fn make_void(&self, position: u64) {
@@ -168,7 +186,8 @@ impl Index {
     }
 
     fn get_even_if_void(&self, key: Key) -> io::Result<Option<Placed>> {
-        self.placed.get(&key).map_or_else(|| decode(self.tree.get(encode_key(key), SeqNo::MAX)), |it| Ok(Some(it)))
+        let saved = || decode(self.tree.get(encode_key(key), SeqNo::MAX).map(|found| found.map(padded)));
+        self.placed.get(&key).map_or_else(saved, |it| Ok(Some(it)))
     }
 
     /// Those that have not expired.
@@ -195,14 +214,14 @@ impl Index {
                 return Ok((found, Some(trace)));
             }
             if key == encode_key(Key::Revision(trace, 1)) {
-                found.extend(decode(Ok(Some(value)))?.map(|placed| (trace, placed)));
+                found.extend(decode(Ok(Some(padded(value))))?.map(|placed| (trace, placed)));
             }
         }
         Ok((found, None))
     }
 
     pub fn unsaved_keys(&self) -> usize {
-        self.placed.len() + self.refusals.len()
+        self.placed.len() + self.refusals.len() + self.decrees.len()
     }
 
     /// Sets aside the keys that are in memory now. Later ones wait for the next save.
@@ -210,6 +229,7 @@ impl Index {
         Saving {
             placed: self.placed.begin_save(),
             refusals: self.refusals.begin_save(),
+            decrees: self.decrees.begin_save(),
             void: self.void.read().clone(),
         }
     }
@@ -232,22 +252,28 @@ impl Index {
         Ok(())
     }
 
-    fn write(&self, Saving { placed, refusals, void }: Saving, progress: Progress) -> io::Result<()> {
+    fn write(&self, Saving { placed, refusals, decrees, void }: Saving, progress: Progress) -> io::Result<()> {
         *self.forget.0.lock().expect("no holder panics") = progress.horizon;
-        let mut value = [0; 96];
+        let mut value = [0; 144];
         let placed = placed.iter().map(|(key, placed)| {
             (encode_key(*key), Slice::from(&*postcard::to_slice(placed, &mut value).expect("the longest value fits")))
         });
         let refusals = refusals.iter().map(|(trace, filed)| (trace.0[..].into(), crate::encode(filed).into()));
-        let mut sorted: Vec<(Slice, Slice)> = placed.chain(refusals).collect();
+        let decrees = decrees.iter().map(|(position, entered)| {
+            ([PROGRESS_KEY, &position.to_be_bytes()].concat().into(), crate::encode(entered).into())
+        });
+        let last = (PROGRESS_KEY.into(), crate::encode(&(progress, void)).into());
+        let mut sorted: Vec<(Slice, Slice)> = placed.chain(refusals).chain([last]).chain(decrees).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         let mut table = self.tree.ingestion().map_err(damage)?;
         for (key, value) in sorted {
             table.write(key, value).map_err(damage)?;
         }
-        table.write(PROGRESS_KEY, crate::encode(&(progress, void))).and_then(|()| table.finish()).map_err(damage)?;
+        table.finish().map_err(damage)?;
         self.placed.end_save();
         self.refusals.end_save();
+        self.decrees.end_save();
+        self.docket.forget_through(self.forgettable.swap(progress.horizon.position, Relaxed));
 
         let strategy = Arc::new(Leveled::default().with_l0_threshold(8).with_table_target_size(8 << 20));
         loop {
@@ -289,6 +315,11 @@ fn damage(error: lsm_tree::Error) -> io::Error {
 /// Whether the error says that the index's files are damaged, and not that the process lacks something to read them with.
 pub fn is_damage(error: &io::Error) -> bool {
     error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound || super::is_device_error(error)
+}
+
+/// Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
+fn padded(value: Slice) -> Slice {
+    [&value[..], &[0; 6]].concat().into()
 }
 
 fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
@@ -335,10 +366,12 @@ impl Factory for Forget {
 impl CompactionFilter for Forget {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         let (horizon, value) = (*self.0.lock().expect("no holder panics"), item.value()?);
-        let is_old = if item.key().len() == size_of::<TraceId>() {
+        // The value of a refusal or a decree begins with its position.
+        let is_old = if item.key().len() == size_of::<TraceId>() || item.key().len() > PROGRESS_KEY.len() {
             postcard::take_from_bytes::<u64>(&value).is_ok_and(|(position, _)| position <= horizon.position)
         } else {
-            item.key() != &PROGRESS_KEY && postcard::from_bytes(&value).is_ok_and(|placed| horizon.forgets(&placed))
+            item.key() != &PROGRESS_KEY
+                && postcard::from_bytes(&padded(value)).is_ok_and(|placed| horizon.forgets(&placed))
         };
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }
@@ -358,7 +391,7 @@ mod tests {
 
     fn placed(unix_us: u64) -> Placed {
         let stored = backtrail_api::Stored { position: unix_us, location: Default::default() };
-        Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true }
+        Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true, filing: <_>::default() }
     }
 
     /// Saves and reopens the index `rounds` times, overwriting some keys in each.

@@ -61,6 +61,7 @@ impl Context {
                 plain(Box::pin(self.replica(shard)?.write(only(packs)?, Some(body))).await?)
             }
             Request::Priors(shard, traces) => plain(Box::pin(self.priors(shard, traces)).await?),
+            Request::Rule(shard, decree) => plain(Box::pin(self.replica(shard)?.rule(decree)).await?),
             Request::Watched { shard, live, during_unix_us, from } => {
                 plain(Box::pin(self.watched(shard, live, during_unix_us, from)).await?)
             }
@@ -85,6 +86,7 @@ impl Context {
                             | Request::WriteBody(_)
                             | Request::WriteHead(..)
                             | Request::Priors(..)
+                            | Request::Rule(..)
                             | Request::Sync(..)
                             | Request::Watched { .. }
                     );

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use super::Context;
 use crate::protocol::Unread;
 use crate::raft::Group;
-use crate::shard::History;
+use crate::shard::{self, History};
 use crate::{blocking, unavailable};
 
 /// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
@@ -28,6 +28,7 @@ impl Context {
     ) -> Result<Vec<Result<Option<Prior>, Unread>>, Unavailable> {
         let replica = self.replica(shard)?;
         replica.barrier().await?;
+        let ruled_through = replica.docket()?.last_position();
         let histories: Vec<_> = replica.histories(traces).await?.into_iter().map(History::revisions).collect();
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
         let places: HashSet<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
@@ -44,7 +45,7 @@ impl Context {
                 if bytes > AMPLE_BYTES {
                     return Err(Unread::Unavailable(unavailable("the answer is full")));
                 }
-                let prior = prior(revisions, &blocks, now_us)?;
+                let prior = prior(revisions, &blocks, ruled_through, now_us)?;
                 bytes += prior.iter().flat_map(|prior| &prior.skeletons).map(|skeleton| skeleton.len()).sum::<usize>();
                 Ok(prior)
             };
@@ -60,7 +61,7 @@ fn chain(revisions: &[Revision]) -> impl Iterator<Item = Stored> {
     numbers.into_iter().flatten().map(|number| revisions[number as usize - 1].seal)
 }
 
-fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<Prior>, Unread> {
+fn prior(revisions: &[Revision], blocks: &Blocks, ruled_through: u64, now_us: u64) -> Result<Option<Prior>, Unread> {
     let Some(latest) = revisions.last() else { return Ok(None) };
     let evidence = |Stored { position, location }| {
         let slots = blocks[&(position, location.block)].as_ref().map_err(Clone::clone)?;
@@ -70,5 +71,7 @@ fn prior(revisions: &[Revision], blocks: &Blocks, now_us: u64) -> Result<Option<
     let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
     let Evidence { gaps, triggers, trigger_count, headline, .. } = chain.swap_remove(0);
     let age_ms = now_us.saturating_sub(latest.committed_unix_us) / 1000;
-    Ok(Some(Prior { revision: revisions.len() as u32, age_ms, triggers, trigger_count, gaps, headline, skeletons }))
+    let (revision, ruled) = (revisions.len() as u32, Vec::new());
+    let prior = Prior { revision, age_ms, triggers, trigger_count, gaps, ruled, ruled_through, headline, skeletons };
+    Ok(Some(shard::with_rulings(prior, latest)))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use backtrail_api::{Absence, Commit, Fleet, Glance, Losses, Replica, Revision, Store, Unavailable};
+use backtrail_api::{Absence, Commit, Docket, Fleet, Glance, Losses, Replica, Revision, Store, Unavailable};
 use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
 use bytes::Bytes;
@@ -85,7 +85,7 @@ impl Context {
                 for (most, history) in most.iter_mut().zip(histories) {
                     let History::Revisions(revisions) = history else { continue };
                     let is_kept = revisions.iter().flat_map(Revision::entries).all(|part| part.position > horizon);
-                    if is_kept && revisions.len() > most.len() {
+                    if is_kept && Revision::count(&revisions) > Revision::count(most) {
                         *most = revisions;
                     }
                 }
@@ -294,6 +294,10 @@ impl Store for Context {
 
     fn losses(&self, shard: u32) -> Result<Losses, Unavailable> {
         Ok(self.replica(shard)?.losses())
+    }
+
+    fn docket(&self, shard: u32) -> Result<Docket, Unavailable> {
+        self.replica(shard)?.docket().cloned()
     }
 
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable> {

@@ -90,6 +90,10 @@ impl Context {
         let commits = replica.commits(after, MOST_PACKS).await?;
         let mut answer = Answer { through: after, sifted, is_whole: commits.len() < MOST_PACKS, ..Answer::default() };
         for commit in commits {
+            answer.through = commit.position;
+            if commit.decree.is_some() {
+                continue;
+            }
             let Directory { entries, stored_by, .. } = directory(&commit)?;
             let first_revision = |&place: &u32| {
                 let entry =
@@ -97,7 +101,6 @@ impl Context {
                 Some((entry?.trace, (*stored_by.get(place as usize)?)?))
             };
             answer.commits.extend(commit.sealed.iter().filter_map(first_revision));
-            answer.through = commit.position;
         }
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
@@ -115,7 +118,7 @@ async fn last_of_older_format(replica: &Arc<Replica>) -> Result<u64, Unavailable
     while low < high {
         let middle = low.midpoint(high);
         match replica.commits(middle, 1).await?.first() {
-            Some(next) if directory(next)?.stored_by.is_empty() => low = next.position,
+            Some(next) if next.decree.is_none() && directory(next)?.stored_by.is_empty() => low = next.position,
             _ => high = middle,
         }
     }

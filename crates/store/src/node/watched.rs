@@ -28,9 +28,7 @@ impl Context {
         replica.barrier().await?;
         let (reader, now_us, end) = (replica.clone(), self.now_us(), replica.applied().next_index());
         let read = move || {
-            let log = &reader.log;
-            let purged = log.purged().index().unwrap_or(0);
-            let first_at = |unix_us: u64| log.last_older(purged, unix_us.min(now_us), now_us).unwrap_or(purged) + 1;
+            let first_at = |unix_us: u64| reader.last_position_before(unix_us) + 1;
             let first = from.unwrap_or_else(|| first_at(during_unix_us.start));
             let end = if during_unix_us.end < now_us { end.min(first_at(during_unix_us.end)) } else { end };
             let positions = first..end.min(first + MOST_ENTRIES);
@@ -48,12 +46,19 @@ impl Context {
             }
             // Only the commit says which of the pack's seals won.
             let commit = replica.commits(position - 1, 1).await?.pop().filter(|commit| commit.position == position);
-            let Some(commit) = commit else { continue };
+            let Some(commit) = commit.filter(|commit| commit.decree.is_none()) else { continue };
             let Directory { entries, watches, .. } = Directory::parse(&commit.head).map_err(unavailable)?;
             let won =
                 commit.sealed.iter().filter_map(|&place| entries.get(place as usize).zip(watches.get(place as usize)));
             watched.extend(won.filter(|(entry, watch)| is_wanted(entry, watch)).filter_map(|(entry, &watch)| {
-                Some(Watched { trace: entry.trace, class: entry.class, sealer: entry.attempt.sealer, watch: watch? })
+                let batch = entry.filing.cohort.map(|cohort| cohort.batch);
+                Some(Watched {
+                    trace: entry.trace,
+                    class: entry.class,
+                    sealer: entry.attempt.sealer,
+                    watch: watch?,
+                    batch,
+                })
             }));
         }
         Ok((watched, next))

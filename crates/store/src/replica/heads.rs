@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use backtrail_api::{Commit, Unavailable};
+use backtrail_api::{Commit, Entered, Unavailable};
+use backtrail_model::ruling::Decree;
 use backtrail_pack::{Directory, Part, is_intact};
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
@@ -50,13 +51,19 @@ pub fn commit(command: &Command, position: u64, mut written: Vec<u32>, directory
     written.retain(is_seal);
     // A copy, so that the rest of the pack can be freed.
     let head = Bytes::copy_from_slice(&command.pack[..directory.head_len().min(command.pack.len())]);
-    Commit { position, committed_unix_us: command.unix_us, head, sealed: written }
+    Commit { position, committed_unix_us: command.unix_us, head, sealed: written, decree: None }
+}
+
+pub fn entered(decree: Decree, after: u64, command: &Command, position: u64) -> Arc<Entered> {
+    Arc::new(Entered { position, committed_unix_us: command.unix_us, after, decree })
 }
 
 fn commit_of(entry: &Entry) -> Option<Commit> {
     let command = Command::of(entry)?;
-    let Ok(Note::Written(mut written) | Note::WrittenHead(mut written, _)) = postcard::from_bytes(&command.note) else {
-        return None;
+    let mut written = match postcard::from_bytes(&command.note).ok()? {
+        Note::Written(written) | Note::WrittenHead(written, _) => written,
+        Note::Decree(decree, after) => return Some(entered(*decree, after, command, entry.log_id.index).into()),
+        _ => return None,
     };
     let directory = Directory::parse(&command.pack).ok()?;
     // Only what is left of a damaged entry has such blocks. Whoever follows the commits must not wait for their traces.

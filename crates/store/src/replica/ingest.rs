@@ -78,7 +78,7 @@ impl Replica {
     ///
     /// A refusal is final, so a shard with one copy refuses only if every other node is known to lack room for a second.
     /// Its places do not show that: they also leave out a node that is silent, or is opening a log.
-    fn admits_seals(&self, bytes: u64) -> Result<Option<Class>, Unavailable> {
+    pub(super) fn admits_seals(&self, bytes: u64) -> Result<Option<Class>, Unavailable> {
         let (context, layout) = (&self.context, self.context.layout()?);
         if !self.is_sole_voter() || layout.active().nth(1).is_none() {
             return Ok(self.admits(bytes));

@@ -52,7 +52,8 @@ impl Replica {
     /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
     /// later revision of any trace from before it.
     fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
-        let (mut history, lost) = (shard::history(index, trace, horizon)?, self.lost.load(Relaxed));
+        let (mut history, lost) =
+            (shard::ruled_history(index, &index.docket, trace, horizon)?, self.lost.load(Relaxed));
         if let History::Revisions(revisions) = &mut history
             && let Some(place) = revisions.len().checked_sub(1)
         {

@@ -18,6 +18,7 @@ mod rejoin;
 mod repair;
 mod resume;
 mod room;
+mod rulings;
 mod storage;
 #[cfg(test)]
 mod storage_tests;
@@ -200,7 +201,8 @@ impl Replica {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
         if let Some(command) = Command::of(entry) {
             let note = postcard::from_bytes(&command.note).map_err(io::Error::other)?;
-            is_kept = !command.pack.is_empty() || matches!(note, Note::Refusals(_) | Note::Lost | Note::Refounded);
+            is_kept = !command.pack.is_empty()
+                || matches!(note, Note::Refusals(_) | Note::Decree(..) | Note::Lost | Note::Refounded);
             self.apply_command(note, command, entry.log_id.index)?;
         } else if let Some(membership) = membership_of(entry) {
             *self.applied_membership.lock() = membership;
@@ -228,6 +230,7 @@ impl Replica {
                 index.insert_refusals(position, filed);
                 self.unsaved_bytes.fetch_add(command.note.len() as u64, Relaxed);
             }
+            Note::Decree(decree, after) => self.apply_decree(*decree, after, command, position)?,
             Note::Void(head) => self.index.iter().for_each(|index| index.make_void(head)),
             Note::Lost => self.lost.store(position, Relaxed),
             Note::Body => self.expiring.may_hold_body(position),

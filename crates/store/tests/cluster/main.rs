@@ -18,6 +18,7 @@ mod receipts;
 mod relay;
 mod restore;
 mod room;
+mod rulings;
 mod service;
 mod slow;
 mod space;

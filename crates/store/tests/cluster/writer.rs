@@ -111,6 +111,7 @@ impl Writer {
             headline: Headline { spans: 1, ..Default::default() },
             stored_by: None,
             round: None,
+            filing: Default::default(),
             skeleton: self.next.to_le_bytes().into(),
         }
     }

@@ -1,0 +1,84 @@
+//! Which revisions a commit gives the backend: every seal's, and each ruling's that changed a verdict.
+
+use backtrail_model::TraceId;
+
+use crate::{Commit, Entered, Revision, Store, Unavailable};
+
+const COMMITS_AT_ONCE: usize = 32;
+
+/// A revision that is to be sent, if its trace has it.
+#[derive(Clone, Copy)]
+pub(super) enum News {
+    /// Seals count from 1.
+    Seal(u32),
+    /// The ruling at this position.
+    Ruling(u64),
+}
+
+impl News {
+    /// The revision's number, and how many of the trace's seals were sent before it.
+    pub fn find(self, all: &[Revision]) -> Option<(usize, usize)> {
+        match self {
+            Self::Seal(number) => {
+                let (_, earlier) = all.get(..number as usize)?.split_last()?;
+                Some((Revision::count(earlier) + 1, earlier.len()))
+            }
+            Self::Ruling(position) => {
+                let (seal, earlier) = all[..all.partition_point(|it| it.seal.position < position)].split_last()?;
+                let place = seal.rulings.iter().position(|ruled| ruled.position == position)?;
+                let (_, was_complete) = seal.verdicts().nth(place)?;
+                let number = Revision::count(earlier) + 2 + place;
+                (seal.rulings[place].complete != was_complete).then_some((number, earlier.len() + 1))
+            }
+        }
+    }
+}
+
+/// Gives a commit's news in parts. A decree's may be millions, and come from the commits of the seals that it names.
+pub(super) struct Parts<'a> {
+    commit: &'a Commit,
+    /// The last commit that has been read.
+    after: u64,
+    /// A decree may name several seals of one trace.
+    later_seals: foldhash::HashSet<TraceId>,
+}
+
+impl<'a> Parts<'a> {
+    pub fn of(commit: &'a Commit) -> Self {
+        Self { commit, after: commit.decree.as_ref().map_or(0, |entered| entered.after), later_seals: <_>::default() }
+    }
+
+    pub async fn next(&mut self, store: &dyn Store, shard: u32) -> Result<Option<Vec<(TraceId, News)>>, Unavailable> {
+        let position = self.commit.position;
+        if self.after >= position {
+            return Ok(None);
+        }
+        let Some(entered) = &self.commit.decree else {
+            self.after = position;
+            return Ok(Some(
+                self.commit.seals()?.iter().map(|&(entry, number)| (entry.trace, News::Seal(number))).collect(),
+            ));
+        };
+        let commits = store.commits(shard, self.after, COMMITS_AT_ONCE).await?;
+        self.after = commits.last().map_or(position, |last| last.position);
+        let mut named = Vec::new();
+        for commit in commits.iter().filter(|commit| commit.position < position) {
+            named.extend(named_in(commit, entered)?);
+        }
+        named.sort_unstable();
+        named.dedup();
+        Ok(Some(named.into_iter().map(|trace| (trace, News::Ruling(position))).collect()))
+    }
+
+    /// False for a ruling on a trace with several seals that has been met before.
+    pub fn is_new(&mut self, trace: TraceId, all: &[Revision]) -> bool {
+        self.commit.decree.is_none() || all.len() == 1 || self.later_seals.insert(trace)
+    }
+}
+
+fn named_in(commit: &Commit, entered: &Entered) -> Result<impl Iterator<Item = TraceId>, Unavailable> {
+    Ok(commit.seals()?.into_iter().filter_map(|(entry, _)| {
+        let (cohort, mut rulings) = (entry.filing.cohort?, entered.decree.rulings.iter());
+        rulings.any(|ruling| ruling.names(entry.trace, entry.attempt.sealer, cohort)).then_some(entry.trace)
+    }))
+}

@@ -1,0 +1,91 @@
+//! The rig's store of one trace, with the real store's rules for rulings.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_api::{Docket, Entered, Revision};
+use backtrail_model::ruling::Decree;
+use backtrail_model::{Gap, Seal};
+use backtrail_pack::Item;
+use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
+use backtrail_wire::store::{Prior, SealResult, StoreRequest};
+
+use crate::rig::Rig;
+
+#[derive(Default)]
+pub struct Shard {
+    docket: Docket,
+    /// The places among the rig's revisions of those that rulings made.
+    ruled: BTreeSet<usize>,
+    /// By the same place, the own gaps of a seal that carries more.
+    own_gaps: BTreeMap<usize, Vec<Gap>>,
+    pub decrees: Vec<Decree>,
+    /// While there is a list, decrees wait in it.
+    pub held_decrees: Option<Vec<StoreRequest>>,
+}
+
+/// The position in the log of the seal with this place, which leaves room for the decrees that follow it.
+fn position(place: usize) -> u64 {
+    (place as u64 + 1) << 20
+}
+
+impl Rig {
+    fn seal_places(&self) -> Vec<usize> {
+        (0..self.revisions.len()).filter(|place| !self.shard.ruled.contains(place)).collect()
+    }
+
+    pub fn seals(&self) -> impl Iterator<Item = &(u64, Seal)> {
+        self.seal_places().into_iter().map(|place| &self.revisions[place])
+    }
+
+    fn last_seal(&self) -> Option<Revision> {
+        let trace = self.revisions.last()?.1.trace;
+        let placed = (1..).zip(self.seal_places()).map(|(number, place)| {
+            let entry = Item::Seal(&self.revisions[place].1).entry(<_>::default());
+            (Key::Revision(trace, number), Placed { chunks: 0, ..Placed::of(&entry, position(place), 0) })
+        });
+        let catalog: MemoryCatalog = placed.collect();
+        let Ok(history) = shard::ruled_history(&catalog, &self.shard.docket, trace, Horizon::default());
+        history.revisions().pop()
+    }
+
+    pub fn prior(&self) -> Option<Prior> {
+        let (places, ruled_through) = (self.seal_places(), self.shard.docket.last_position());
+        let (at_ms, Seal { triggers, trigger_count, headline, gaps, .. }) = self.revisions[*places.last()?].clone();
+        let (revision, gaps) = (places.len() as u32, self.shard.own_gaps.get(places.last()?).cloned().unwrap_or(gaps));
+        let skeleton = |number: u32| self.revisions[places[number as usize - 1]].1.skeleton.clone().into();
+        let (age_ms, ruled, skeletons) =
+            (self.now_ms - at_ms, Vec::new(), Prior::chain(revision).map(skeleton).collect());
+        let prior =
+            Prior { revision, age_ms, triggers, trigger_count, gaps, ruled, ruled_through, headline, skeletons };
+        Some(shard::with_rulings(prior, &self.last_seal()?))
+    }
+
+    pub fn commit(&mut self, seal: &Seal) -> SealResult {
+        if seal.base as usize != self.seal_places().len() {
+            return SealResult::Conflict;
+        }
+        self.shard.own_gaps.insert(self.revisions.len(), seal.gaps.clone());
+        self.revisions.push((self.now_ms, seal.clone()));
+        self.show_ruled_gaps();
+        SealResult::Committed
+    }
+
+    pub fn rule(&mut self, decree: &Decree) {
+        if self.shard.docket.has(decree) {
+            return;
+        }
+        self.shard.decrees.push(decree.clone());
+        let position = position(self.revisions.len()) - position(0) + self.shard.decrees.len() as u64;
+        self.shard.docket.enter(Entered { position, committed_unix_us: 0, after: 0, decree: decree.clone() }.into());
+        if self.last_seal().is_some_and(|seal| seal.rulings.last().is_some_and(|last| last.position == position)) {
+            self.shard.ruled.insert(self.revisions.len());
+            self.revisions.push((self.now_ms, self.revisions[self.revisions.len() - 1].1.clone()));
+            self.show_ruled_gaps();
+        }
+    }
+
+    fn show_ruled_gaps(&mut self) {
+        let gaps = self.prior().map(|prior| prior.gaps);
+        self.revisions.last_mut().into_iter().zip(gaps).for_each(|((_, last), gaps)| last.gaps = gaps);
+    }
+}
