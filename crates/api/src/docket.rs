@@ -141,14 +141,26 @@ impl Docket {
         }
     }
 
+    /// The hosts whose silence rulings have added to one seal.
+    pub fn gone(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> Box<[HostId]> {
+        let state = self.read();
+        let added = state.hits(trace, sealer, cohort, position).filter_map(|hit| hit.change.added());
+        let hosts = added.filter(|&(_, cause)| cause == Doubt::Unreachable).map(|(host, _)| host);
+        BTreeSet::from_iter(hosts).into_iter().collect()
+    }
+
+    /// Whether rulings have lifted every gap of its own from one seal.
+    pub fn is_cleared(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> bool {
+        let state = self.read();
+        let lifted = |hit: Hit<'_>| if let Change::Lift(host) = hit.change { Some(*host) } else { None };
+        let hosts: BTreeSet<HostId> = state.hits(trace, sealer, cohort, position).filter_map(lifted).collect();
+        cohort.lacks_nothing_else && HostSum::of(hosts) == cohort.silent
+    }
+
     /// Whether a trace with this one seal is complete after every ruling. It is cheaper than [`Self::rule`].
     pub(crate) fn is_complete(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> bool {
-        let (state, mut lifted) = (self.read(), BTreeSet::new());
-        for hit in state.hits(trace, sealer, cohort, position) {
-            let Change::Lift(host) = hit.change else { return false };
-            lifted.insert(*host);
-        }
-        cohort.lacks_nothing_else && HostSum::of(lifted) == cohort.silent
+        let is_doubted = self.read().hits(trace, sealer, cohort, position).any(|hit| hit.change.added().is_some());
+        !is_doubted && self.is_cleared(trace, sealer, cohort, position)
     }
 }
 

@@ -19,6 +19,7 @@ mod fleet;
 mod ids;
 mod intake;
 mod part;
+mod rulings;
 mod settings;
 mod shell;
 mod stats;

@@ -14,6 +14,8 @@ pub struct Stats {
     pub unverified: u64,
     pub partial: u64,
     pub later_revisions: u64,
+    /// Sent to the store. One changes the gaps of many traces.
+    pub rulings: u64,
     pub conflicts: u64,
     pub chunks: u64,
     /// Offers and traces refused here, by class. The ledger also counts what agents refuse.

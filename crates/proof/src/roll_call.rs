@@ -57,7 +57,7 @@ impl Answer {
     }
 
     /// Each such loss, since either a lost pool or lost records may be what took a visit.
-    pub(crate) fn losses(&self, since: Since) -> impl Iterator<Item = Doubt> + use<> {
+    pub fn losses(&self, since: Since) -> impl Iterator<Item = Doubt> + use<> {
         let counts = |at: Option<Moment>, since| at.is_some_and(|at| at >= since);
         let crashed = counts(self.pool_lost_at, since.lost);
         let evicted = counts(self.dropped_at, since.lost) || counts(self.forgot_at, since.forgot);

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_api::{Docket, Entered, Revision};
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::ruling::Decree;
-use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanGroup, TraceId};
+use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanGroup, TraceId, Watch};
 use backtrail_pack::{Entry, Item};
 use backtrail_store::fleet::{Dispatcher, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
-use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest, Watched};
+use backtrail_wire::store::{Prior, SealResult, StoreReply, StoreRequest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agenda::{MS, Time};
@@ -32,7 +32,8 @@ pub struct Store {
     chunks: BTreeMap<(Attempt, u32), Spans>,
     latest: BTreeMap<TraceId, (Time, Prior)>,
     shard: MemoryShard,
-    watched: Vec<(Time, Watched)>,
+    /// Each with its time and position.
+    watched: Vec<(Time, u64, Entry, Watch)>,
 }
 
 /// What a request wrote.
@@ -93,13 +94,14 @@ impl Store {
     }
 
     fn seal<'a>(&mut self, seal: &'a Seal, now: Time) -> (SealResult, Option<Commit<'a>>) {
-        let (result, is_written) = self.write(Item::Seal(seal).entry(<_>::default()), now);
+        let entry = Item::Seal(seal).entry(<_>::default());
+        let (result, is_written) = self.write(entry, now);
         if !is_written {
             return (result, None);
         }
         let mut spans = spans_of(&seal.spans);
         spans.extend((0..seal.chunks).flat_map(|index| &self.chunks[&(seal.attempt, index)]));
-        let Seal { trace, class, triggers, trigger_count, gaps, headline, skeleton, .. } = seal.clone();
+        let Seal { trace, triggers, trigger_count, gaps, headline, skeleton, .. } = seal.clone();
         let mut skeletons = self.latest.remove(&trace).map_or(Vec::new(), |(_, prior)| prior.skeletons);
         let revision = seal.base + 1;
         skeletons.splice(..skeletons.len() + 1 - Prior::chain(revision).count(), [skeleton.into()]);
@@ -108,8 +110,7 @@ impl Store {
             Prior { revision, age_ms, triggers, trigger_count, gaps, ruled, ruled_through, headline, skeletons };
         self.latest.insert(trace, (now, prior));
         self.shard.commits.extend(seal.stored_by.map(|by| (trace, by)));
-        let (sealer, batch) = (seal.attempt.sealer, seal.filing.cohort.map(|cohort| cohort.batch));
-        self.watched.extend(seal.watch().map(|watch| (now, Watched { trace, class, sealer, watch, batch })));
+        self.watched.extend(seal.watch().map(|watch| (now, self.position, entry, watch)));
         (result, self.prior(trace, now).map(|prior| Commit { seal, spans, gaps: prior.gaps }))
     }
 
@@ -169,8 +170,10 @@ impl Store {
                 StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
             }
             StoreRequest::Watched { live, during_unix_us } => {
-                let recent = self.watched.iter().filter(|(at, _)| during_unix_us.contains(&(crate::UNIX_US + at)));
-                StoreReply::Watched(recent.map(|&(_, seal)| seal).filter(|seal| !live.contains(&seal.sealer)).collect())
+                let recent = self.watched.iter().filter(|(at, ..)| during_unix_us.contains(&(crate::UNIX_US + at)));
+                let seals =
+                    recent.map(|(_, position, entry, watch)| shard::watched(&self.docket, entry, *watch, *position));
+                StoreReply::Watched(seals.filter(|seal| !live.contains(&seal.sealer)).collect())
             }
             StoreRequest::Pending { .. } => return (None, None),
         };

@@ -8,9 +8,9 @@ use std::convert::Infallible;
 
 use backtrail_api::{Docket, Revision, Stored};
 use backtrail_model::ruling::Filing;
-use backtrail_model::{Attempt, Class, RefusalReason, TraceId};
+use backtrail_model::{Attempt, Awaits, Class, RefusalReason, TraceId, Watch};
 use backtrail_pack::{Entry, Part};
-use backtrail_wire::store::{Prior, SealResult};
+use backtrail_wire::store::{Prior, SealResult, Watched};
 use serde::{Deserialize, Serialize};
 
 /// A seal past this many revisions of one trace is refused as too large.
@@ -127,6 +127,16 @@ pub fn with_rulings(mut prior: Prior, latest: &Revision) -> Prior {
     prior.ruled.iter().for_each(|change| change.apply(&mut prior.gaps));
     prior.ruled_through = latest.rulings.last().map_or(0, |last| last.position).max(prior.ruled_through);
     prior
+}
+
+/// What an heir needs of the seal at a position, after the rulings on it.
+pub fn watched(docket: &Docket, entry: &Entry, mut watch: Watch, position: u64) -> Watched {
+    let (Entry { trace, class, .. }, sealer, cohort) = (*entry, entry.attempt.sealer, entry.filing.cohort);
+    if watch.awaits == Awaits::Host && cohort.is_some_and(|it| docket.is_cleared(trace, sealer, it, position)) {
+        watch.awaits = Awaits::Nothing;
+    }
+    let gone = cohort.map(|cohort| docket.gone(trace, sealer, cohort, position)).unwrap_or_default();
+    Watched { trace, class, sealer, watch, batch: cohort.map(|cohort| cohort.batch), gone }
 }
 
 /// The trace's seals alone.

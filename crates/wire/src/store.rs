@@ -205,7 +205,7 @@ pub struct Succession {
 }
 
 /// A seal whose trace the fleet was told to watch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watched {
     pub trace: TraceId,
     pub class: Class,
@@ -213,6 +213,8 @@ pub struct Watched {
     pub watch: Watch,
     /// The batch by which rulings name it, if they can.
     pub batch: Option<u64>,
+    /// The hosts that rulings have since put in doubt for leaving the roster.
+    pub gone: Box<[HostId]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,7 +101,7 @@ impl Coordinator {
             ToCoordinator::RollAnswer(answer) => {
                 fleet[host].note_answer(&answer, *now);
                 match answer.round >= RollCall::INHERITED {
-                    true => self.inherited.take_answer(fleet, host, &answer, *now),
+                    true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
                     false => rounds.take_answer(fleet, host, &answer, *now),
                 }
             }

@@ -75,7 +75,7 @@ impl Coordinator {
             merger: Merger::new(settings.merger, settings.sealer),
             names: Names::default(),
             limit: Limit::new(settings.memory),
-            common: Common { rounds: Rounds::new(settings.sealer), settings, ..Common::default() },
+            common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             parts: std::array::from_fn(Part::new),
             threads: None,
             is_sharing: false,
@@ -111,6 +111,7 @@ impl Coordinator {
             commit_us: self.limit.commit() as u64,
             delay_us: self.delay.expected() as u64,
             weight: self.weight.into(),
+            rulings: self.common.rounds.rulings.sent(),
             ..self.stats
         }
     }
@@ -132,7 +133,11 @@ impl Coordinator {
 
     /// Whether it has no trace in progress and nothing to report.
     pub fn is_idle(&self) -> bool {
-        self.stats.traces == 0 && self.waiting() == 0 && self.report.is_idle() && self.common.fleet.is_flushed()
+        self.stats.traces == 0
+            && self.waiting() == 0
+            && self.report.is_idle()
+            && self.common.fleet.is_flushed()
+            && self.common.rounds.rulings.is_idle()
     }
 
     /// Whether traces wait, or soon will, so that CPU is worth more than bytes or promptness.
@@ -151,7 +156,7 @@ impl Coordinator {
         self.set_time(now);
         let part = match reply {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
-            StoreReply::Ruled(_) => return,
+            StoreReply::Ruled(serial) => return self.common.rounds.rulings.acknowledge(serial),
             StoreReply::Watched(watched) => {
                 let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
                 self.absences.inherit(&watched, *store_clock, *now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use backtrail_model::Class;
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::StoreReply;
+use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use super::Coordinator;
 use crate::admission::{Drain, Load, PERIOD};
@@ -76,7 +76,9 @@ impl Coordinator {
             .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
         fleet.date_founding(*now);
         rounds.trim(fleet, *now);
-        self.inherited.tick(fleet, settings.cluster_key, *now);
+        self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
+        self.to_store.extend(rounds.rule(fleet, *store_clock, *now).map(StoreRequest::Rule));
+        rounds.rulings.take_unsettled().for_each(|(hosts, traces)| self.absences.remember(hosts, traces));
         self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
         for (query, trace) in self.unanswered.drain(..) {
             self.parts[part_of_trace(trace)].input.replies.push(StoreReply::IsPending { query, trace });

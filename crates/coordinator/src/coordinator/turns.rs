@@ -1,5 +1,6 @@
 //! The parts' turns: each works on its own traces while the fleet stands still, and then their effects are applied.
 
+use backtrail_wire::link::ToAgent;
 use rayon::iter::{IntoParallelRefMutIterator, ParallelIterator};
 use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
 
@@ -56,10 +57,17 @@ impl Coordinator {
             self.commits.append(&mut output.commits);
             for effect in output.effects.drain(..) {
                 match effect {
-                    Effect::Send(host, message) => fleet.send(host, message),
+                    Effect::Send(host, message) => {
+                        if let ToAgent::Ask { trace, .. } = message {
+                            rounds.rulings.note_ask(fleet[host].id, trace);
+                        }
+                        fleet.send(host, message)
+                    }
+                    Effect::Silent(silent) => rounds.rulings.note_sent(silent),
+                    Effect::Committed(batch, trace) => rounds.rulings.note_committed(batch, trace),
                     Effect::Roll(entrant) => rounds.enter(entrant),
                     Effect::Watch(trace) => rounds.watch(trace, settings.cluster_key.fingerprint(trace), *now),
-                    Effect::Absent(hosts, trace) => self.absences.remember(hosts, trace),
+                    Effect::Absent(hosts, trace) => self.absences.remember(hosts, [trace]),
                     Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
                     Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
                     Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
@@ -78,7 +86,7 @@ mod tests {
     use std::time::Duration;
 
     use backtrail_model::{Cause, Class, ClusterKey, Epoch, HostId, HostInfo, Trigger, TriggerId};
-    use backtrail_wire::link::{Hello, Offer, OfferReason, ToAgent, ToCoordinator};
+    use backtrail_wire::link::{Hello, Offer, OfferReason, ToCoordinator};
 
     use super::*;
     use crate::{Intake, LinkAction, LinkId, Settings};

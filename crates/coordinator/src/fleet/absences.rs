@@ -1,4 +1,4 @@
-//! Stored traces that are to be judged again: when silent hosts are back, or because a host has lost late work.
+//! Stored traces that [rulings](crate::rulings) cannot settle, and that are to be judged again one by one.
 //!
 //! A returning host offers what it holds of the last minutes' rounds by itself. Revisits bring its "no", its word that it
 //! has evicted the trace, and its pieces of older traces. They take the room that no other trace wants.
@@ -58,10 +58,11 @@ pub(crate) struct Absences {
 }
 
 impl Absences {
-    pub(crate) fn remember(&mut self, hosts: Box<[HostId]>, trace: TraceId) {
-        if self.len < MOST_TRACES {
-            self.waiting.entry(hosts).or_default().traces.push(trace);
-            self.len += 1;
+    pub(crate) fn remember(&mut self, hosts: Box<[HostId]>, traces: impl AsRef<[TraceId]>) {
+        let kept = &traces.as_ref()[..traces.as_ref().len().min(MOST_TRACES.saturating_sub(self.len))];
+        if !kept.is_empty() {
+            self.waiting.entry(hosts).or_default().traces.extend(kept);
+            self.len += kept.len();
         }
     }
 
@@ -106,7 +107,8 @@ impl Absences {
     /// which hosts it waits for, so its trace is due at once. If they are still silent, that revisit remembers them.
     pub(crate) fn inherit(&mut self, seals: &[Watched], store_clock: RemoteClock, now: Time) {
         let (mut traces, mut unwaited) = (BTreeSet::new(), BTreeMap::new());
-        for Watched { trace, watch, .. } in seals {
+        for Watched { trace, watch, gone, .. } in seals {
+            gone.iter().for_each(|&host| self.remember([host].into(), [*trace]));
             match watch.awaits == Awaits::Host {
                 true => self.len + traces.len() < MOST_TRACES && traces.insert(*trace),
                 false => traces.remove(trace),

@@ -43,6 +43,10 @@ impl RemoteClock {
         Some((least - drift, most + drift))
     }
 
+    pub(super) fn is_measured(self) -> bool {
+        self.bounds.is_some()
+    }
+
     /// Whether the round trips that measured it were all slow.
     pub(super) fn is_blurred(self) -> bool {
         self.bounds.is_some_and(|bounds| bounds.most - bounds.least > BLURRED)
@@ -91,6 +95,13 @@ impl RemoteClock {
     /// No later than the remote clock stood, in microseconds, at one of the coordinator's own times. Zero if it is not known.
     pub(crate) fn remote_us(self, time: Time, now: Time) -> u64 {
         self.bounds(now).map_or(0, |(_, most)| (time - most).max(0) as u64)
+    }
+
+    /// A time by which something had happened, as a gap's detail gives it. Empty if the remote clock is not known.
+    pub(crate) fn by(self, time: Time, now: Time) -> String {
+        let unix_s = Some(self.remote_us(time, now).div_ceil(1_000_000)).filter(|&unix_s| unix_s > 0);
+        let time = unix_s.and_then(|unix_s| jiff::Timestamp::from_second(unix_s as i64).ok());
+        time.map(|time| format!(" by {time}")).unwrap_or_default()
     }
 
     /// No earlier than the remote time was.

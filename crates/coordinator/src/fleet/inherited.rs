@@ -13,7 +13,7 @@
 //! ```
 //!
 //! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
-//! may have overflowed. If a host has lost records or its pool by then, the watch's traces are judged again.
+//! may have overflowed. If a host loses records or its pool before that look, the heir [rules](crate::rulings) on the dead's seals.
 //!
 //! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
 //! seals from its silence, oldest first, for those that wait for it.
@@ -21,7 +21,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
+use backtrail_model::{Class, ClusterKey, Doubt, Epoch, HostId, TraceId};
 use backtrail_store::fleet::EXPIRE_MS;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
@@ -32,6 +32,7 @@ use super::absences::MOST_TRACES;
 use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
+use crate::rulings::{self, Loss, Rulings};
 use crate::time::{DELIVERY, HORIZON, Time, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
@@ -51,10 +52,20 @@ struct Batch {
     round: u64,
     watched_until: Time,
     fingerprints: [Vec<u8>; Class::ALL.len()],
-    /// Empty once they are in doubt.
     traces: Vec<TraceId>,
+    /// The number by which rulings name their seals. With none, a loss has each judged again.
+    filed_under: Option<u64>,
+    /// They have been handed over to be judged again.
+    is_doubted: bool,
     /// The sealer outlived the watch, so it has dealt with every host that was there and lost nothing by then.
     is_outlived: bool,
+}
+
+impl Batch {
+    /// No later than its watch began, since its time is rounded up to a second.
+    fn began_at(&self) -> Time {
+        self.watched_until - HORIZON - millis(1000)
+    }
 }
 
 /// How far a host has got with one succession's batches.
@@ -100,6 +111,8 @@ pub(crate) struct Inherited {
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
     looks: HashMap<HostId, Looks>,
+    /// The batches before this place have been ruled on for that loss, where they need it.
+    ruled: HashMap<(HostId, Doubt), usize>,
     /// The hosts that the dead may not have heard from since then.
     away_since: HashMap<HostId, Time>,
     read_at: Time,
@@ -153,20 +166,20 @@ impl Inherited {
         let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
         let last_syncs = self.succession.iter().flat_map(|succession| &succession.last_syncs_unix_ms);
         let mut alive_unix_ms: HashMap<u64, u64> = last_syncs.copied().collect();
-        for Watched { trace, class, sealer, watch, .. } in watched {
+        for Watched { trace, class, sealer, watch, batch, .. } in watched {
             let alive = alive_unix_ms.entry(*sealer).or_default();
             *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
-            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round)).or_default();
+            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round, *batch)).or_default();
             key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
             traces.push(*trace);
         }
-        let batch = |((until_unix_s, sealer, round), (fingerprints, traces)): ((u64, _, _), _)| {
+        let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): ((u64, _, _, _), _)| {
             let watched_until = watch_began_by(until_unix_s, clock, now) + HORIZON;
             let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
-            Batch { sealer, round, watched_until, fingerprints, traces, is_outlived }
+            Batch { sealer, round, watched_until, fingerprints, traces, filed_under, is_doubted: false, is_outlived }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
-        self.looks.clear();
+        (self.looks, self.ruled) = Default::default();
         fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
         self.note_absences(clock, fleet, now);
     }
@@ -181,12 +194,13 @@ impl Inherited {
     }
 
     /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
-    pub(crate) fn tick(&mut self, fleet: &mut Fleet, key: ClusterKey, now: Time) {
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, rulings: &mut Rulings, key: ClusterKey, now: Time) {
         if self.batches.is_empty() {
             return;
         }
         let ended = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_VOUCH < now);
         for index in fleet.indices() {
+            self.rule_on_losses(&fleet[index], rulings, now);
             self.take_last_look(fleet, index, ended, key, now);
             let host = &fleet[index];
             let is_due = match host.replay {
@@ -204,7 +218,41 @@ impl Inherited {
             has_looked || host.departure.is_some()
         };
         if now - self.read_at > millis(EXPIRE_MS) && fleet.iter().all(|(_, host)| is_done(host)) {
-            (self.batches, self.looks, self.away_since) = Default::default();
+            (self.batches, self.looks, self.ruled, self.away_since) = Default::default();
+        }
+    }
+
+    /// Rules on each batch whose watch the host had not vouched for when it lost records, its pool, or its place in the roster.
+    fn rule_on_losses(&mut self, host: &Host, rulings: &mut Rulings, now: Time) {
+        let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
+        let dropped_at = farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now));
+        if host.departure.is_none() {
+            self.ruled.remove(&(host.id, Doubt::Unreachable));
+        }
+        // Until the host's clock is measured, a pool of any age seems new.
+        let crashed_at = match &host.departure {
+            Some(departure) => host.crashed_at(now).map(|at| at.min(departure.at)),
+            None => host.crashed_at(now).filter(|_| host.clock.is_measured()),
+        };
+        let losses = match host.vanished_at() {
+            Some(at) => [(Doubt::Unreachable, Some(at)), (Doubt::Evicted, host.dropped_at)],
+            None => [(Doubt::Crashed, crashed_at), (Doubt::Evicted, dropped_at.max(host.dropped_at))],
+        };
+        for (cause, at) in losses.into_iter().filter_map(|(cause, at)| Some((cause, at?))) {
+            let unvouched = self.looks.get(&host.id).map_or(0, |looks| looks.next);
+            let ruled = self.ruled.entry((host.id, cause)).or_default();
+            let from = unvouched.max(*ruled);
+            *ruled = from.max(self.batches.partition_point(|batch| batch.began_at() <= at));
+            let batches = from..*ruled;
+            self.rule(batches, host, (cause, at), rulings);
+        }
+    }
+
+    fn rule(&self, batches: Range<usize>, host: &Host, (cause, at): (Doubt, Time), rulings: &mut Rulings) {
+        for batch in self.owed_for(batches, host, at).map(|place| &self.batches[place]) {
+            let Some(number) = batch.filed_under else { continue };
+            let named = rulings::Batch { sealer: batch.sealer, number, asked_at: batch.began_at() };
+            rulings.doubt(named, &Loss { host: host.info.name.clone(), cause, at }, batch.traces.iter().copied());
         }
     }
 
@@ -217,8 +265,9 @@ impl Inherited {
             if !std::mem::replace(&mut looks.has_left, true) {
                 let dropped_at_ms = departure.farewell.as_ref().and_then(|goodbye| goodbye.losses.dropped_at_ms);
                 let owed = self.owed(looks.next..self.batches.len(), host, dropped_at_ms, now);
-                // Their watch may go on, so the batches keep their traces for other hosts' losses.
-                self.doubted.extend(owed.into_iter().flat_map(|place| &self.batches[place].traces));
+                // Their watch may go on, so another host's loss may have them judged once more.
+                let unfiled = owed.into_iter().map(|place| &self.batches[place]).filter(|it| it.filed_under.is_none());
+                self.doubted.extend(unfiled.flat_map(|batch| &batch.traces));
                 if let Some(goodbye) = host.careless_goodbye() {
                     let watched = self.batches[looks.next..].iter().flat_map(|batch| &batch.traces);
                     self.doubted.extend(watched.filter(|&&trace| goodbye.lists(key.fingerprint(trace))));
@@ -252,34 +301,62 @@ impl Inherited {
         self.looks.insert(id, looks);
     }
 
-    /// Puts in doubt those of the batches, all ended, whose watch began before the host's latest loss.
+    /// Puts in doubt those of the batches, all ended, that no ruling can name and whose watch began before the host's latest loss.
     fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) {
         for place in self.owed(batches, host, lost_records_at_ms, now) {
-            self.doubted.append(&mut self.batches[place].traces);
+            if self.batches[place].filed_under.is_none() {
+                self.judge_again(place);
+            }
+        }
+    }
+
+    fn judge_again(&mut self, place: usize) {
+        let batch = &mut self.batches[place];
+        if !std::mem::replace(&mut batch.is_doubted, true) {
+            self.doubted.extend(&batch.traces);
         }
     }
 
     fn owed(&self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) -> Vec<usize> {
         let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
-        let Some(lost_at) = host.vanished_at().or(lost_records_at.max(host.crashed_at(now))) else { return Vec::new() };
-        // A batch's time is rounded up to a second.
-        let is_watched = |batch: &Batch| batch.watched_until - HORIZON - millis(1000) <= lost_at;
-        let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
-        let is_owed = |batch: &Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
-        let watched = batches.take_while(|&place| is_watched(&self.batches[place]));
-        watched.filter(|&place| is_owed(&self.batches[place])).collect()
+        let lost_at = host.vanished_at().or(lost_records_at.max(host.crashed_at(now)));
+        lost_at.map_or(Vec::new(), |at| self.owed_for(batches, host, at).collect())
     }
 
-    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
+    /// The places of those of the batches that a loss at that time concerns, and whose sealer may not have dealt with it.
+    fn owed_for(&self, batches: Range<usize>, host: &Host, lost_at: Time) -> impl Iterator<Item = usize> {
+        let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
+        let is_owed = move |batch: &Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
+        let watched = batches.take_while(move |&place| self.batches[place].began_at() <= lost_at);
+        watched.filter(move |&place| is_owed(&self.batches[place]))
+    }
+
+    pub(crate) fn take_answer(
+        &mut self,
+        fleet: &mut Fleet,
+        rulings: &mut Rulings,
+        index: HostIndex,
+        answer: &RollAnswer,
+        now: Time,
+    ) {
         let host = &mut fleet[index];
+        self.rule_on_losses(host, rulings, now);
         if let Some(looks) = self.looks.get_mut(&host.id)
             && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
         {
             let looked_at = std::mem::replace(&mut looks.next, next)..next;
             // A host that could not keep its watches may have evicted late work before this look.
             let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| !answer.has_kept_watches);
-            let evicted_at_ms = (!answer.evicted.is_empty()).then(|| host.clock.remote_us(now, now) / 1000);
-            self.doubt(looked_at, host, answer.losses.dropped_at_ms.max(forgot_at_ms).max(evicted_at_ms), now);
+            if let Some(at_ms) = forgot_at_ms {
+                self.rule(looked_at.clone(), host, (Doubt::Evicted, host.clock.latest(at_ms, now)), rulings);
+            }
+            // Only a collection can say which trace it has evicted.
+            if !answer.evicted.is_empty() {
+                Vec::from_iter(self.owed_for(looked_at.clone(), host, now))
+                    .into_iter()
+                    .for_each(|it| self.judge_again(it));
+            }
+            self.doubt(looked_at, host, answer.losses.dropped_at_ms.max(forgot_at_ms), now);
         }
         let Replay::Asked { round, next, .. } = host.replay else { return };
         if round != answer.round {

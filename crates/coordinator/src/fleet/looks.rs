@@ -6,20 +6,21 @@
 //! | --- | --- |
 //! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
 //! | did not say, after a round's watch had ended, that it had kept all its watches | A last look, whenever it is back |
-//! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | Its doubt in each of the round's traces |
+//! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | A [ruling](crate::rulings) that gives the round's traces its doubt |
 //! | has not kept all its watches | A look at each round with traces that had no roll call, which it then watches like the rest |
 //! | says goodbye while it is owed a look | Its gap in each watched trace that it still held |
-//! | is taken out of the roster before it has vouched for a round's watch | The same |
+//! | is taken out of the roster before it has vouched for a round's watch | A ruling that gives the round's traces its doubt |
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_model::TraceId;
+use backtrail_model::{Doubt, HostId, TraceId};
 use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
 use super::rounds::{ROUND_BYTES, Round};
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
+use crate::rulings::{Batch, Loss};
 use crate::time::{HORIZON, LONG_AGO, Time, millis};
 
 /// With the walk that follows, this stores late work within the 10 s that a trigger has.
@@ -122,15 +123,16 @@ impl Rounds {
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
         let pool_lost_at = host.crashed_at(now);
-        let Host { watching, clock, .. } = host;
+        let Host { watching, clock, id, info, .. } = host;
+        let loss = |cause, at| Loss { host: info.name.clone(), cause, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
         }
         let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now));
-            if was_unwatched && forgot_at >= Some(sent.look_since.unwrap_or(round.asked_at)) {
-                self.in_doubt.insert(sent.number);
+            if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
+                self.doubt([sent.number], *id, &loss(Doubt::Evicted, at));
             } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
                 // A host's first look comes a whole interval after the first round that it declines.
                 watching.looked_at =
@@ -149,16 +151,16 @@ impl Rounds {
         }
         // A new pool is sent every round that the last one had not vouched for.
         if sent.look_since.is_none()
-            && self.get(sent.number).is_some_and(|round| pool_lost_at > Some(round.watched_since))
+            && let Some(at) = pool_lost_at.filter(|&at| self.get(sent.number).is_some_and(|it| at > it.watched_since))
         {
-            self.in_doubt.insert(sent.number);
+            self.doubt([sent.number], *id, &loss(Doubt::Crashed, at));
         }
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
             let dropped_at = clock.latest(at_ms, now);
             let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
             watching.doubted_until = self.first_watched_after(dropped_at).max(watching.doubted_until);
-            self.in_doubt.extend(from..watching.doubted_until);
+            self.doubt(from..watching.doubted_until, *id, &loss(Doubt::Evicted, dropped_at));
         }
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
     }
@@ -178,11 +180,32 @@ impl Rounds {
     pub(super) fn end_watch_of(&mut self, host: &mut Host) {
         let Watching { looks_unsent, answered_at, dropped_at_ms, .. } = std::mem::take(&mut host.watching);
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
-        let has_dropped = farewell.is_some_and(|goodbye| goodbye.losses.dropped_at_ms != dropped_at_ms);
-        if answered_at > LONG_AGO && (host.vanished_at().is_some() || has_dropped) {
+        let dropped_at_ms = farewell.and_then(|it| it.losses.dropped_at_ms).filter(|&it| Some(it) != dropped_at_ms);
+        let dropped = dropped_at_ms.zip(host.departure.as_ref()).map(|(ms, left)| host.clock.latest(ms, left.at));
+        let lost = host.vanished_at().map(|at| (Doubt::Unreachable, at)).or(dropped.map(|at| (Doubt::Evicted, at)));
+        if let Some((cause, at)) = lost.filter(|_| answered_at > LONG_AGO) {
             let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
             // The traces of a round that it never answered list it already.
-            self.in_doubt.extend(unvouched.filter(|number| !host.rounds_unsent.contains(number)));
+            let answered = unvouched.filter(|number| !host.rounds_unsent.contains(number));
+            self.doubt(answered, host.id, &Loss { host: host.info.name.clone(), cause, at });
+        }
+    }
+
+    /// Gives the traces of these rounds the doubt of a loss that came during their watch.
+    fn doubt(&mut self, numbers: impl IntoIterator<Item = u64>, host: HostId, loss: &Loss) {
+        if self.judges_each_again {
+            return self.in_doubt.extend(numbers);
+        }
+        for number in numbers {
+            let Some(round) = number.checked_sub(self.first).and_then(|place| self.log.get(place as usize)) else {
+                continue;
+            };
+            // Where the host has yet to answer, the round's seals have its silence or will have its loss.
+            let is_awaited = round.tally.as_ref().is_some_and(|tally| tally.awaits(host));
+            if round.asked_at <= loss.at && !is_awaited {
+                let batch = Batch { sealer: self.sealer, number, asked_at: round.asked_at };
+                self.rulings.doubt(batch, loss, round.traces.iter().flatten().copied());
+            }
         }
     }
 

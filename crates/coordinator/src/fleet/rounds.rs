@@ -5,15 +5,19 @@
 //! cannot gets [looks](super::looks). If this coordinator dies, [another](super::inherited) does the same from the store.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
 use backtrail_proof::RollCall as Tally;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 use bytes::Bytes;
 
 use super::host::SentRound;
-use super::{Fleet, Host};
+use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
+use crate::rulings::{Batch, Rulings};
+use crate::settings::Settings;
 use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
@@ -94,10 +98,10 @@ impl Round {
 #[derive(Debug, Default)]
 pub(crate) struct Rounds {
     /// This process, by which a host's cursor names the log.
-    sealer: u64,
+    pub(super) sealer: u64,
     /// The number of the first of `log`. The round being filled follows the last.
     pub(super) first: u64,
-    log: VecDeque<Round>,
+    pub(super) log: VecDeque<Round>,
     bytes: usize,
     /// The rounds before these numbers have given up their tallies, and have settled.
     tallied_from: u64,
@@ -105,7 +109,10 @@ pub(crate) struct Rounds {
     /// The watch of the rounds before this number has ended.
     pub(super) watched_from: u64,
     pub(super) next_look_at: Time,
-    /// The rounds whose traces are to be judged again, since a host may have lost late work of theirs.
+    pub rulings: Rulings,
+    /// Where all calls are declared direct, a host's loss concerns only some of a round's traces. So no ruling is made.
+    pub(super) judges_each_again: bool,
+    /// The rounds whose traces are then to be judged again.
     pub(super) in_doubt: BTreeSet<u64>,
     filling: Vec<Entrant>,
     /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
@@ -118,8 +125,13 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
-    pub(crate) fn new(sealer: u64) -> Self {
-        Self { sealer, ..Self::default() }
+    pub(crate) fn new(&Settings { sealer, all_calls_direct, .. }: &Settings) -> Self {
+        Self { sealer, rulings: Rulings::new(sealer), judges_each_again: all_calls_direct, ..Self::default() }
+    }
+
+    /// The next decree for the store, if one is due.
+    pub(crate) fn rule(&mut self, fleet: &Fleet, store_clock: RemoteClock, now: Time) -> Option<Arc<Decree>> {
+        self.rulings.tick(fleet, self.first, store_clock, now)
     }
 
     pub(crate) fn next_number(&self) -> u64 {
@@ -355,6 +367,12 @@ impl Rounds {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }
             round.tally.iter_mut().for_each(|tally| tally.hear(host.id, host.answer(answer.losses, now)));
+            if !is_look && self.rulings.awaits(host.id, answer.round) {
+                let places = answer.hits.iter().chain(&answer.stored);
+                let held = places.filter_map(|&place| *round.traces.get(place as usize)?).collect();
+                let batch = Batch { sealer: self.sealer, number: answer.round, asked_at: round.asked_at };
+                self.rulings.note_answer(host.id, batch, host.answer(answer.losses, now), held);
+            }
         }
         self.catch_up(fleet, index, now);
     }

@@ -75,6 +75,9 @@ impl Turn<'_> {
                     let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));
                     *usual = (*usual * (SIZES_AVERAGED - 1) + bytes).div_ceil(SIZES_AVERAGED);
                 }
+                if let Some(batch) = sealed.batch {
+                    self.shared.output.effects.push(Effect::Committed(batch, collection.trace));
+                }
                 // Hosts give up late work that other coordinators have called unflagged for half a minute.
                 if now - sealed.at > DELIVERY {
                     collection.next_revisit = Some(Revisit::Search);

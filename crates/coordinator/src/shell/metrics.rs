@@ -11,13 +11,14 @@ use crate::Stats;
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 8] = [
+const COUNTERS: [(&str, &str, Reading); 9] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
     ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
-    ("later_revisions_total", "Revisions committed after a trace's first.", |stats| stats.later_revisions),
+    ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
+    ("rulings_total", "Rulings sent to the store, each on the doubts of many traces.", |stats| stats.rulings),
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];

@@ -5,6 +5,7 @@ mod collection;
 mod decide;
 mod exports;
 mod few;
+mod filing;
 mod grants;
 mod listing;
 mod pace;

@@ -312,9 +312,7 @@ impl<'a> Reasons<'a> {
         let Common { store_clock, now, .. } = self.common;
         let first_pool_at = self.answer(host).and_then(|answer| answer.first_pool_at);
         let lost_at = first_pool_at.or_else(|| self.answer(host)?.pool_lost_at);
-        let unix_s = lost_at.map(|at| store_clock.remote_us(at, *now).div_ceil(1_000_000)).filter(|&unix_s| unix_s > 0);
-        let time = unix_s.and_then(|unix_s| jiff::Timestamp::from_second(unix_s as i64).ok());
-        let when = time.map(|time| format_compact!(" by {time}")).unwrap_or_default();
+        let when = lost_at.map(|at| store_clock.by(at, *now)).unwrap_or_default();
         match first_pool_at {
             Some(_) => {
                 (Doubt::Joined, format_compact!("joined the fleet{when}, so it cannot vouch for the time before"))

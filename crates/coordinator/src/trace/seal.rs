@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::ruling::Filing;
 use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
 use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
@@ -28,6 +29,8 @@ pub(crate) struct Sealed {
     pub at: Time,
     pub is_complete: bool,
     pub is_partial: bool,
+    /// By which rulings name it.
+    pub batch: Option<u64>,
     /// It has the gap for a first export, and is to be judged again then.
     pub awaits_export_until: Option<Time>,
     /// The trace is worth judging again when all the hosts of one of these lists are back.
@@ -181,7 +184,11 @@ impl Collection {
         }
         self.sealed.is_complete = gaps.is_empty();
         self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        self.send_seal(verdict, gaps, as_of, shared);
+        let watched = verdict.search.as_ref().filter(|_| is_watched && same.is_none());
+        let cohort = watched.and_then(|search| self.file(search, &gaps, shared));
+        self.sealed.batch = cohort.map(|cohort| cohort.batch);
+        let filing = Filing { cohort, heeded: self.base.as_ref().map_or(0, |base| base.heeded) };
+        self.send_seal(verdict, gaps, as_of, filing, shared);
         Next::Work(NEVER)
     }
 
@@ -241,7 +248,7 @@ impl Collection {
         Headline { duration_ns: stored.duration_ns.max(later_by_ns.saturating_add(fresh.duration_ns)), ..stored }
     }
 
-    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, shared: &mut Shared) {
+    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, filing: Filing, shared: &mut Shared) {
         let (common, now) = (shared.common(), shared.now);
         let base = self.base.as_ref().map_or(0, |base| base.revision);
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
@@ -293,7 +300,7 @@ impl Collection {
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + watch as u64,
             round: self.round,
-            filing: Default::default(),
+            filing,
             skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
         });
         (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));

@@ -6,6 +6,7 @@ use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
 use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
+use crate::rulings::Silent;
 use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::time::Time;
@@ -29,6 +30,10 @@ pub(crate) enum Effect {
     Watch(TraceId),
     /// The trace was sealed without these hosts, and is to be judged again when they are all back.
     Absent(Box<[HostId]>, TraceId),
+    /// The same, where a ruling may settle it.
+    Silent(Silent),
+    /// A seal of this batch has been committed.
+    Committed(u64, TraceId),
     /// The trace was sealed with a visit that was running in this pool, and is to be judged again if that is lost.
     Running(Crumb, TraceId),
     /// The trace was sealed before a first export was due, and is to be judged again at this time.

@@ -83,6 +83,8 @@ pub(crate) struct Base {
     /// No earlier than its newest record was written.
     pub(super) changed_at: Time,
     pub(super) search: Option<Search>,
+    /// That search has the doubts of the rulings up to this position in its shard's log.
+    pub(super) heeded: u64,
     /// Of hosts that the fleet has forgotten.
     pub(super) stray_leads: Vec<Lead>,
     /// Some of its facts could not be read, so no later revision can account for all its spans.
@@ -179,6 +181,7 @@ impl Collection {
             as_of_unix_us: head.as_ref().map_or(0, |head| head.as_of_unix_us),
             changed_at: shared.now - millis(prior.age_ms),
             search: None,
+            heeded: 0,
             stray_leads: Vec::new(),
             lacks_facts,
             hosts: stored.hosts().into_vec(),
@@ -214,6 +217,10 @@ impl Collection {
         (self.awaited, self.closing, self.weight) = (None, None, base.weight);
         let is_closed = head.as_ref().is_some_and(|head| head.is_closed);
         let leads = head.map(|head| self.take_head(head, &mut base, prior.age_ms, shared)).unwrap_or_default();
+        if let Some(search) = base.search.as_mut().filter(|_| !prior.ruled.is_empty()) {
+            super::filing::heed(search, &prior.ruled);
+            base.heeded = prior.ruled_through;
+        }
         self.base = Some(Box::new(base));
         for lead in leads {
             match shared.fleet.find(lead.host()) {

@@ -15,7 +15,7 @@ use backtrail_model::{
 use backtrail_wire::link::{
     Cursor, Goodbye, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
 };
-use backtrail_wire::store::{Manual, SealResult, StoreReply, StoreRequest, Succession, Synced, Watched};
+use backtrail_wire::store::{Manual, SealResult, StoreReply, StoreRequest, Succession, Synced};
 
 use crate::shard::Shard;
 
@@ -621,20 +621,7 @@ impl Rig {
                     rejoined: sync.departed.into_iter().filter(|_| self.are_goodbyes_stale).collect(),
                 }))
             }
-            StoreRequest::Watched { during_unix_us, .. } => {
-                let watched = |(_, seal): &(u64, Seal)| {
-                    Some(Watched {
-                        trace: seal.trace,
-                        class: seal.class,
-                        sealer: seal.attempt.sealer,
-                        watch: seal.watch()?,
-                        batch: seal.filing.cohort.map(|cohort| cohort.batch),
-                    })
-                };
-                let seals =
-                    self.seals().chain(&self.other_seals).filter(|(at_ms, _)| during_unix_us.contains(&(at_ms * 1000)));
-                StoreReply::Watched(seals.filter_map(watched).collect())
-            }
+            StoreRequest::Watched { during_unix_us, .. } => StoreReply::Watched(self.watched(during_unix_us)),
             StoreRequest::Pending { pending, .. } => return self.pending = pending,
         };
         self.core.handle_store(self.now(), reply);

@@ -1,13 +1,14 @@
 //! The rig's store of one trace, with the real store's rules for rulings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use backtrail_api::{Docket, Entered, Revision};
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Gap, Seal};
 use backtrail_pack::Item;
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
-use backtrail_wire::store::{Prior, SealResult, StoreRequest};
+use backtrail_wire::store::{Prior, SealResult, StoreRequest, Watched};
 
 use crate::rig::Rig;
 
@@ -33,8 +34,14 @@ impl Rig {
         (0..self.revisions.len()).filter(|place| !self.shard.ruled.contains(place)).collect()
     }
 
-    pub fn seals(&self) -> impl Iterator<Item = &(u64, Seal)> {
-        self.seal_places().into_iter().map(|place| &self.revisions[place])
+    pub fn watched(&self, during_unix_us: Range<u64>) -> Vec<Watched> {
+        let own = self.seal_places().into_iter().map(|place| (position(place), &self.revisions[place]));
+        let seals = own.chain(self.other_seals.iter().map(|other| (0, other)));
+        let watched = |(position, (at_ms, seal)): (u64, &(u64, Seal))| {
+            let watch = seal.watch().filter(|_| during_unix_us.contains(&(at_ms * 1000)))?;
+            Some(shard::watched(&self.shard.docket, &Item::Seal(seal).entry(<_>::default()), watch, position))
+        };
+        seals.filter_map(watched).collect()
     }
 
     fn last_seal(&self) -> Option<Revision> {

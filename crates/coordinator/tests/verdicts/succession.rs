@@ -129,6 +129,7 @@ fn outlived(by_ms: u64, meanwhile: impl FnOnce(&mut Rig)) -> Rig {
     rig.run(by_ms);
     let mut other = rig.revisions[0].clone();
     (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
+    other.1.filing.cohort.iter_mut().for_each(|cohort| cohort.batch += 1);
     rig.other_seals.push(other);
     rig
 }
