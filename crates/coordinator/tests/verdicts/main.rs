@@ -17,6 +17,7 @@ mod races;
 mod ranks;
 mod reasons;
 mod rig;
+mod rulings;
 mod scaling;
 mod shard;
 mod silence;

@@ -60,6 +60,8 @@ pub struct Host {
     pub has_full_watch_table: bool,
     /// It has room for new watches, but vouches for none.
     pub has_forgotten_endings: bool,
+    /// While there is a list, roll calls wait in it, as those of a long replay wait behind asks.
+    pub holds_back_roll_calls: Option<Vec<ToAgent>>,
     pub is_short_of_pins: bool,
     pub dropped_links_ms: Option<u64>,
     pub is_rejected: bool,
@@ -493,8 +495,15 @@ impl Rig {
         }
     }
 
+    pub fn answer_held_roll_calls(&mut self, host: usize) {
+        self.hosts[host].holds_back_roll_calls.take().into_iter().flatten().for_each(|call| self.answer(host, call));
+    }
+
     fn answer(&mut self, index: usize, message: ToAgent) {
         let host = &mut self.hosts[index];
+        if let (ToAgent::RollCall(_), Some(held)) = (&message, &mut host.holds_back_roll_calls) {
+            return held.push(message);
+        }
         match message {
             ToAgent::Ask { trace, .. } | ToAgent::Release { trace, .. } if trace != self.trace => {}
             ToAgent::Ask { ticket, trigger, .. } => {
