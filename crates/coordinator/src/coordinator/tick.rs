@@ -77,7 +77,10 @@ impl Coordinator {
         fleet.date_founding(*now);
         rounds.trim(fleet, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
-        self.to_store.extend(rounds.rule(fleet, *store_clock, *now).map(StoreRequest::Rule));
+        if let Some(decree) = rounds.rule(fleet, *store_clock, *now) {
+            self.absences.note_decree(&decree);
+            self.to_store.push(StoreRequest::Rule(decree));
+        }
         rounds.rulings.take_unsettled().for_each(|(hosts, traces)| self.absences.remember(hosts, traces));
         self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
         for (query, trace) in self.unanswered.drain(..) {

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use backtrail_model::{Awaits, Crumb, HostId, RosterEntry, TraceId};
+use backtrail_model::ruling::Decree;
+use backtrail_model::{Awaits, Crumb, Doubt, HostId, RosterEntry, TraceId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::Watched;
 
@@ -82,12 +83,23 @@ impl Absences {
         traces.push_back(trace);
     }
 
+    /// The end of a running visit may be among the records that the decree says a host has lost.
+    pub(crate) fn note_decree(&mut self, decree: &Decree) {
+        let lossy: BTreeSet<_> = decree.rulings.iter().filter_map(|ruling| ruling.change.added()).collect();
+        self.judge_running(|id, _| lossy.contains(&(id, Doubt::Evicted)));
+    }
+
     /// Only its pool offers the end of a running visit, so once that is gone nothing else would change the gap.
     fn note_lost_pools(&mut self, fleet: &Fleet) {
-        let is_gone = |&(id, epoch_tag): &(HostId, u32), _: &mut _| {
+        self.judge_running(|id, epoch_tag| {
             fleet.get(id).is_none_or(|host| host.has_lost(epoch_tag) || !host.may_return())
-        };
-        let traces: BTreeSet<TraceId> = self.running.extract_if(.., is_gone).flat_map(|(_, traces)| traces).collect();
+        });
+    }
+
+    /// Makes due the traces with a running visit in the chosen pools.
+    fn judge_running(&mut self, is_chosen: impl Fn(HostId, u32) -> bool) {
+        let chosen = self.running.extract_if(.., |&(id, epoch_tag), _| is_chosen(id, epoch_tag));
+        let traces: BTreeSet<TraceId> = chosen.flat_map(|(_, traces)| traces).collect();
         self.len += traces.len();
         self.due.extend(traces);
     }

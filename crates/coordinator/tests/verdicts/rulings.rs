@@ -172,6 +172,17 @@ fn a_drop_is_ruled_once_however_many_follow() {
 }
 
 #[test]
+fn a_running_visit_whose_end_may_have_been_dropped_is_judged_again() {
+    let mut rig = Rig::new(4);
+    rig.begin(0, 0, "");
+    assert_eq!(rig.collect(0, 8000), ["1 spans, host-0 running"]);
+    rig.hosts[0].lost_ms = Some(rig.now_ms);
+    call_a_round(&mut rig);
+    rig.run(8000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "1 spans, host-0 evicted");
+}
+
+#[test]
 fn a_removed_host_that_returns_ends_its_doubt_though_the_ruling_was_slow_or_its_author_has_died() {
     for has_died in [false, true] {
         let (mut rig, ..) = sealed_without(&[]);
