@@ -106,8 +106,11 @@ impl Merger {
             let Some((key, entry)) = self.operations.entry(&service, *operation) else { continue };
             let counts_in_pool = key != OperationKey::OTHERS && entry.usual.slow_ns().is_none();
             entry.count(buckets, unix_ms, self.policy);
+            let leaving = entry.usual.slow_ns().map(|_| entry.usual.durations().total());
             if counts_in_pool && let Some((_, pool)) = self.operations.entry(&service, OperationKey::OTHERS) {
                 pool.count(buckets, unix_ms, self.policy);
+                // A pool that health checks had filled would take a later route with IDs in its names for an incident.
+                leaving.into_iter().for_each(|requests| pool.usual.withdraw(requests, self.policy));
             }
         }
         Some(sketches.iter().filter_map(|sketch| self.threshold(&sketch.service, sketch.operation)).collect())
@@ -221,7 +224,7 @@ impl Operation {
         let recent_ns = |summary: &ThresholdSummary| summary.slowdown.map_or(0, |slowdown| slowdown.recent_ns);
         now.slow_ns.abs_diff(saved.slow_ns) > saved.slow_ns / 20
             || recent_ns(now).abs_diff(recent_ns(saved)) > recent_ns(saved) / 2
-            || now.samples > 2 * saved.samples
+            || now.samples.abs_diff(saved.samples) > now.samples.min(saved.samples)
             || (&now.name, &now.changes) != (&saved.name, &saved.changes)
             || self.usual.observed_ms > observed_ms + (observed_ms / 4).min(policy.window_ms / 12)
     }

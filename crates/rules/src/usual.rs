@@ -127,14 +127,14 @@ impl Usual {
     pub fn count(&mut self, buckets: &[(u16, u32)], gap_ms: u64, unix_ms: u64, policy: Policy) {
         // A night without requests, or an outage, does not show that anything has lasted.
         let gap_ms = gap_ms.min(policy.speed_up_ms().max(SHORTEST_SLICE_MS));
-        if self.is_learning() {
+        if self.is_learning(policy) {
             self.usual.ms += gap_ms;
             self.observed_ms += gap_ms;
         } else {
             self.slice.ms += gap_ms;
             self.close_slice(unix_ms, policy);
         }
-        if self.is_learning() {
+        if self.is_learning(policy) {
             self.usual.durations.count(buckets);
             if self.usual.durations.total() >= policy.least_samples() {
                 self.anchor_ns = self.usual.durations.limit_ns(policy.flagged());
@@ -146,8 +146,22 @@ impl Usual {
     }
 
     /// The first requests have nothing to be compared with, and are the usual.
-    fn is_learning(&self) -> bool {
-        self.slow_ns.is_none() || self.observed_ms < SHORTEST_SLICE_MS
+    fn is_learning(&self, policy: Policy) -> bool {
+        self.usual.durations.total() < policy.least_samples() || self.usual.ms < SHORTEST_SLICE_MS
+    }
+
+    /// Takes back the weight of so many requests, and their share of the age. If too few are left, the usual is learnt
+    /// again, and the threshold stands until then.
+    pub fn withdraw(&mut self, requests: f64, policy: Policy) {
+        let Stretch { durations, ms } = &mut self.usual;
+        if durations.total() - requests < policy.least_samples() {
+            let (slow_ns, observed_ms, changes) = (self.slow_ns, self.observed_ms, std::mem::take(&mut self.changes));
+            *self = Self { slow_ns, observed_ms, changes, ..Self::default() };
+        } else {
+            let kept = 1.0 - requests / durations.total();
+            durations.scale(kept);
+            *ms = (*ms as f64 * kept) as u64;
+        }
     }
 
     /// A copy that is small enough to save.

@@ -343,3 +343,18 @@ fn a_sketch_stays_small_at_any_rate() {
     println!("buckets in a sketch: {cold} without a threshold, {} with one", fleet.largest_sketch);
     assert!(fleet.largest_sketch < 330);
 }
+
+#[test]
+fn operations_that_have_their_own_thresholds_no_longer_set_their_services() {
+    let mut fleet = Fleet::new(1, MergerConfig::default());
+    for _ in 0..600 {
+        ["status", "version", "metrics"].iter().for_each(|name| _ = fleet.is_flagged(0, &span(name, MS)));
+        fleet.next_second();
+    }
+    let mut flagged = 0;
+    for id in 0..6000 {
+        flagged += usize::from(fleet.is_flagged(0, &span(&format!("GET /parcels/{id}"), 50 * MS)));
+        flagged += if id % 20 == 19 { fleet.next_second() } else { 0 };
+    }
+    assert!(flagged <= 220, "{flagged} of 6,000 usual requests are flagged");
+}
