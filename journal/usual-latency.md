@@ -66,6 +66,12 @@ separates the two times, so the usual can fade in 15 minutes while a slowdown wa
 rollback flags most requests for three minutes. A change that is meant, such as a slower release, flags every request for an hour,
 and agents then refuse what does not fit and count it. A test floods the smallest pool so, and every error is still offered at once.
 
+Judging and reporting a request took 67, 74 and 66 ns in 0.5.0, and 83, 74 and 109 ns now, in alternating runs on a busy machine, with 30 operations at 9,000 requests a second. The
+merger's share fell from 21 to 29 µs a second to 3 to 5. A saved history has about 530 bytes.
+
+With real processes, three hosts went from 300 requests a second to 4,500, all 20 times slower, for 25 s. All 112,500 fired: 102 were refused for pin space, and the rest were stored. Each of
+75 errors among them was readable within 6.4 s. Every node was then killed and started, and all of the next 1,500 fired too.
+
 ## What failed on the way
 
 | First attempt | What happened | Change, and its gain alone |
