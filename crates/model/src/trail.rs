@@ -163,6 +163,15 @@ impl<'a> Trail<'a> {
     }
 }
 
+/// The text of a trail's caller and of its request's entry. It decodes nothing, so it is cheap enough for every visit.
+#[inline]
+pub fn caller_and_entry(trail: &[u8]) -> Option<[&[u8; CRUMB_LEN]; 2]> {
+    let after_span = trail.get(17..)?;
+    let (crumbs, _) = after_span[after_span.iter().position(|&byte| byte == b'.')? + 1..].as_chunks();
+    let caller = crumbs.first()?;
+    Some([caller, crumbs.get(1).unwrap_or(caller)])
+}
+
 fn hex(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0, |value, &digit| Some(value << 4 | u64::from(char::from(digit).to_digit(16)?)))
 }

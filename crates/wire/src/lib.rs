@@ -2,6 +2,7 @@
 
 pub mod facts;
 pub mod frame;
+pub mod in_flight;
 pub mod link;
 pub mod store;
 pub mod uplink;

@@ -108,6 +108,8 @@ pub enum ToCoordinator {
     Progress {
         transaction: u64,
     },
+    /// `None` says that the agent is stopping on purpose, so its silence is no loss of its host.
+    Checkpoint(Option<crate::in_flight::Checkpoint>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -359,6 +361,7 @@ pub enum ToAgent {
         trace: TraceId,
         triggers: Vec<(TriggerId, u32)>,
     },
+    LostEntries(crate::in_flight::LostEntries),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
 
+use super::recent_calls::Call;
 use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
@@ -148,6 +149,7 @@ impl Agent {
                 (Body::Begin { .. }, Some(source)) => {
                     self.sources.mark_used(source, now_ms);
                     self.visits.begin(&header, process, now_ms);
+                    Call::of(&record, now_ms, self.now).inspect(|&call| self.recent_calls.push(call, now_ms));
                 }
                 (Body::Span(_) | Body::Templated { .. }, Some(source)) => 'span: {
                     self.sources.mark_used(source, now_ms);

@@ -38,6 +38,9 @@ pub struct Link {
     /// The version of the last table that came on this connection.
     tier_version: u64,
     pub up: bool,
+    pub up_since_ms: u64,
+    /// What its last checkpoint listed.
+    pub listing: super::checkpoints::Listing,
     has_ended: bool,
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
     silent_ms: Option<u64>,
@@ -275,7 +278,7 @@ impl Agent {
         self.announce();
         let hello = self.hello();
         let link = &mut self.links[link];
-        (link.up, link.quiet_ms) = (true, now.ms);
+        (link.up, link.up_since_ms, link.quiet_ms) = (true, now.ms, now.ms);
         link.out.push(hello);
         if link.silent_ms.is_some() {
             link.silent_ms = Some(now.ms);

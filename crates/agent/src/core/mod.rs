@@ -5,15 +5,18 @@
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
 mod bookmark;
+mod checkpoints;
 mod clock;
 mod ingest;
 mod links;
 mod long_visits;
+mod lost_entries;
 mod offers;
 mod open_visits;
 mod pin;
 mod pin_redactor;
 mod pins;
+mod recent_calls;
 mod related;
 mod renewal;
 mod report;
@@ -144,6 +147,9 @@ pub struct Agent {
     links: Links,
     kind_turns: KindTurns,
     reports: Reports,
+    checkpoints: checkpoints::Checkpoints,
+    recent_calls: recent_calls::RecentCalls,
+    losses: lost_entries::Losses,
     judge: Judge,
     /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
     lost_waiting_ms: Option<u64>,
@@ -199,6 +205,9 @@ impl Agent {
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
             lost_waiting_ms: None,
+            checkpoints: Default::default(),
+            recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
+            losses: lost_entries::Losses::new(key),
             cursors: Vec::new(),
             sweep_ms: now.ms,
             examined_ms: 0,
@@ -278,6 +287,7 @@ impl Agent {
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
+            ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }
@@ -293,6 +303,7 @@ impl Agent {
         self.recall_waiting();
         self.check_silence();
         self.announce();
+        self.review_losses();
         self.review_pins();
         (0..self.links.len()).for_each(|link| self.serve(link));
         self.report();
@@ -307,7 +318,7 @@ impl Agent {
     /// When [`Agent::advance`] must next be called if nothing else happens. It may be the present.
     pub fn deadline_ms(&self) -> u64 {
         let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
-        timers.into_iter().flatten().fold(self.sweep_ms, u64::min)
+        timers.into_iter().chain([self.losses.due_ms]).flatten().fold(self.sweep_ms, u64::min)
     }
 
     /// The history that the pool really holds, where that is less than it is meant to.

@@ -10,11 +10,10 @@ use super::Agent;
 use super::saved::Totals;
 use super::sources::Sources;
 use super::templates::{FeedTemplates, span_of};
-use super::visits::{OVERTAKEN_MS, State, Visit};
+use super::visits::{AUTOMATIC_ENTRY, OVERTAKEN_MS, State, Visit};
 use super::watch::Ending;
 use crate::pool::log::LONGEST_OPEN_MS;
 
-const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
 /// The rule and the label for a visit that may have ended unseen.
 const OUTCOME_LOST: (&str, &str) = ("outcome_lost", "its end was not recorded");
 /// An exporter's visit is given up after this many horizons, since its process may have died unseen.

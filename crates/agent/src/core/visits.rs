@@ -13,6 +13,7 @@ use super::unbegun::Unbegun;
 use super::{Map, new_map};
 use crate::pool::log::LONGEST_OPEN_MS;
 
+pub const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
 /// A Begin is read at most this long after an End that another thread wrote.
 pub const OVERTAKEN_MS: u64 = 1_000;
 
@@ -255,6 +256,12 @@ impl Visits {
 
     fn iter_mut(&mut self) -> impl Iterator<Item = (TraceId, &mut Visit)> {
         self.by_trace.iter_mut().flat_map(|(&trace, visits)| visits.iter_mut().map(move |visit| (trace, visit)))
+    }
+
+    /// The requests that entered here with automatic triggers and have not been open too long, each with its start.
+    pub fn open_entries(&mut self) -> impl Iterator<Item = (TraceId, u64)> {
+        let is_open = |visit: &Visit| visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && visit.doubted_ms.is_none();
+        self.iter_mut().filter(move |(_, visit)| is_open(visit)).map(|(trace, visit)| (trace, visit.since_ms))
     }
 
     /// The process's open visits, those of one trace in a row.

@@ -177,6 +177,9 @@ impl Host {
         let is_streaming = self.agent.is_streaming();
         for link in &mut self.mesh.links {
             let place = self.agent.link_to(link.id);
+            if link.is_ping_due(now.ms) || !self.agent.output(place).is_empty() {
+                self.agent.add_checkpoint(place);
+            }
             let messages = self.agent.output(place);
             self.link_bytes += link.send(&mut self.codec, &mut self.sender, messages, is_streaming, now.ms);
         }

@@ -73,6 +73,10 @@ impl Link {
         self.pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + SILENT_AFTER_MS)
     }
 
+    pub fn is_ping_due(&self, now_ms: u64) -> bool {
+        self.pinged_ms.is_none() && now_ms >= self.ponged_ms + HEARTBEAT_MS
+    }
+
     /// Takes the messages, and a ping if one is due, for the next [`Link::poll`] to write, unless they wait for the beat.
     /// Returns their size.
     pub fn send(
@@ -83,7 +87,7 @@ impl Link {
         is_streaming: bool,
         now_ms: u64,
     ) -> u64 {
-        if self.pinged_ms.is_none() && now_ms >= self.ponged_ms + HEARTBEAT_MS {
+        if self.is_ping_due(now_ms) {
             self.pinged_ms = Some(now_ms);
             messages.push(ToCoordinator::Ping);
         }

@@ -317,6 +317,11 @@ impl Turns<'_> {
             return host.renew(now());
         }
         host.progress.rewrite();
+        // A machine that powers off takes its open requests with it.
+        if stop != Stop::PowerOff || may_leave(&host, now()) {
+            host.agent.stop_checkpoints();
+            host.send(now());
+        }
         if !may_leave(&host, now()) {
             return tracing::info!("applications use this agent, so the host stays registered");
         }

@@ -6,6 +6,7 @@ mod doors;
 mod known_issues;
 mod ledger;
 mod local;
+mod lost_entries;
 mod oncall;
 mod related;
 mod support;

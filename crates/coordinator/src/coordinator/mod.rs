@@ -20,7 +20,7 @@ use self::delay::Delay;
 use self::names::Names;
 use self::report::Report;
 use crate::admission::{Limit, Room, Shedding};
-use crate::fleet::{Absences, Inherited, LinkAction, Links, Rounds};
+use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS, Part};
 use crate::settings::Settings;
@@ -53,6 +53,7 @@ pub struct Coordinator {
     busy_until: Option<Time>,
     absences: Absences,
     inherited: Inherited,
+    entries: EntryTracker,
     /// As in [`Effect::Unanswered`](crate::trace::Effect::Unanswered). They are asked again at each period's chores.
     unanswered: Vec<(u64, TraceId)>,
     report: Report,
@@ -89,6 +90,7 @@ impl Coordinator {
             busy_until: None,
             absences: Absences::default(),
             inherited: Inherited::default(),
+            entries: EntryTracker::default(),
             unanswered: Vec::new(),
             report: Report::default(),
             to_store: Vec::new(),

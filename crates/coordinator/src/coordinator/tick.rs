@@ -75,6 +75,7 @@ impl Coordinator {
         fleet
             .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
         fleet.date_founding(*now);
+        self.entries.tick(fleet, *now);
         rounds.trim(fleet, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         if let Some(decree) = rounds.rule(fleet, *store_clock, *now) {

@@ -40,6 +40,8 @@ pub(crate) struct Link {
     slow_at: Time,
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
+    /// How many lost entries this coordinator had declared when it last told the host of them.
+    pub losses_told: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +70,7 @@ impl Link {
             ponged_at: now,
             slow_at: LONG_AGO,
             rounds,
+            losses_told: 0,
         }
     }
 

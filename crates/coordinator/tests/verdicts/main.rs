@@ -12,6 +12,7 @@ mod inventory;
 mod known_issues;
 mod limits;
 mod losses;
+mod lost_entries;
 mod pools;
 mod races;
 mod ranks;

@@ -40,6 +40,7 @@ pub struct Host {
     pub is_paused: bool,
     pub heard_of: Vec<u64>,
     pub reported: Vec<u64>,
+    pub lost_entries: Vec<backtrail_wire::in_flight::LostEntries>,
     /// It reads each message this long after it was sent.
     pub delay_ms: u64,
     /// So much of that delay is on the way back.
@@ -571,6 +572,7 @@ impl Rig {
             ToAgent::HadExporters { .. } => host.had_exporters_heard += 1,
             ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),
             ToAgent::Reported { sequence } => host.reported.push(sequence),
+            ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}

@@ -3,6 +3,7 @@
 mod clocks;
 mod history;
 mod kills;
+mod lost_entries;
 mod offers;
 mod overload;
 mod pods;

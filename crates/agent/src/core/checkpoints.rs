@@ -1,0 +1,74 @@
+//! Tells the coordinators which requests are in flight at this host's entries, in case the host is lost. See
+//! [`backtrail_wire::in_flight`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use backtrail_model::Fingerprint;
+use backtrail_wire::in_flight::{Checkpoint, MOST_OPEN};
+use backtrail_wire::link::ToCoordinator;
+
+use super::Agent;
+
+/// A link gets at most one checkpoint in this time.
+const INTERVAL_MS: u64 = 200;
+/// A request is listed once it has been open this long, so most never are.
+const LISTED_AFTER_MS: u64 = 200;
+/// The longest that a Begin waits in a ring or a spool, and in a plug-in that exports over OTLP.
+const DRAIN_LAG_MS: u64 = 100;
+const EXPORT_LAG_MS: u64 = 1_000;
+
+/// The requests that had been open for [`LISTED_AFTER_MS`] at `made_ms`.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    made_ms: u64,
+    open: Arc<BTreeSet<Fingerprint>>,
+}
+
+#[derive(Debug, Default)]
+pub struct Checkpoints {
+    /// Links that get a checkpoint in the same millisecond share it.
+    latest: Listing,
+    is_stopping: bool,
+}
+
+impl Agent {
+    /// Adds a checkpoint to a link's output, unless it has just had one. Call it whenever a frame is about to leave.
+    pub fn add_checkpoint(&mut self, link: usize) {
+        let now_ms = self.now.ms;
+        let is_due = self.links[link].up && now_ms >= self.links[link].listing.made_ms + INTERVAL_MS;
+        if !is_due || self.checkpoints.is_stopping {
+            return;
+        }
+        if self.checkpoints.latest.made_ms != now_ms {
+            self.checkpoints.latest = self.list_open_requests();
+        }
+        let has_exporter = self.totals.loose_ms.is_some_and(|ms| now_ms < ms + self.settings.horizon_ms);
+        let unlisted_ms = (LISTED_AFTER_MS + if has_exporter { EXPORT_LAG_MS } else { DRAIN_LAG_MS }) as u32;
+        let (link, mut toggled) = (&mut self.links[link], Vec::new());
+        let former = std::mem::replace(&mut link.listing, self.checkpoints.latest.clone());
+        former.open.symmetric_difference(&link.listing.open).for_each(|one| one.append_to(&mut toggled));
+        let checkpoint = Checkpoint { sent_at_ms: now_ms, unlisted_ms, toggled: toggled.into() };
+        link.out.push(ToCoordinator::Checkpoint(Some(checkpoint)));
+    }
+
+    /// Tells the coordinators that the agent is about to fall silent on purpose, while its host runs on.
+    pub fn stop_checkpoints(&mut self) {
+        self.checkpoints.is_stopping = true;
+        // The ping takes the news out at once, where it would otherwise wait for the link's beat.
+        let news = || [ToCoordinator::Checkpoint(None), ToCoordinator::Ping];
+        self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.extend(news()));
+    }
+
+    /// If there are too many, the youngest are listed: the oldest are most likely streams.
+    fn list_open_requests(&mut self) -> Listing {
+        let (now_ms, key) = (self.now.ms, self.settings.key);
+        let entries = self.visits.open_entries().map(|(trace, since_ms)| (now_ms.saturating_sub(since_ms), trace));
+        let mut listed = Vec::from_iter(entries.filter(|&(age_ms, _)| age_ms >= LISTED_AFTER_MS));
+        if listed.len() > MOST_OPEN {
+            listed.select_nth_unstable(MOST_OPEN);
+        }
+        let open = listed.into_iter().take(MOST_OPEN).map(|(_, trace)| key.fingerprint(trace));
+        Listing { made_ms: now_ms, open: Arc::new(open.collect()) }
+    }
+}

@@ -1,0 +1,78 @@
+//! The calls that this host has received in the last seconds. They spare it a search of the pool whenever some host is lost.
+
+use std::collections::VecDeque;
+
+use backtrail_model::record::{Body, Record, flag};
+use backtrail_model::trail::{CRUMB_LEN, caller_and_entry};
+use backtrail_model::{Crumb, TraceId};
+
+use super::Now;
+
+/// A loss is acted on about 6 s after its oldest unlisted request began.
+const KEPT_MS: u64 = 8_000;
+
+/// A visit with automatic triggers, whose caller is inside the fleet and waits for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    pub trace: TraceId,
+    pub caller: PoolKey,
+    pub entry: PoolKey,
+    pub began_ms: u64,
+}
+
+/// A crumb in 32 bits. Two of a fleet's 2,000 pools share one in one fleet of 2,000, and then stand for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PoolKey(u32);
+
+impl PoolKey {
+    #[inline]
+    fn of_text(crumb: &[u8; CRUMB_LEN]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(crumb) as u32)
+    }
+}
+
+impl From<Crumb> for PoolKey {
+    fn from(crumb: Crumb) -> Self {
+        Self::of_text(&crumb.to_text())
+    }
+}
+
+impl Call {
+    /// The call that a Begin tells of. A message is none, since its sender's request may have ended long ago.
+    #[inline]
+    pub fn of(record: &Record<'_>, came_ms: u64, now: Now) -> Option<Self> {
+        let Body::Begin { trail, .. } = record.body else { return None };
+        if record.header.flags & (flag::AUTOMATIC | flag::ENTRY) != flag::AUTOMATIC {
+            return None;
+        }
+        let [caller, entry] = caller_and_entry(trail)?.map(PoolKey::of_text);
+        let began_ms = now.ms.saturating_sub(now.age_of(record, came_ms));
+        Some(Self { trace: record.header.trace, caller, entry, began_ms })
+    }
+}
+
+#[derive(Debug)]
+pub struct RecentCalls {
+    /// In the order of their arrival.
+    pub calls: VecDeque<Call>,
+    limit: usize,
+    /// Every call that began after this time is here.
+    pub whole_since_ms: u64,
+}
+
+impl RecentCalls {
+    pub fn new(limit: usize, now_ms: u64) -> Self {
+        Self { calls: VecDeque::new(), limit, whole_since_ms: now_ms }
+    }
+
+    #[inline]
+    pub fn push(&mut self, call: Call, now_ms: u64) {
+        while let Some(oldest) = self.calls.front()
+            && (self.calls.len() >= self.limit || oldest.began_ms + KEPT_MS < now_ms)
+        {
+            self.whole_since_ms = self.whole_since_ms.max(oldest.began_ms);
+            self.calls.pop_front();
+        }
+        self.calls.push_back(call);
+    }
+}

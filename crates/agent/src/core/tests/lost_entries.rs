@@ -1,0 +1,159 @@
+//! The requests in flight at an entry whose host is lost: what the entry reports, and what other hosts fire.
+
+use std::collections::BTreeSet;
+
+use backtrail_model::Fingerprint;
+use backtrail_model::record::flag;
+use backtrail_wire::in_flight::{LostEntries, LostEntry};
+
+use super::super::visits::AUTOMATIC_ENTRY;
+use super::*;
+
+const ENTRY: u64 = 11;
+const MIDDLE: u64 = 12;
+const OTHER: u64 = 13;
+const ALL_LINKS: [usize; LINKS] = [0, 1, 2];
+
+fn crumb(host: u64) -> Crumb {
+    Crumb::new(HostId(host), Epoch(host << 8))
+}
+
+/// A whole visit whose trail names these hosts: its caller, and then its entry.
+fn visit_as(flags: u8, trace: u64, hosts: &[u64]) -> Vec<u8> {
+    let mut trail = b"100000000000000011.".to_vec();
+    hosts.iter().for_each(|&host| trail.extend(crumb(host).to_text()));
+    let body = Body::Begin { start_unix_ns: 0, parent_span: 1, start_boot_ms: 0, trail: &trail, operation: b"" };
+    [record(trace, 1, flags, body), end(trace, 1)].concat()
+}
+
+fn visit(trace: u64, hosts: &[u64]) -> Vec<u8> {
+    visit_as(flag::AUTOMATIC, trace, hosts)
+}
+
+/// These coordinators report that the host was last heard at `heard_ms`, with these traces listed as open.
+fn report(rig: &mut Rig, links: &[usize], host: u64, heard_ms: u64, listed: &[u64]) {
+    let mut open = Vec::new();
+    listed.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut open));
+    let silent_ms = (rig.now.ms - heard_ms) as u32;
+    let entry = LostEntry { crumb: crumb(host), silent_ms, unlisted_ms: silent_ms + 300, open: open.into() };
+    let lost = LostEntries { at_ms: rig.now.ms, entries: [entry].into() };
+    links.iter().for_each(|&link| rig.receive(link, ToAgent::LostEntries(lost.clone())));
+}
+
+/// The traces for which `entry_lost` is offered within the next 1.1 s.
+fn fired_soon(rig: &mut Rig) -> Vec<u64> {
+    rig.wait(1_100);
+    let mut traces = BTreeSet::new();
+    for (_, offer) in rig.offers() {
+        let OfferReason::Fired { trigger, cause, .. } = &offer.reason else { continue };
+        if cause.rule == "entry_lost" {
+            assert!(trigger.class == Class::Error && offer.waited_ms >= 4_000, "{offer:?}");
+            traces.extend((1..100).find(|&trace| id(trace) == offer.trace));
+        }
+    }
+    Vec::from_iter(traces)
+}
+
+/// Returns when the entry was last heard, 4 s ago. Traces 1 and 2 came long before that, and the `recent` ones just after.
+fn lose_entry(rig: &mut Rig, recent: &[Vec<u8>]) -> u64 {
+    rig.record(&[visit(1, &[ENTRY]), visit(2, &[ENTRY])]);
+    rig.wait(20_000);
+    rig.record(&[visit(3, &[ENTRY])]);
+    rig.wait(1_500);
+    let heard_ms = rig.now.ms;
+    rig.wait(100);
+    rig.record(recent);
+    rig.wait(3_900);
+    heard_ms
+}
+
+#[test]
+fn a_lost_entrys_listed_and_recent_requests_fire_once_and_its_finished_ones_do_not() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY]), visit(5, &[OTHER])]);
+        rig = if restarts { rig.restart() } else { rig };
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2, 99]);
+        assert_eq!(fired_soon(&mut rig), [2, 4]);
+        rig = rig.restart();
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2, 99]);
+        rig.wait(2_000);
+        assert_eq!(rig.counts(Class::Error).fired, 2);
+    }
+}
+
+#[test]
+fn a_message_an_inner_hosts_loss_or_a_visit_with_no_automatic_triggers_fires_nothing() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let recent = [visit_as(AUTOMATIC_ENTRY, 4, &[ENTRY]), visit(5, &[ENTRY, OTHER]), visit_as(0, 6, &[ENTRY])];
+    let heard_ms = lose_entry(&mut rig, &recent);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+}
+
+#[test]
+fn a_deeper_visit_fires_only_if_its_caller_was_lost_too() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[MIDDLE, ENTRY]), visit(5, &[OTHER, ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[5]);
+    rig.wait(500);
+    report(&mut rig, &ALL_LINKS, MIDDLE, heard_ms + 500, &[]);
+    assert_eq!(fired_soon(&mut rig), [4]);
+}
+
+#[test]
+fn a_host_that_goes_on_calling_was_only_cut_off_and_its_later_death_still_fires() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+    rig.record(&[visit(5, &[ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+    let heard_ms = lose_entry(&mut rig, &[visit(6, &[ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [6]);
+}
+
+#[test]
+fn a_loss_needs_most_of_the_coordinators_that_could_have_heard_the_host() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+    report(&mut rig, &[0], ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+    rig.agent.link_down(rig.now, 1);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+    rig.agent.link_up(rig.now, 2);
+    assert_eq!(fired_soon(&mut rig), [4]);
+}
+
+#[test]
+fn the_newest_of_the_coordinators_checkpoints_decides() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+    report(&mut rig, &[0, 1], ENTRY, heard_ms - 1_500, &[1]);
+    rig.wait(700);
+    report(&mut rig, &[2], ENTRY, heard_ms, &[2]);
+    assert_eq!(fired_soon(&mut rig), [2, 4]);
+}
+
+#[test]
+fn a_checkpoint_lists_the_changes_among_entries_that_have_been_open_for_a_while() {
+    let toggled = |rig: &mut Rig, link: usize| {
+        rig.wait(200);
+        rig.advance();
+        rig.agent.add_checkpoint(link);
+        let Some(ToCoordinator::Checkpoint(Some(checkpoint))) = rig.agent.output(link).pop() else { return None };
+        Some(BTreeSet::from_iter(Fingerprint::read_all(&checkpoint.toggled)))
+    };
+    let of = |traces: &[u64]| Some(traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect());
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[1, 2, 3].map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)));
+    rig.record(&[end(3, 1), begin(4, 1, flag::AUTOMATIC), begin(5, 1, flag::ENTRY)]);
+    assert_eq!(toggled(&mut rig, 0), of(&[1, 2]));
+    rig.record(&[end(1, 1)]);
+    assert_eq!([toggled(&mut rig, 0), toggled(&mut rig, 0), toggled(&mut rig, 1)], [of(&[1]), of(&[]), of(&[2])]);
+    rig.agent.link_up(rig.now, 0);
+    assert_eq!(toggled(&mut rig, 0), of(&[2]));
+    rig.agent.stop_checkpoints();
+    assert!(rig.agent.output(0).contains(&ToCoordinator::Checkpoint(None)));
+    assert_eq!(toggled(&mut rig, 0), None);
+}

@@ -1,0 +1,56 @@
+//! The requests in flight at an entry are stored when its whole host is lost.
+
+use std::time::{Duration, Instant};
+
+use backtrail_sdk::{Inbound, Peer, Recorder, Span, TraceId};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::support::*;
+
+fn application(up: &Up, host: &str) -> Recorder {
+    let recorder = Recorder::builder(host).data_dir(text(&up.named(host)["data_dir"])).build().unwrap();
+    eventually(|| holds(recorder.is_attached(), "no agent"));
+    recorder
+}
+
+/// A request that has had its one call answered, and is still open at its entry.
+fn request(entry: &Recorder, callee: &Recorder, trace: u128) -> Span {
+    let span = entry.visit("quote", Inbound::root(trace.into()));
+    let call = span.call(Peer::default());
+    drop(callee.visit("rate", Inbound::new(&call.traceparent(), call.tracestate().as_str())));
+    span
+}
+
+#[test]
+fn requests_in_flight_on_a_dead_or_rebooted_host_are_stored_and_a_stopped_agents_are_not() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "4", "--coordinators", "2", "--stores", "1"]);
+    let [dead, rebooted, stopped, callee] = ["host-0", "host-1", "host-2", "host-3"].map(|host| application(&up, host));
+    drop(request(&dead, &callee, 1));
+    let long = [request(&dead, &callee, 2), request(&rebooted, &callee, 3), request(&stopped, &callee, 4)];
+    end(up.named("host-2"), Signal::TERM);
+    // The requests age, so that the first has ended well before the loss.
+    std::thread::sleep(Duration::from_secs(3));
+    let short = request(&dead, &callee, 5);
+    ["host-0", "host-1"].into_iter().for_each(|host| end(up.named(host), Signal::KILL));
+    let lost_at = Instant::now();
+    // The applications end with their machines, and record nothing more.
+    std::mem::forget((long, short));
+    let mut node = up.named("host-1").clone();
+    let words = node["command"].as_array_mut().unwrap();
+    let place = words.iter().position(|word| word == &up.named("host-1")["data_dir"]).unwrap();
+    words[place] = json!(dir.path().join("after the reboot"));
+    let _rebooted = Process::restart(&node);
+
+    for (trace, host, reason) in [(2, "host-0", "unreachable"), (3, "host-1", "crashed"), (5, "host-0", "unreachable")]
+    {
+        let found = json(&eventually(|| get(&up.api(&format!("traces/{}", TraceId::from(trace))), 200)));
+        println!("trace {trace} was stored {:?} after the loss", lost_at.elapsed());
+        let has_gap =
+            found["gaps"].as_array().unwrap().iter().any(|gap| gap["host"] == host && gap["reason"] == reason);
+        assert!(has_gap && found["triggers"][0]["rule"] == "entry_lost", "{found}");
+    }
+    let ledger = up.ledger_when(|ledger| ledger["error"]["stored"].as_u64() >= Some(3));
+    assert_eq!(ledger["error"]["fired"], json!(3));
+}

@@ -1,0 +1,155 @@
+//! Keeps each pool's last checkpoint, and tells the other hosts when a pool's checkpoints stop. See
+//! [`backtrail_wire::in_flight`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use backtrail_model::{Crumb, Fingerprint};
+use backtrail_wire::in_flight::{Checkpoint, LostEntries, LostEntry, MOST_OPEN};
+use backtrail_wire::link::ToAgent;
+use bytes::Bytes;
+use foldhash::HashSet;
+
+use super::{Fleet, Host};
+use crate::ids::HostIndex;
+use crate::time::{SILENCE, Time, millis};
+
+/// A pool is lost after this many of the usual waits for an answer. A killed agent is back sooner, and so is a host that
+/// has turned to a relay.
+const WAITS: Time = 4;
+/// A coordinator that gets no checkpoint from any host for this long may be cut off itself, and counts every silence afresh.
+const LONGEST_LULL: Time = 2 * SILENCE;
+/// A host that links within this time of a loss is still told of it.
+const TOLD_FOR: Time = millis(30_000);
+/// The fingerprints in all those losses, each of which goes to every host. One loss takes at most [`SHARE`] of the room left.
+const MOST_TOLD: usize = 1 << 17;
+const SHARE: usize = 16;
+
+/// A pool's last checkpoint.
+#[derive(Debug, Default)]
+struct Tracked {
+    /// The link on which `open` was built up.
+    generation: u32,
+    received_at: Time,
+    /// A late bound on when the checkpoint was sent.
+    sent_at: Time,
+    /// An early bound on when the oldest unlisted open request began.
+    unlisted_since: Time,
+    open: HashSet<Fingerprint>,
+}
+
+#[derive(Debug)]
+struct Loss {
+    crumb: Crumb,
+    declared_at: Time,
+    heard_at: Time,
+    unlisted_since: Time,
+    open: Bytes,
+    /// The pool has been heard again, so no further host is told.
+    is_retracted: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct EntryTracker {
+    tracked: BTreeMap<Crumb, Tracked>,
+    /// The recent losses, oldest first, and how many there have ever been.
+    losses: VecDeque<Loss>,
+    declared: u64,
+    /// When the last checkpoint came, and since when they have come with no lull.
+    received_at: Time,
+    receiving_since: Time,
+}
+
+impl EntryTracker {
+    /// `None` says that the agent is stopping on purpose.
+    pub(crate) fn take(&mut self, host: &Host, checkpoint: Option<Checkpoint>, now: Time) {
+        let crumb = Crumb::new(host.id, host.info.epoch);
+        let Some(Checkpoint { sent_at_ms, unlisted_ms, toggled }) = checkpoint else {
+            self.tracked.remove(&crumb);
+            return;
+        };
+        if now - std::mem::replace(&mut self.received_at, now) > LONGEST_LULL {
+            self.receiving_since = now;
+        }
+        let tracked = self.tracked.entry(crumb).or_insert_with(|| {
+            self.losses.iter_mut().for_each(|loss| loss.is_retracted |= loss.crumb == crumb);
+            Tracked::default()
+        });
+        if std::mem::replace(&mut tracked.generation, host.generation) != host.generation {
+            tracked.open = HashSet::default();
+        }
+        for fingerprint in Fingerprint::read_all(&toggled) {
+            // Arrivals may come before departures, so the list needs room for both.
+            if !tracked.open.remove(&fingerprint) && tracked.open.len() < 2 * MOST_OPEN {
+                tracked.open.insert(fingerprint);
+            }
+        }
+        (tracked.received_at, tracked.sent_at) = (now, host.clock.latest(sent_at_ms, now));
+        // A clock that is not measured yet has no early bound.
+        let earliest = host.clock.earliest(sent_at_ms, now).max(tracked.sent_at - SILENCE);
+        tracked.unlisted_since = earliest - millis(unlisted_ms.into());
+    }
+
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
+        while self.losses.pop_front_if(|loss| now - loss.declared_at > TOLD_FOR).is_some() {}
+        if now - self.received_at <= LONGEST_LULL {
+            self.declare_losses(fleet, now);
+        }
+        if !self.losses.is_empty() {
+            self.tell_hosts(fleet, now);
+        }
+    }
+
+    fn declare_losses(&mut self, fleet: &Fleet, now: Time) {
+        // A checkpoint can be queued behind bulk, which is a sign of life too.
+        let heard_at = |crumb: &Crumb, at: Time| {
+            let host = fleet.get(crumb.host).filter(|host| host.info.epoch.tag() == crumb.epoch_tag);
+            host.and_then(|host| host.link.as_ref()).map_or(at, |link| link.heard_at.max(at))
+        };
+        let is_long_ago = |at: Time| now >= fleet.after_waits(at.max(self.receiving_since), WAITS);
+        let is_lost = |crumb: &Crumb, last: &mut Tracked| {
+            is_long_ago(last.received_at) && is_long_ago(heard_at(crumb, last.received_at))
+        };
+        let mut told: usize = self.losses.iter().map(|loss| loss.open.len() / Fingerprint::BYTES).sum();
+        for (crumb, last) in self.tracked.extract_if(.., is_lost) {
+            let (mut open, count) = (Vec::new(), last.open.len().min((MOST_TOLD - told) / SHARE));
+            last.open.iter().take(count).for_each(|fingerprint| fingerprint.append_to(&mut open));
+            (told, self.declared) = (told + count, self.declared + 1);
+            self.losses.push_back(Loss {
+                crumb,
+                declared_at: now,
+                heard_at: heard_at(&crumb, last.sent_at),
+                unlisted_since: last.unlisted_since,
+                open: open.into(),
+                is_retracted: false,
+            });
+        }
+    }
+
+    /// Sends each link the losses that it has not had, once its host's clock is measured.
+    fn tell_hosts(&self, fleet: &mut Fleet, now: Time) {
+        let is_owed = |host: &Host| host.link.as_ref().is_some_and(|link| link.losses_told < self.declared);
+        let owed: Vec<HostIndex> = fleet.iter().filter(|(_, host)| is_owed(host)).map(|(index, _)| index).collect();
+        let mut newest = BTreeMap::new();
+        for index in owed {
+            let at_ms = fleet[index].clock.remote_us(now, now) / 1000;
+            let Some(link) = fleet[index].link.as_mut().filter(|_| at_ms > 0) else { continue };
+            let untold = self.declared - std::mem::replace(&mut link.losses_told, self.declared);
+            let entries = Arc::clone(newest.entry(untold).or_insert_with(|| self.newest(untold as usize, now)));
+            if !entries.is_empty() {
+                fleet.send(index, ToAgent::LostEntries(LostEntries { at_ms, entries }));
+            }
+        }
+    }
+
+    fn newest(&self, count: usize, now: Time) -> Arc<[LostEntry]> {
+        let age_ms = |at: Time| ((now - at) / millis(1)).try_into().unwrap_or(u32::MAX);
+        let describe = |loss: &Loss| LostEntry {
+            crumb: loss.crumb,
+            silent_ms: age_ms(loss.heard_at),
+            unlisted_ms: age_ms(loss.unlisted_since),
+            open: loss.open.clone(),
+        };
+        self.losses.iter().rev().take(count).filter(|loss| !loss.is_retracted).map(describe).collect()
+    }
+}

@@ -1,0 +1,113 @@
+//! Hosts are told of a pool whose checkpoints have stopped.
+
+use backtrail_model::{Class, Crumb, Fingerprint, HostId};
+use backtrail_wire::in_flight::Checkpoint;
+use backtrail_wire::link::ToCoordinator;
+
+use crate::rig::Rig;
+
+const UNLISTED_MS: u64 = 300;
+
+fn checkpoint(rig: &mut Rig, host: usize, toggled: &[u64]) {
+    let mut batch = Vec::new();
+    toggled.iter().for_each(|&one| Fingerprint(one).append_to(&mut batch));
+    let checkpoint = Checkpoint { sent_at_ms: rig.now_ms, unlisted_ms: UNLISTED_MS as u32, toggled: batch.into() };
+    rig.send(host, ToCoordinator::Checkpoint(Some(checkpoint)));
+}
+
+/// Lets time pass while these hosts send their checkpoints.
+fn run_with(rig: &mut Rig, hosts: &[usize], ms: u64) {
+    for _ in 0..ms / 500 {
+        hosts.iter().for_each(|&host| checkpoint(rig, host, &[]));
+        rig.run(500);
+    }
+}
+
+fn crumb(rig: &Rig, host: usize) -> Crumb {
+    Crumb::new(HostId::of(&rig.hosts[host].info.name), rig.hosts[host].info.epoch)
+}
+
+fn told(rig: &Rig, host: usize) -> Vec<Crumb> {
+    rig.hosts[host].lost_entries.iter().flat_map(|lost| lost.entries.iter().map(|entry| entry.crumb)).collect()
+}
+
+#[test]
+fn a_host_that_stays_dead_or_reboots_is_reported_once_with_its_last_checkpoint() {
+    for reboots in [false, true] {
+        let mut rig = Rig::new(3);
+        checkpoint(&mut rig, 0, &[7, 8]);
+        run_with(&mut rig, &[1, 2], 500);
+        checkpoint(&mut rig, 0, &[7, 9]);
+        let (lost, lost_ms) = (crumb(&rig, 0), rig.now_ms);
+        rig.hosts[0].is_paused = !reboots;
+        if reboots {
+            rig.lose_pool(0);
+        }
+        let alive = &[0, 1, 2][usize::from(!reboots)..];
+        run_with(&mut rig, alive, 3_500);
+        assert_eq!(told(&rig, 1), []);
+        run_with(&mut rig, alive, 1_000);
+        assert_eq!(told(&rig, 1), [lost]);
+        run_with(&mut rig, alive, 10_000);
+        assert_eq!([told(&rig, 1), told(&rig, 2)], [[lost], [lost]]);
+        let report = &rig.hosts[1].lost_entries[0];
+        let entry = &report.entries[0];
+        let unlisted_since_ms = report.at_ms - u64::from(entry.unlisted_ms);
+        assert!((lost_ms - UNLISTED_MS - 50..=lost_ms - UNLISTED_MS).contains(&unlisted_since_ms), "{report:?}");
+        let open = std::collections::BTreeSet::from_iter(Fingerprint::read_all(&entry.open));
+        assert_eq!(open, [8, 9].map(Fingerprint).into());
+    }
+}
+
+#[test]
+fn an_agent_that_stops_on_purpose_or_is_soon_back_is_not_reported() {
+    let mut rig = Rig::new(3);
+    run_with(&mut rig, &[0, 1, 2], 1_000);
+    rig.send(0, ToCoordinator::Checkpoint(None));
+    [0, 1].into_iter().for_each(|host| rig.kill(host));
+    run_with(&mut rig, &[2], 3_000);
+    rig.start(1);
+    run_with(&mut rig, &[1, 2], 10_000);
+    assert_eq!(told(&rig, 2), []);
+}
+
+#[test]
+fn a_coordinator_that_hears_no_host_reports_none() {
+    let mut rig = Rig::new(3);
+    run_with(&mut rig, &[0, 1, 2], 1_000);
+    rig.run(20_000);
+    run_with(&mut rig, &[2], 2_000);
+    run_with(&mut rig, &[0, 1, 2], 10_000);
+    assert_eq!(told(&rig, 2), []);
+}
+
+#[test]
+fn a_host_that_links_later_is_told_of_the_pools_that_are_still_silent() {
+    let mut rig = Rig::new(4);
+    run_with(&mut rig, &[0, 1, 2], 1_000);
+    [0, 1, 3].into_iter().for_each(|host| rig.kill(host));
+    run_with(&mut rig, &[2], 6_000);
+    rig.start(1);
+    run_with(&mut rig, &[1, 2], 500);
+    rig.start(3);
+    run_with(&mut rig, &[1, 2, 3], 1_000);
+    assert_eq!(told(&rig, 3), [crumb(&rig, 0)]);
+}
+
+#[test]
+fn a_trigger_that_is_backdated_by_four_seconds_is_sealed_in_three_with_the_lost_hosts_gap() {
+    for (reboots, verdict) in [(false, "host-0 unreachable"), (true, "host-0 crashed")] {
+        let mut rig = Rig::on_defaults(3);
+        rig.run(70_000);
+        rig.pair(crate::rig::Via::Direct);
+        if reboots {
+            rig.lose_pool(0)
+        } else {
+            rig.kill(0)
+        }
+        rig.run(5_000);
+        rig.fire_late(1, Class::Error, 4_000);
+        rig.run(3_000);
+        assert!(rig.verdicts()[0].contains(verdict), "{:?}", rig.verdicts());
+    }
+}

@@ -1,0 +1,51 @@
+//! How the requests in flight at an entry are flagged when its whole host is lost.
+//!
+//! ```text
+//! entry's agent              every coordinator              every other agent
+//!   Checkpoint ──────────────────►│
+//!   Checkpoint ──────────────────►│
+//!       ✗                         │ 4 s with none
+//!                                 │  LostEntries ─────────────►│  fires for the visits that those requests made here
+//! ```
+//!
+//! A checkpoint describes the host's unfinished requests in few bytes: a time, and the fingerprints of the open requests
+//! that began before it. Any request that was in flight at the loss is either listed or younger than that time.
+
+use std::sync::Arc;
+
+use backtrail_model::Crumb;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The most requests that a checkpoint lists.
+pub const MOST_OPEN: usize = 4096;
+
+/// A heartbeat with the state of the host's entries. It leaves with a link's other frames, about once a second or more often.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub sent_at_ms: u64,
+    /// Every request that entered here more than this long before `sent_at_ms` has ended, unless it is listed.
+    pub unlisted_ms: u32,
+    /// The fingerprints that have joined or left the list since this link's last checkpoint. A link begins with an empty list.
+    pub toggled: Bytes,
+}
+
+/// The pools whose checkpoints have stopped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostEntries {
+    /// The moment from which the ages count back, on the receiver's boot clock.
+    pub at_ms: u64,
+    pub entries: Arc<[LostEntry]>,
+}
+
+/// A pool's last checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostEntry {
+    pub crumb: Crumb,
+    /// The age of the last sign of life.
+    pub silent_ms: u32,
+    /// Every request older than this had ended, apart from those in `open`.
+    pub unlisted_ms: u32,
+    /// Fingerprints.
+    pub open: Bytes,
+}
