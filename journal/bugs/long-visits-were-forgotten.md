@@ -22,6 +22,6 @@ Test: `a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted`.
 A region of their own was ruled out, since it would cost every host 2% of its history, and would not commit with the journal. The cost is on a host that has so many: about 55 bytes each in every snapshot, and a snapshot at each sweep while they do not all fit.
 Tests: `a_restart_remembers_as_many_visits_whose_begins_were_evicted_as_the_table_holds`, `long_visits_give_way_to_pins_in_the_journal_and_return_after_them`.
 
-No fix can keep any number, since each has a random ID and memory is bounded: `known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted`. `untracked_visits_total` counts the visits past the table, and a larger pool has a larger one.
+No fix can keep any number, since each has a random ID and memory is bounded. A death now [counts the rest as refused](../lists-of-open-visits.md). `untracked_visits_total` counts the visits past the table, and a larger pool has a larger one.
 
 **What is left.** The ring does not say which Ends it dropped, so such requests are still stored. A visit that was given up is not journalled, and a restart can forget it.

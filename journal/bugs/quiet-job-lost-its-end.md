@@ -16,5 +16,5 @@ span that its End has overtaken, which is common with several threads.
 
 **Cost.** One look-up for each run of a visit's spans, and one store for each End, which were not timed. The table of visits can grow to twice its limit.
 
-**What is left.** A process keeps no list of its open visits, so one that records no span after its Begin is lost stays unknown: `known_issue_a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost`.
+**What was left.** A visit that recorded no span after its Begin was lost stayed unknown, until each process got [a list of its open visits](../lists-of-open-visits.md).
 A visit with no Begin fires no `still_open`, since nothing says that it is an entry.

@@ -356,6 +356,49 @@ fn visits_that_are_open_in_an_older_copy_fire_no_error() {
     drop(open);
 }
 
+#[test]
+fn a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost() {
+    become_agent_if_asked();
+    for loss in ["the pool", "the folder", "a full ring"] {
+        let (sender, collected) = mpsc::channel();
+        let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+            if let Seen::Trace(trace, ..) = event {
+                let _ = sender.send(trace);
+            }
+        });
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("data");
+        let start = || {
+            let test = ["a_death_fires_for_a_visit_that_has_been_quiet"];
+            let agent = AgentProcess::start(&test, &folder, coordinator, &["--pool-size=1MiB"]);
+            agent.wait_until_ready();
+            agent
+        };
+        let recorder = Recorder::builder("rates").data_dir(&folder).ring_bytes(64 << 10).build().unwrap();
+        let filler = recorder.visit("filler", Inbound::default());
+        if loss == "a full ring" {
+            (0..2_000).for_each(|_| drop(filler.span("")));
+        }
+        let [open, ended] = [1, 2].map(|trace| recorder.visit(&"x".repeat(200), Inbound::root(TraceId::from(trace))));
+        drop(start());
+        drop((ended, filler));
+        match loss {
+            "the pool" => std::fs::remove_file(folder.join("pool")).unwrap(),
+            "the folder" => {
+                std::fs::rename(&folder, parent.path().join("lost")).unwrap();
+                eventually("the ring is replaced", || !recorder.is_attached());
+            }
+            _ => {}
+        }
+        drop(recorder);
+        let agent = start();
+        eventually("the process has ended", || agent.metric("rings") == 0.0);
+        assert_eq!(agent.metric("triggers_fired_total{class=\"error\"}"), 1.0, "{loss}");
+        assert_eq!(collected.recv_timeout(Duration::from_secs(60)), Ok(TraceId::from(1)), "{loss}");
+        drop(open);
+    }
+}
+
 const WHOLE_FOLDER: &[&str] = &["pool", "progress", "progress-twin"];
 
 /// Whether an agent keeps its epoch when these files are copied before it records a request, and each copy is then put

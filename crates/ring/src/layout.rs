@@ -5,7 +5,7 @@
 //! 16 KiB   sources: postcard `Source`s, one after another
 //! 64 KiB   chunks, in units of 1/128 of the ring:
 //!            3 trigger lanes of 1 unit, one a class
-//!           43 small chunks of 1 unit, where threads start
+//!           43 small chunks of 1 unit, where threads start; the last now holds the table of `open_visits`
 //!            5 large chunks of 8, 8, 16, 16 and 32 units, for large spans and for bursts
 //!            2 units of templates: `backtrail_span` definitions, each after a u16 length
 //! ```
@@ -30,6 +30,7 @@ pub const CHUNKS_OFFSET: usize = 64 << 10;
 
 pub const LANES: usize = Class::ALL.len();
 pub const SMALL_CHUNKS: usize = 43;
+pub const VISITS_CHUNK: usize = LANES + SMALL_CHUNKS - 1;
 const LARGE_UNITS: [usize; 5] = [8, 8, 16, 16, 32];
 pub const CHUNKS: usize = LANES + SMALL_CHUNKS + LARGE_UNITS.len();
 pub const ALL_CHUNKS: u64 = (1 << CHUNKS) - 1;

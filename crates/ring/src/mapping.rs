@@ -13,7 +13,8 @@ use std::{io, ptr};
 use libc::{c_int, c_void};
 use memmap2::{MmapOptions, MmapRaw};
 
-use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, Table};
+use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, Table, VISITS_CHUNK};
+use crate::open_visits::Words;
 
 pub struct Mapping {
     id: u64,
@@ -84,11 +85,18 @@ impl Mapping {
         self.map.as_mut_ptr().wrapping_add(self.geometry.place(chunk).0)
     }
 
+    #[inline(always)]
+    pub fn visit_slots(&self) -> &[Words] {
+        let (start, capacity) = self.geometry.place(VISITS_CHUNK);
+        // SAFETY: the chunk is aligned, lies in the mapping, and like the header is seen as atomics.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(start).cast(), capacity / size_of::<Words>()) }
+    }
+
     /// Appends `parts` as one to the first of `chunks` that is free and has room. Returns it, and its new position.
     #[inline]
-    pub fn append(&self, mut chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<(usize, u64)> {
+    pub fn append(&self, chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<(usize, u64)> {
         let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
-        let (chunk, mut position) = chunks.find_map(|chunk| {
+        let (chunk, mut position) = chunks.filter(|&chunk| chunk != VISITS_CHUNK).find_map(|chunk| {
             let capacity = self.capacity(chunk) as u64;
             Some((chunk, header.cursors[chunk].claim(len, capacity, &header.active, 1 << chunk)?))
         })?;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use backtrail_model::record::Record;
-use backtrail_model::{Crumb, Epoch, HostId, Source};
+use backtrail_model::{Crumb, Epoch, HostId, Source, TraceId};
 use backtrail_span::Template;
 
 use crate::fired::{self, Fired};
@@ -46,6 +46,8 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The writer is gone, and this is the ring's last batch. It may come again after a restart.
     pub closed: bool,
+    /// The trace and the ID of each visit that the writer left open, if it is gone. Past its table's size, some are missing.
+    pub open_visits: &'a [(TraceId, u64)],
     /// Why none of the ring's records can be read, though its writer sees nothing wrong. It is then `corrupt` too.
     pub unreadable: Option<Unreadable>,
 }
@@ -55,6 +57,7 @@ pub struct Batch<'a> {
 pub struct Harvest {
     pub records: Vec<u8>,
     pub triggers: Vec<Fired>,
+    pub open_visits: Vec<(TraceId, u64)>,
     pub dropped: [u64; COUNTERS],
     pub corrupt: bool,
     /// Writers moved while the cursors were read, so a record may have overtaken an earlier one of another thread.
@@ -66,6 +69,7 @@ impl Harvest {
     pub fn clear(&mut self) {
         self.records.clear();
         self.triggers.clear();
+        self.open_visits.clear();
         self.unreadable = None;
         (self.dropped, self.corrupt, self.raced) = ([0; COUNTERS], false, false);
     }
@@ -85,6 +89,7 @@ impl Harvest {
             dropped_triggers: std::array::from_fn(|class| self.dropped[class]),
             corrupt: self.corrupt,
             closed,
+            open_visits: &self.open_visits,
             unreadable: self.unreadable,
         }
     }

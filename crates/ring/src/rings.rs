@@ -177,6 +177,9 @@ impl Rings {
                 };
             if let State::Sound(mapping, reader) = &mut ring.state {
                 reader.read(mapping, audit, if ring.closed { usize::MAX } else { most_bytes }, harvest);
+                if ring.closed {
+                    harvest.open_visits.extend(mapping.visit_slots().iter().filter_map(crate::open_visits::read));
+                }
                 if !mapping.is_intact() {
                     ring.state = State::Ruined(now);
                 } else if !harvest.is_empty() {

@@ -9,16 +9,17 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use backtrail_model::trail::{CRUMB_LEN, UNKNOWN_CRUMB};
-use backtrail_model::{Class, Source, record};
+use backtrail_model::{Class, Source, TraceId, record};
 use backtrail_span::Full;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
-use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table};
+use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table, VISITS_CHUNK};
 use crate::life::LifeLock;
 use crate::mapping::{Mapping, lock_for_reading};
+use crate::open_visits::{self, Owners, VisitSlot, Words};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::refused::Refused;
 use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
@@ -35,6 +36,7 @@ pub struct Writer {
     /// The host's half of the last crumb that a whole ring had.
     known_host: AtomicU64,
     refused: Refused,
+    slot_owners: Owners,
     upkeep: Mutex<Upkeep>,
 }
 
@@ -87,6 +89,7 @@ impl Writer {
             max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
             known_host: AtomicU64::new(u64::from_ne_bytes(*UNKNOWN_CRUMB.first_chunk().expect("it is longer"))),
             refused: Refused::new(ring_bytes),
+            slot_owners: Owners::new(geometry.place(VISITS_CHUNK).1 / size_of::<Words>()),
             upkeep: Mutex::new(upkeep),
         };
         writer.count_drops(dead::remove_surplus(&data_dir.join(RINGS_FOLDER)));
@@ -137,6 +140,23 @@ impl Writer {
     #[inline(never)]
     fn append_slowly(&self, lane: &Lane, parts: [&[u8]; 3], count: u64) -> bool {
         lane.append_in_new_ring(self.ring(), parts) || append_anywhere(self.ring(), lane, &parts, count)
+    }
+
+    /// A slot in the table of open visits, which has one for each 4 KiB of the ring.
+    pub fn take_visit_slot(&self) -> Option<VisitSlot> {
+        self.slot_owners.take()
+    }
+
+    /// Lists a visit as open, so that it fires if the process dies. The slot must be this writer's.
+    #[inline(always)]
+    pub fn open_visit(&self, slot: &VisitSlot, trace: TraceId, visit: u64) {
+        open_visits::open(&self.ring().visit_slots()[slot.place as usize], trace, visit);
+    }
+
+    /// Call it before the visit's End is appended.
+    #[inline(always)]
+    pub fn end_visit(&self, slot: &VisitSlot) {
+        open_visits::end(&self.ring().visit_slots()[slot.place as usize]);
     }
 
     /// Appends a trigger to its class's lane, or failing that to any chunk of records or to a lower class's lane.
@@ -238,6 +258,7 @@ impl Writer {
         if ruined || !path.try_exists()? {
             let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
             let ring = upkeep.replace_ring(&self.current)?;
+            open_visits::move_all(old.visit_slots(), self.ring().visit_slots());
             if ruined {
                 old.blank();
                 self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);

@@ -270,6 +270,7 @@ fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(&V
     Local::with(|local| {
         match handle.into_only() {
             Ok((visit, records)) => {
+                visit.unlist();
                 draft.finish(&visit, end_unix_ns, Some(records), local);
                 local.visits.put(visit);
             }

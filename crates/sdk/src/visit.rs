@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use backtrail_model::TraceId;
 use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind};
 use backtrail_model::trail::Signature;
+use backtrail_ring::VisitSlot;
 
 use crate::clock::Watch;
 use crate::draft::{Draft, MAX_NAME_LEN, RESERVED_BYTES};
@@ -89,6 +90,8 @@ pub struct Visit {
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
     next: Option<Box<Self>>,
+    /// Its place in the ring's table of open visits. A spare keeps it, so that a visit need not look for one.
+    slot: Option<VisitSlot>,
     pub passed: Passed,
     /// The hosts that replies have named. It is only ever tried: a crumb left out costs a walk one more round.
     pub served: Mutex<Others>,
@@ -120,6 +123,7 @@ impl Visit {
             was_served: AtomicBool::new(false),
             others: Vec::new(),
             next: None,
+            slot: shared.automatic.then(|| shared.writer.take_visit_slot()).flatten(),
             passed: Passed::default(),
             served: Mutex::default(),
         }
@@ -255,6 +259,12 @@ impl Visit {
         head
     }
 
+    /// Takes the visit out of the ring's table. Call it before the End is appended.
+    #[inline(always)]
+    pub fn unlist(&self) {
+        self.slot.iter().for_each(|slot| self.shared.writer.end_visit(slot));
+    }
+
     /// The End record of a visit that had `records`.
     #[inline(always)]
     pub fn end_record(&self, records: u32) -> [u8; HEADER_LEN + 4] {
@@ -287,6 +297,7 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
         of.head(kind::BEGIN, flags, [&start, &parent, &start_boot_ms.to_le_bytes(), &[trail_len]], len)
     };
     Local::with(|local| shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));
+    visit.slot.iter().for_each(|slot| shared.writer.open_visit(slot, visit.trace, id));
     Span::new(Handle::new(visit), id, draft)
 }
 
@@ -300,6 +311,7 @@ pub fn release(handle: Handle, records: u32) {
 
 #[inline(never)]
 fn end(visit: Box<Visit>, records: u32) {
+    visit.unlist();
     Local::with(|local| {
         visit.shared.writer.append_parts::<2, _, _>(&local.lane, || visit.end_record(records), [], 1);
         local.visits.put(visit);

@@ -138,6 +138,7 @@ impl Host {
                 dropped_triggers: std::mem::take(&mut ring.dropped_triggers),
                 corrupt: false,
                 closed: ring.closed,
+                open_visits: &[],
             };
             agent.ingest(now, &batch);
         }

@@ -50,6 +50,7 @@ impl Agent {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(dropped.max(1));
             self.totals.loss_ms = Some(now.ms);
             self.visits.doubt_process(process, now.ms);
+            self.visits.counts.allow_for_loss(process, (!batch.corrupt).then_some(dropped));
         }
         for fired @ Fired { trace, class, unix_us, cause } in batch.triggers {
             if fired.is_refusal() {
@@ -72,7 +73,7 @@ impl Agent {
             counts.refused[RefusalReason::LaneFull as usize] += dropped;
         }
         if let Some(process) = process.filter(|_| batch.closed) {
-            self.close_visits(process);
+            self.close_visits(process, batch.open_visits);
             self.sources.disown(process, now.ms);
         }
         left_out
@@ -197,7 +198,9 @@ impl Agent {
                         bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
                     }
                 }
-                (Body::End { .. }, _) if self.visits.end(&header, now_ms) => self.put_off(header.trace, Some(now_ms)),
+                (Body::End { .. }, _) if self.visits.end(&header, process, now_ms) => {
+                    self.put_off(header.trace, Some(now_ms))
+                }
                 _ => {}
             }
             let Some(source) = source.filter(|_| bytes.len() <= longest) else {

@@ -12,6 +12,7 @@ mod links;
 mod long_visits;
 mod lost_entries;
 mod offers;
+mod open_counts;
 mod open_visits;
 mod pin;
 mod pin_redactor;
@@ -110,6 +111,8 @@ pub struct Batch<'a> {
     pub corrupt: bool,
     /// The process has died. Saying so again does nothing.
     pub closed: bool,
+    /// With `closed`: the trace and the ID of visits with automatic triggers that the process is known to have left open.
+    pub open_visits: &'a [(TraceId, u64)],
 }
 
 impl Batch<'_> {
@@ -125,6 +128,7 @@ impl Batch<'_> {
             dropped_triggers: [0; Class::ALL.len()],
             corrupt: false,
             closed: false,
+            open_visits: &[],
         }
     }
 }

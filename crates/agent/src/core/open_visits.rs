@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::work::step;
-use backtrail_model::{Cause, Class, Text, TraceId};
+use backtrail_model::{Cause, Class, RefusalReason, Text, TraceId};
 
 use super::Agent;
+use super::long_visits::Key;
 use super::saved::Totals;
 use super::sources::Sources;
 use super::templates::{FeedTemplates, span_of};
@@ -56,13 +57,15 @@ impl Agent {
         self.visits.untracked
     }
 
-    /// Ends the visits that a dead process left open.
-    pub(super) fn close_visits(&mut self, process: u64) {
+    /// Ends the visits that a dead process left open. It is known to have left the `listed` ones.
+    pub(super) fn close_visits(&mut self, process: u64, listed: &[Key]) {
         self.adopt_unbegun(|visit| visit.process == Some(process));
         let tracked = self.visits.of_process(process);
-        let mut open = self.untracked_of(process);
+        let mut open = self.confirm_listed(process, listed);
+        open.extend(self.untracked_of(process));
         open.extend(self.survey(&tracked));
-        // A visit that is in both is taken as the pool shows it.
+        let counted = self.visits.counts.remove(process);
+        // A visit is taken as the process lists it, or else as the pool shows it.
         let mut seen = BTreeSet::new();
         for (trace, visit, survey) in open.into_iter().filter(|(trace, visit, _)| seen.insert((*trace, visit.id))) {
             // It may have ended long ago, so the death is no evidence of a crash during it.
@@ -79,7 +82,7 @@ impl Agent {
             let header = Header { trace, visit: visit.id, source: 0, flags: flag::CRASHED };
             // An End that an older copy lacks was lost with its pool, which is a crash too.
             if is_doubted && !visit.is_rewound {
-                if self.visits.end(&header, self.now.ms) {
+                if self.visits.end(&header, None, self.now.ms) {
                     self.put_off(trace, None);
                 }
                 self.give_up_on_end(trace);
@@ -89,6 +92,32 @@ impl Agent {
                 self.take_records(Some(process), &[], &mut FeedTemplates::default(), &end);
             }
         }
+        self.visits.counts.remove(process);
+        // The rest are in no table, and their Begins have been evicted.
+        let forgotten = counted.saturating_sub(seen.len() as u64);
+        let counts = &mut self.totals.ledger[Class::Error as usize];
+        counts.fired += forgotten;
+        counts.refused[RefusalReason::PinSpace as usize] += forgotten;
+    }
+
+    /// The visits that a dead process lists as open, less those that are ended here: a restart repeats the news of a death.
+    fn confirm_listed(&mut self, process: u64, listed: &[Key]) -> Vec<(TraceId, Visit, Survey)> {
+        let visit = |&(trace, visit): &Key| {
+            let header = Header { trace, visit, source: 0, flags: flag::AUTOMATIC };
+            (trace, Visit::running(&header, Some(process), self.now.ms))
+        };
+        let visits = Vec::from_iter(BTreeSet::from_iter(listed).into_iter().map(visit));
+        let mut surveyed = self.survey(&visits);
+        surveyed.retain(|(.., survey)| !survey.has_end);
+        let service: Text =
+            self.sources.service_of(process).into_iter().flat_map(|name| name.chars().take(128)).collect();
+        for (trace, visit, survey) in &mut surveyed {
+            if survey.service.is_empty() {
+                survey.service = service.clone();
+            }
+            self.visits.adopt(*trace, *visit);
+        }
+        surveyed
     }
 
     /// Of the chosen visits that only a span has told of, tracks those whose Begin and End the pool has never had.

@@ -24,6 +24,7 @@ impl Agent {
         let pending = || self.pins.all.values().flat_map(|pin| &pin.pending);
         if why == Renewal::Copy {
             self.totals.rewound_ms = now.ms;
+            self.processes().into_iter().for_each(|process| _ = self.visits.counts.remove(process));
         }
         // The lost part of the pool has most likely reported its pending triggers, so they keep their IDs and their counts there.
         if why != Renewal::Superseded {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
 use super::long_visits::Key;
+use super::open_counts::OpenCount;
 use super::pin::{Pending, Pin};
 use super::steps::Steps;
 use super::visits::Visit;
@@ -111,6 +112,11 @@ enum Entry<'a> {
         key: Key,
         visit: Option<Visit>,
     },
+    /// How many visits a process has open, or that it is gone.
+    OpenCount {
+        process: u64,
+        count: Option<OpenCount>,
+    },
 }
 
 impl Agent {
@@ -135,6 +141,7 @@ impl Agent {
         self.sources.unsaved.clear();
         self.visits.long.unsaved.iter().for_each(|&key| append(&self.visit_entry(key), &mut out));
         self.visits.long.unsaved.clear();
+        self.visits.counts.take_changes(|process, count| append(&Entry::OpenCount { process, count }, &mut out));
         templates.into_iter().for_each(|number| append(&self.template_entry(number), &mut out));
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
@@ -155,6 +162,9 @@ impl Agent {
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
             self.templates.numbers().for_each(|number| append(&self.template_entry(number), &mut out));
             self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
+            for (&process, &count) in &self.visits.counts.all {
+                append(&Entry::OpenCount { process, count: Some(count) }, &mut out);
+            }
             append(&totals, &mut out);
             self.append_long_visits(&mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
@@ -204,7 +214,7 @@ impl Agent {
 
     pub(super) fn recover(&mut self) -> Result<(), Unusable> {
         let (key, now) = (self.settings.key, self.now);
-        let (mut pins, mut committed) = (new_map(key), 0);
+        let (mut pins, mut open_counts, mut committed) = (new_map(key), new_map(key), 0);
         self.templates.set_time(now.ms);
         let mut rest = self.pool.journal.recover(&self.pool.memory)?;
         while !rest.is_empty() {
@@ -229,6 +239,8 @@ impl Agent {
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
                 Entry::Visit { key, visit: Some(visit) } => drop(self.visits.long.all.insert(key, visit)),
                 Entry::Visit { key, visit: None } => drop(self.visits.long.all.remove(&key)),
+                Entry::OpenCount { process, count: Some(count) } => drop(open_counts.insert(process, count)),
+                Entry::OpenCount { process, count: None } => drop(open_counts.remove(&process)),
             }
         }
         self.changes.committed = committed;
@@ -244,7 +256,7 @@ impl Agent {
                 kind::BEGIN => {
                     visits.begin(header, sources.named(header.source, came_ms).and_then(|held| held.process), came_ms);
                 }
-                kind::END => drop(visits.end(header, came_ms)),
+                kind::END => drop(visits.end(header, None, came_ms)),
                 _ => {}
             }
             !matches!(kind, kind::BEGIN | kind::SPAN | kind::TEMPLATED) || sources.reach(header.source, now.ms)
@@ -254,6 +266,7 @@ impl Agent {
             return Err(Unusable::Corrupt);
         }
         self.visits.restore_long();
+        self.visits.counts.restore(open_counts);
         if let Some(loss_ms) = self.totals.loss_ms {
             self.visits.doubt(loss_ms, |visit| visit.since_ms <= loss_ms);
         }

@@ -122,6 +122,10 @@ impl Sources {
         self.services_where(|held| held.source.service != UNNAMED_EXPORTERS)
     }
 
+    pub fn service_of(&self, process: u64) -> Option<&Text> {
+        self.numbers.get(&Some(process))?.keys().map(|source| &source.service).min()
+    }
+
     /// Those of exporters, and of processes that have died.
     pub fn ownerless_services(&self) -> Vec<Text> {
         self.services_where(|held| held.process.is_none())

@@ -9,6 +9,7 @@ use backtrail_model::{ClusterKey, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::long_visits::LongVisits;
+use super::open_counts::OpenCounts;
 use super::unbegun::Unbegun;
 use super::{Map, new_map};
 use crate::pool::log::LONGEST_OPEN_MS;
@@ -121,6 +122,7 @@ pub struct Visits {
     end_dropped_ms: Option<u64>,
     pub long: LongVisits,
     pub unbegun: Unbegun,
+    pub counts: OpenCounts,
 }
 
 impl Visits {
@@ -135,11 +137,13 @@ impl Visits {
             end_dropped_ms: None,
             long: LongVisits::new(key),
             unbegun: Unbegun::new(key),
+            counts: OpenCounts::new(key),
         }
     }
 
     pub fn begin(&mut self, header: &Header, process: Option<u64>, now_ms: u64) {
         self.unbegun.remove(header);
+        self.counts.begin(process, header.flags);
         let doubted_ms = self.end_dropped_ms.filter(|dropped_ms| now_ms < dropped_ms + OVERTAKEN_MS).and(Some(now_ms));
         // It may have ended already, so nothing fires for it.
         let flags = if doubted_ms.is_some() { 0 } else { header.flags };
@@ -173,21 +177,26 @@ impl Visits {
     }
 
     /// Returns whether the visit had been given up.
-    pub fn end(&mut self, header: &Header, now_ms: u64) -> bool {
+    pub fn end(&mut self, header: &Header, process: Option<u64>, now_ms: u64) -> bool {
         let visit = Visit { flags: 0, state: State::Ended, ..Visit::running(header, None, now_ms) };
         self.long.remove((header.trace, header.visit));
         self.unbegun.note_end(header);
-        self.pair(header.trace, visit) == Some(State::GivenUp)
+        let begun = self.pair(header.trace, visit);
+        // A process that has replaced its ring ends its older visits under another number.
+        self.counts.end(begun.map_or(process, |begun| begun.process));
+        begun.is_some_and(|begun| begun.state == State::GivenUp)
     }
 
-    /// A Begin and an End cancel each other, whichever comes first. Returns the state of the half that was cancelled.
+    /// A Begin and an End cancel each other, whichever comes first. Returns the half that was cancelled.
     #[inline]
-    fn pair(&mut self, trace: TraceId, half: Visit) -> Option<State> {
+    fn pair(&mut self, trace: TraceId, half: Visit) -> Option<Visit> {
         let (is_end, entry) = (half.state == State::Ended, self.by_trace.entry(trace));
         if let Entry::Occupied(visits) = &entry
-            && let Some(&Visit { state: known, .. }) = visits.get().get(half.id)
+            && let Some(&known) = visits.get().get(half.id)
         {
-            if (known == State::Ended) == is_end {
+            if (known.state == State::Ended) == is_end {
+                // A Begin that comes twice is one visit.
+                self.counts.end(half.process);
                 return None;
             }
             Self::remove(entry, half.id, &mut self.len);

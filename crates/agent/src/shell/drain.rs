@@ -98,6 +98,7 @@ impl Drain {
                 dropped_triggers: batch.dropped_triggers,
                 corrupt: batch.corrupt,
                 closed: batch.closed,
+                open_visits: batch.open_visits,
             };
             agent.ingest(now, &batch);
         });

@@ -1,6 +1,7 @@
 //! Emptying the plug-ins' spools into the pool, each line exactly once even if the agent is killed.
 
 mod folder;
+mod open_visits;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use backtrail_model::Class;
 use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 
+use self::open_visits::OpenVisits;
 use super::spool::{DRAFT_EXTENSION, EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
 use crate::{Agent, Batch, Feed, Now};
 
@@ -26,9 +28,15 @@ struct Spool {
     reader: Option<Reader>,
     lifeline: Lifeline,
     inode: u64,
+    open_visits: OpenVisits,
 }
 
 impl Spool {
+    /// Returns the records' bytes, or `None` if there is no reader.
+    fn drain(&mut self, process: u64, slice: &mut Slice, agent: &mut Agent, now: Now) -> Option<io::Result<usize>> {
+        Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, process, slice, agent, now))
+    }
+
     fn is_replaced(&self) -> bool {
         fs::symlink_metadata(self.lifeline.path.with_extension(EXTENSION)).is_ok_and(|file| file.ino() != self.inode)
     }
@@ -76,15 +84,18 @@ impl Spools {
                 self.is_unsettled = true;
                 return true;
             }
-            match spool.reader.as_mut().map(|reader| drain_one(reader, process, slice, agent, now)) {
+            match spool.drain(process, slice, agent, now) {
                 Some(Ok(read)) => bytes += read,
                 Some(Err(error)) => spool.reader = give_up(&spool.lifeline.path.with_extension(EXTENSION), &error),
                 None => {}
             }
             if closed || spool.reader.is_none() {
-                let batch = Batch { corrupt: spool.reader.is_none(), closed, ..Batch::new(Feed::Process(process)) };
+                let corrupt = spool.reader.is_none();
+                let open_visits = &if corrupt { Vec::new() } else { spool.open_visits.list() };
+                let batch = Batch { corrupt, closed, open_visits, ..Batch::new(Feed::Process(process)) };
                 agent.ingest(now, &batch);
                 agent.commit();
+                spool.open_visits.forget();
             }
             if closed {
                 spool.lifeline.remove_files();
@@ -122,17 +133,21 @@ impl Spools {
                         opened => opened.map_or_else(|error| give_up(&path, &error), Some),
                     };
                     let Some(known) = known else {
-                        self.by_process.insert(process, Spool { reader, lifeline: Lifeline::of(&path), inode });
+                        let (lifeline, open_visits) = (Lifeline::of(&path), OpenVisits::of(&path));
+                        self.by_process.insert(process, Spool { reader, lifeline, inode, open_visits });
                         continue;
                     };
                     // The process lives on in a new file, and has written its last line to the old one.
-                    let old = known.reader.as_mut().map(|old| drain_one(old, process, &mut self.slice, agent, now));
-                    if !matches!(old, Some(Ok(_))) {
+                    if !matches!(known.drain(process, &mut self.slice, agent, now), Some(Ok(_))) {
                         agent.ingest(now, &Batch { corrupt: true, ..Batch::new(Feed::Process(process)) });
                     }
                     (known.reader, known.inode) = (reader, inode);
+                    // While it had no file, it may have ended visits over OTLP.
+                    known.open_visits.forget();
                 }
-                (DRAFT_EXTENSION | SOCKET_EXTENSION, None) if is_abandoned(&path) => _ = fs::remove_file(&path),
+                (DRAFT_EXTENSION | SOCKET_EXTENSION | open_visits::EXTENSION, None) if is_abandoned(&path) => {
+                    _ = fs::remove_file(&path)
+                }
                 _ => {}
             }
         }
@@ -141,11 +156,22 @@ impl Spools {
     }
 }
 
-fn drain_one(reader: &mut Reader, process: u64, slice: &mut Slice, agent: &mut Agent, now: Now) -> io::Result<usize> {
+fn drain_one(
+    reader: &mut Reader,
+    open_visits: &mut OpenVisits,
+    process: u64,
+    slice: &mut Slice,
+    agent: &mut Agent,
+    now: Now,
+) -> io::Result<usize> {
     let mut bytes = 0;
     reader.look()?;
     while reader.read(slice)? {
         let sequence = agent.receipt() + 1;
+        open_visits.note(&slice.records);
+        if slice.dropped > 0 {
+            open_visits.forget();
+        }
         reader.stage(agent.epoch(), sequence)?;
         let (sources, records, dropped_records) = (&reader.sources, &slice.records, slice.dropped);
         let mut batch = Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) };

@@ -468,12 +468,29 @@ fn a_span_that_was_overtaken_by_an_end_that_the_pool_has_forgotten_is_no_crash()
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a new pool")]
-fn known_issue_a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost() {
-    let mut lost = Rig::new(MIN_POOL_BYTES);
-    lost.record(&[begin(1, 1, flag::AUTOMATIC)]);
-    let mut rig = Rig::open(Memory::anonymous(2 * MIN_POOL_BYTES).unwrap(), lost.now);
-    assert_eq!(fired_by_death(&mut rig).len(), 1, "KNOWN ISSUE: a new pool does not learn of quiet visits");
+fn a_death_fires_once_for_each_visit_that_its_process_lists_whatever_the_pool_knows() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.ingest(Batch { records: &begin(2, 1, flag::AUTOMATIC), dropped_records: 1, ..Batch::new(PROCESS) });
+    rig.record(&[begin(3, 1, flag::AUTOMATIC)]);
+    let death = Batch { closed: true, open_visits: &[1, 2, 3].map(|trace| (id(trace), 1)), ..Batch::new(PROCESS) };
+    rig.ingest(death);
+    let expected = [(1, "crash rates "), (2, "crash rates GET /"), (3, "crash rates GET /")];
+    let mut fired = causes(&mut rig);
+    fired.sort();
+    assert_eq!(fired, expected.map(|(trace, cause)| (id(trace), Class::Error, cause.into())));
+    rig = rig.restart();
+    rig.ingest(death);
+    assert_eq!(rig.counts(Class::Error).fired, 3);
+}
+
+#[test]
+fn a_death_counts_no_visit_that_has_ended_in_another_ring_or_was_begun_twice_or_lost_its_end() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[1, 2, 2, 3].map(|trace| begin(trace, 1, flag::AUTOMATIC)));
+    rig.ingest(Batch { records: &end(1, 1), ..Batch::new(Feed::Process(2)) });
+    rig.ingest(Batch { records: &end(2, 1), dropped_records: 1, ..Batch::new(PROCESS) });
+    rig.wait(2 * HORIZON_MS);
+    assert_eq!((fired_by_death(&mut rig), rig.counts(Class::Error).fired), (vec![], 0));
 }
 
 /// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart.
@@ -520,10 +537,9 @@ fn long_visits_give_way_to_pins_in_the_journal_and_return_after_them() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a visit that")]
-fn known_issue_a_death_fires_for_any_number_of_visits_whose_begins_were_evicted() {
-    let crashes = crashes_of_evicted_visits(1_100);
-    assert_eq!(crashes, 1_099, "KNOWN ISSUE: a visit that is in neither the table nor the pool is forgotten");
+fn a_death_fires_for_any_number_of_visits_whose_begins_were_evicted() {
+    // Those that the table had no room for count as refused.
+    assert_eq!(crashes_of_evicted_visits(1_100), 1_099);
 }
 
 fn quote(trace: u64, duration_ns: u64) -> Vec<u8> {

@@ -118,6 +118,28 @@ fn a_visit_stays_open_across_a_restart_until_its_process_dies() {
 }
 
 #[test]
+fn a_death_fires_for_a_plug_ins_visit_that_has_been_quiet_since_its_pool_was_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    let end = |trace| line(trace, "1 2a note 0\nend 0\n.", "");
+    plugin.write(&(begin(1) + &begin(2)));
+    // Enough others come and go for the list to be written afresh.
+    for trace in 10..1_000 {
+        plugin.write(&(begin(trace + 1) + &end(trace)));
+        assert_eq!(host.drain(), (0, 0));
+    }
+    assert!(fs::metadata(folder.path().join(SPOOL).with_extension("open")).unwrap().len() < 30_000);
+    let mut host = Host::start(folder.path());
+    plugin.write(&(end(2) + &end(1_000)));
+    assert_eq!(host.drain(), (0, 0));
+    let mut host = Host::start(folder.path());
+    drop(plugin);
+    assert_eq!(host.drain(), (1, 0));
+    assert!(host.agent.is_pinned(1.into()));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1, "only the key is left");
+}
+
+#[test]
 fn a_line_is_read_once_on_whichever_side_of_the_pools_commit_the_agent_is_killed() {
     for pool_committed in [false, true] {
         let folder = tempfile::tempdir().unwrap();
