@@ -34,8 +34,13 @@ Tests: `a_trigger_is_offered_until_a_revision_has_counted_it`, `a_trigger_that_w
 The cost falls on a host where every trace has 32 triggers: the default pool then pins about 1,800 of them, not 4,400, by calculation. Folding triggers later, when the room is needed, was ruled out, since one that has been offered would count twice.
 Test: `every_trigger_of_a_trace_is_offered_to_be_listed`.
 
-**Still open.** A trigger that is refused is in no revision's count, though the ledger calls it merged once its trace is stored: `known_issue_a_refused_trigger_of_a_stored_trace_is_in_its_count`.
-Its host could go on offering it, but would then keep the pin and the load that the refusal is there to shed, and a host with no room could not. That was not tried.
+**A refused trigger was in no revision's count,** though the ledger calls it merged once its trace is stored. The first plan was for the shard to note the refusal, and for reads to set `may_have_more_triggers` from that.
+It was dropped before it was written: the field would change within one revision, whose body readers and our own checks take to be fixed. Keeping the pin of every refused trigger would keep the load that the refusal is there to shed.
+
+So a host keeps its last 4,096 refused triggers in memory for a horizon, with no pin. It offers one again when the trace is asked for, which puts it in the revision that is being made anyway, or every 2 s if it knows the trace to be stored.
+The first version also revived a trigger beside late work, and the existing test of late work showed the fault: the trigger's offer took the place of one that is never refused.
+A trigger that is lost with its pool cannot be counted, so a revision with a `crashed` or `unreachable` gap now says that there may be more.
+Tests: `a_refused_trigger_of_a_stored_trace_is_in_its_count` and the one after it.
 
 **Afterwards.** A tester of the fixes found that a trigger which fired within 60 ms of its trace's release was merged on its host, and so never listed. A release now ends only the triggers that
 have been offered. Test: `a_trigger_that_fires_just_before_its_traces_release_is_still_offered`.

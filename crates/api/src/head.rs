@@ -196,7 +196,13 @@ impl<'a> Head<'a> {
             gaps: opened.evidence.gaps.iter().map(gap).collect(),
             triggers: opened.evidence.triggers.iter().map(trigger).collect(),
             trigger_count: opened.evidence.trigger_count.total(&opened.evidence.triggers),
-            may_have_more_triggers: !opened.evidence.trigger_count.is_exact(),
+            // A host that is lost or silent may have taken triggers with it.
+            may_have_more_triggers: !opened.evidence.trigger_count.is_exact()
+                || opened
+                    .evidence
+                    .gaps
+                    .iter()
+                    .any(|gap| matches!(gap.reason, GapReason::Crashed | GapReason::Unreachable)),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The way of a record into the pool.
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind, records};
-use backtrail_model::{RefusalReason, RefusedTriggers, Source, TraceId};
+use backtrail_model::{Cause, RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
@@ -60,6 +60,13 @@ impl Agent {
                     reason: RefusalReason::LaneFull,
                     count: 1,
                 });
+                // The application has kept only the trace's ID.
+                self.keep_unpinned(
+                    *trace,
+                    *class,
+                    now.unix_us,
+                    &Cause { rule: "lane_full".into(), ..Cause::default() },
+                );
                 continue;
             }
             let Some((shown, message)) = self.judge.sdk_cause(*trace, cause) else { continue };

@@ -18,6 +18,7 @@ mod pin;
 mod pin_redactor;
 mod pins;
 mod recent_calls;
+mod refused_triggers;
 mod related;
 mod renewal;
 mod report;
@@ -151,6 +152,7 @@ pub struct Agent {
     links: Links,
     kind_turns: KindTurns,
     reports: Reports,
+    refused_triggers: refused_triggers::RefusedTriggers,
     checkpoints: checkpoints::Checkpoints,
     recent_calls: recent_calls::RecentCalls,
     losses: lost_entries::Losses,
@@ -209,6 +211,7 @@ impl Agent {
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
             lost_waiting_ms: None,
+            refused_triggers: Default::default(),
             checkpoints: Default::default(),
             recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
             losses: lost_entries::Losses::new(key),
@@ -262,7 +265,10 @@ impl Agent {
             return;
         }
         match message {
-            ToAgent::Ask { trace, ticket, trigger, allowance } => self.ask(link, trace, ticket, trigger, allowance),
+            ToAgent::Ask { trace, ticket, trigger, allowance } => {
+                self.ask(link, trace, ticket, trigger, allowance);
+                self.revive_refused(trace);
+            }
             ToAgent::RollCall(call) => {
                 self.hold(link, &call.held);
                 self.links[link].roll_calls.push(Owed::RollAnswer(call));
@@ -340,6 +346,7 @@ impl Agent {
         self.sweep_visits();
         self.expire_watches();
         self.retry_late_work();
+        self.sweep_refused();
         self.expire_sources();
         self.retire_templates();
     }

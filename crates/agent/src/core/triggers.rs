@@ -62,6 +62,7 @@ impl Agent {
         if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause) + growth) {
             if !self.repeat(trace, hash, rank) {
                 self.refuse(trace, class, RefusalReason::PinSpace, 1);
+                self.keep_unpinned(trace, class, unix_us, &cause);
             }
             return;
         }
@@ -108,6 +109,7 @@ impl Agent {
         if self.totals.former_epoch(pending.sequence).is_some() {
             self.totals.ledger[pending.class as usize].fired += u64::from(pending.unsettled());
         }
+        self.keep_refused(trace, pending);
         if pending.unsettled() > 0 {
             self.refuse(trace, pending.class, reason, pending.unsettled());
         }

@@ -249,4 +249,8 @@ async fn a_read_counts_the_triggers_and_says_when_there_may_be_more() {
         let read = node.ok(&format!("/api/v1/traces/{trace}")).await;
         assert_eq!((&read["trigger_count"], &read["may_have_more_triggers"]), (&count.into(), &may_have_more.into()));
     }
+    let mut seal = seal(9, 0, vec![named("host-0", &[(1, "a")])]);
+    (seal.trigger_count, seal.gaps) = (TriggerCount::default(), vec![gap("host-1", GapReason::Crashed, 0)]);
+    node.put(&[seal]);
+    assert_eq!(node.ok("/api/v1/traces/9").await["may_have_more_triggers"], true);
 }

@@ -404,8 +404,7 @@ fn a_trigger_for_whose_revision_the_store_has_no_room_is_counted_once_and_offere
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: no revision")]
-fn known_issue_a_refused_trigger_of_a_stored_trace_is_in_its_count() {
+fn a_refused_trigger_of_a_stored_trace_is_in_its_count() {
     let mut rig = flagged(1, Class::Slow);
     rig.store(1, Class::Slow, None);
     rig.fire(1, Class::Slow);
@@ -413,7 +412,32 @@ fn known_issue_a_refused_trigger_of_a_stored_trace_is_in_its_count() {
     rig.answer_offer(owners(1)[0], 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
     rig.wait(30_000);
     let is_fired = |(_, offer): &(_, Offer)| matches!(offer.reason, OfferReason::Fired { .. });
-    assert!(rig.offers().iter().any(is_fired), "KNOWN ISSUE: no revision hears of a trigger that was refused");
+    assert!(rig.offers().iter().any(is_fired), "no revision hears of a trigger that was refused");
+    rig.store(1, Class::Slow, None);
+    rig.wait(30_000);
+    let counts = rig.counts(Class::Slow);
+    assert_eq!((counts.fired, counts.refused_total(), counts.pending(), rig.is_pinned(1)), (2, 1, 0, false));
+}
+
+#[test]
+fn a_refused_trigger_is_offered_again_only_if_its_trace_is_collected_and_for_one_horizon() {
+    let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
+    let (mut rig, owner) = (flagged(1, Class::Slow), owners(1)[0]);
+    let first = trigger_of(&rig.offers()[0].1);
+    rig.answer_offer(owner, 1, refusal);
+    rig.wait(10_000);
+    assert!(rig.offers().is_empty() && !rig.is_pinned(1));
+    rig.ask(owner, 1, Class::Error);
+    assert_eq!(trigger_of(&rig.offers()[0].1), first);
+    rig.store(1, Class::Error, None);
+    assert_eq!((rig.counts(Class::Slow).fired, rig.counts(Class::Slow).refused_total()), (1, 1));
+
+    rig.fire(1, Class::Slow);
+    for _ in 0..2 * HORIZON_MS / 1_000 {
+        rig.offers().into_iter().for_each(|(link, _)| rig.answer_offer(link, 1, refusal));
+        rig.wait(1_000);
+    }
+    assert_eq!((rig.counts(Class::Slow).refused_total(), rig.is_pinned(1)), (2, false));
 }
 
 #[test]

@@ -1,0 +1,83 @@
+//! Refused triggers whose trace is stored all the same, for an earlier trigger or another host's.
+//!
+//! A revision never changes, so it can count only the triggers that are offered to it. The agent therefore keeps its latest
+//! refused triggers in memory, and offers one again once its trace is being collected or is stored. The ledger has its
+//! outcome already, so a second refusal is not counted.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Cause, Class, TraceId};
+
+use super::Agent;
+use super::pin::{Pending, Pin};
+use super::watch::Ending;
+
+/// About 1 MB. Further refusals are only in the ledger until older ones have expired.
+const MOST_KEPT: usize = 4096;
+
+#[derive(Debug)]
+struct Kept {
+    /// `None` while it is offered again.
+    trigger: Option<Pending>,
+    /// A horizon after its first refusal.
+    until_ms: u64,
+}
+
+/// By trace and sequence number.
+#[derive(Debug, Default)]
+pub struct RefusedTriggers(BTreeMap<(TraceId, u64), Kept>);
+
+impl Agent {
+    pub(super) fn keep_refused(&mut self, trace: TraceId, pending: &Pending) {
+        let (kept, key) = (&mut self.refused_triggers.0, (trace, pending.sequence));
+        // No revision counts a related trigger.
+        if pending.cause.related_to.is_none() && (kept.len() < MOST_KEPT || kept.contains_key(&key)) {
+            let until_ms = self.now.ms + self.settings.horizon_ms;
+            let settled = pending.repeats.saturating_add(1);
+            let trigger = Some(Pending { settled, offered: false, covered: 0, ..pending.clone() });
+            kept.entry(key).or_insert(Kept { trigger: None, until_ms }).trigger = trigger;
+        }
+    }
+
+    /// For a trigger that never had a pin. Only its rule is kept, since the rest of its cause has not been redacted.
+    pub(super) fn keep_unpinned(&mut self, trace: TraceId, class: Class, unix_us: u64, cause: &Cause) {
+        let cause = Cause { rule: cause.rule.clone(), related_to: cause.related_to, ..Cause::default() };
+        let (sequence, since_ms) = (self.totals.next_trigger, self.now.ms);
+        self.totals.next_trigger += 1;
+        let pending =
+            Pending { sequence, class, unix_us, since_ms, repeats: 0, settled: 0, cause, offered: false, covered: 0 };
+        self.keep_refused(trace, &pending);
+    }
+
+    /// Offers the trace's refused triggers again. They take only spare room, so they cost no other trace its pin.
+    pub(super) fn revive_refused(&mut self, trace: TraceId) {
+        let hash = self.settings.key.hash(trace);
+        while self.pins.has_spare_room() {
+            let mut kept = self.refused_triggers.0.range_mut((trace, 0)..=(trace, u64::MAX));
+            let Some(trigger) = kept.find_map(|(_, kept)| kept.trigger.take()) else { return };
+            if self.pin(trace, hash, trigger.cause.rank(trigger.class), Pin::trigger_charge(&trigger.cause)) {
+                let pin = self.pins.get_mut(hash).expect("it was just pinned");
+                pin.pending.push(Pending { since_ms: self.now.ms, ..trigger });
+                pin.ending = false;
+                self.pins.changed(hash);
+            }
+        }
+    }
+
+    /// Late work is never refused, so it goes first. The ask that answers it revives the triggers.
+    fn has_late_work(&self, trace: TraceId) -> bool {
+        self.pins.get(self.settings.key.hash(trace)).is_some_and(|pin| pin.unstored)
+    }
+
+    /// Revives the triggers of stored traces, and forgets those that are a horizon old.
+    pub(super) fn sweep_refused(&mut self) {
+        let now_ms = self.now.ms;
+        self.refused_triggers.0.retain(|_, kept| now_ms < kept.until_ms);
+        let waiting = self.refused_triggers.0.iter().filter(|(_, kept)| kept.trigger.is_some());
+        let is_stored = |trace: &TraceId| self.ending(self.settings.key.hash(*trace)).is_some_and(Ending::is_stored);
+        let traces = waiting.map(|(&(trace, _), _)| trace).filter(|&trace| !self.has_late_work(trace));
+        for trace in Vec::from_iter(traces.filter(is_stored)) {
+            self.revive_refused(trace);
+        }
+    }
+}
