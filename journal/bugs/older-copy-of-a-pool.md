@@ -27,9 +27,13 @@ A tester of the fixes then showed that about one `kill -9` in 1,000 made a false
 **Cost.** Two writes of 32 bytes, each with an `fstat`, in each turn that commits. A folder that is copied, or whose owner is changed, while no agent
 runs takes a new epoch though it lacks nothing.
 
-**Triggers that were pending in the copy** were counted and listed twice, since they took the new epoch into their IDs: a tester's history with four restored pools had 698 errors for 678. They now keep their IDs, and the new epoch counts one only if it
-is refused. One that the old epoch never reported, and that ends as merged, is in no count, as the ledger says of a lost pool's last moments: a copy cannot know what was reported after it (`known_issue_a_restored_trigger_that_was_never_reported_is_counted`). Test: `a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted_again`.
-Only the store knows the old epoch's last reported sequence number. A fix would have each status name its restored triggers, which changes the fleet's log, and was not tried.
+**Triggers that were pending in the copy** were counted and listed twice, since they took the new epoch into their IDs: a tester's history with four restored pools had 698 errors for 678. They now keep their IDs.
+At first the new epoch counted one only if it was refused. That counted it twice if the old epoch had reported it, and one that was never reported and ended as merged was in no count: a copy cannot know what was reported after it.
+
+The plan was for each status to name its restored triggers, and for the store to count those past the old epoch's last one. That changes the fleet's log. But the store already takes late statuses of lost pools, and keeps the newest.
+So the restored pool now sends the copy's own counts under the old epoch, numbered just after the copy's last status, until the store has them. Any newer status was made after the copy and covers it. The store needed no change.
+It still drops the status of a pool that never registered, and then counts only the triggers that stored a trace. A restored snapshot's triggers from before it noticed fall in the ledger's `unknown` stretch if the lost timeline reported later.
+Tests: `a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted_again`, `a_restored_pool_reports_its_old_epochs_counts_until_the_store_has_them`, `a_restored_trigger_that_was_never_reported_is_counted`.
 
 **A snapshot of a running machine** takes back the kernel's state too, so only another machine can notice. The agent now tells each coordinator its last transaction, with frames that leave anyway.
 A coordinator repeats it on the next link, and an agent that never told it so much takes a new epoch before it answers anything. The link is version 7 for that.

@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, Crumb, Fingerprint, HostId, HostInfo, HostStatus, OpenTriggers, Rank, RefusalReason, Sketch, Source,
-    Text, Threshold, Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, Crumb, Epoch, Fingerprint, HostId, HostInfo, HostStatus, OpenTriggers, Rank, RefusalReason, Sketch,
+    Source, Text, Threshold, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_span::Template;
 use bytes::Bytes;
@@ -110,6 +110,16 @@ pub enum ToCoordinator {
     },
     /// `None` says that the agent is stopping on purpose, so its silence is no loss of its host.
     Checkpoint(Option<crate::in_flight::Checkpoint>),
+    /// Sent with each status until [`ToAgent::CountedFormer`].
+    FormerStatus(Box<FormerStatus>),
+}
+
+/// What a restored pool had counted under its old epoch when it took a new one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerStatus {
+    pub epoch: Epoch,
+    pub status: HostStatus,
+    pub open: OpenTriggers,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -362,6 +372,11 @@ pub enum ToAgent {
         triggers: Vec<(TriggerId, u32)>,
     },
     LostEntries(crate::in_flight::LostEntries),
+    /// The store has had this [`HostStatus::sequence`] of one of the host's earlier pools.
+    CountedFormer {
+        epoch: Epoch,
+        sequence: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 mod bookmark;
 mod checkpoints;
 mod clock;
+mod former_statuses;
 mod ingest;
 mod links;
 mod long_visits;
@@ -284,6 +285,7 @@ impl Agent {
                 }
             }
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
+            ToAgent::CountedFormer { epoch, sequence } => self.forget_former_status(epoch, sequence),
             ToAgent::Draining => {
                 self.links[link].draining = true;
                 self.pins.touch_all();

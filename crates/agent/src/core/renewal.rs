@@ -21,15 +21,16 @@ pub enum Renewal {
 impl Agent {
     /// Commits the new epoch. Only an agent that is opened afterwards may use the pool.
     pub fn renew(&mut self, why: Renewal, epoch: Epoch, now: Now) {
-        let pending = || self.pins.all.values().flat_map(|pin| &pin.pending);
         if why == Renewal::Copy {
             self.totals.rewound_ms = now.ms;
             self.processes().into_iter().for_each(|process| _ = self.visits.counts.remove(process));
         }
-        // The lost part of the pool has most likely reported its pending triggers, so they keep their IDs and their counts there.
+        // The lost part of the pool may have reported its pending triggers, so they keep their IDs and their counts there.
         if why != Renewal::Superseded {
+            self.close_epoch();
             self.totals.former_epochs.push((self.totals.next_trigger, self.pool.epoch));
         }
+        let pending = || self.pins.all.values().flat_map(|pin| &pin.pending);
         let mut start = 0;
         self.totals.former_epochs.retain(|&(end, _)| {
             let sequences = std::mem::replace(&mut start, end)..end;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger, RefusedTriggers, TraceId};
-use backtrail_wire::link::{Goodbye, Hello, ToCoordinator};
+use backtrail_wire::link::{FormerStatus, Goodbye, Hello, ToCoordinator};
 
 use super::pin::Pending;
 use super::pin::Pin;
@@ -35,6 +35,7 @@ pub struct Reports {
     /// The refusals that the store has not acknowledged, oldest first, and how many of them each class has.
     pub refusals: VecDeque<RefusedTriggers>,
     refusals_by_class: [usize; Class::ALL.len()],
+    pub former: Vec<FormerStatus>,
     sketches_ms: u64,
     pub pins_given_up: u64,
     pub sent_bytes: u64,
@@ -97,7 +98,7 @@ impl Agent {
         self.reports.keep_newest_refusals(totals.refusals_made - totals.refusals_counted);
     }
 
-    fn open_triggers(&self) -> OpenTriggers {
+    pub(super) fn open_triggers(&self) -> OpenTriggers {
         let pending = self.pins.all.values().flat_map(|pin| {
             pin.pending.iter().filter(|pending| pending.unsettled() > 0).map(
                 |pending @ &Pending { sequence, class, .. }| PendingTrigger {
@@ -194,7 +195,7 @@ impl Agent {
 
     fn has_news_to_report(&self) -> bool {
         let reports = &self.reports;
-        reports.resend || !reports.refusals.is_empty() || self.counts() != reports.status
+        reports.resend || !reports.refusals.is_empty() || !reports.former.is_empty() || self.counts() != reports.status
     }
 
     fn status_due_ms(&self) -> u64 {
@@ -229,6 +230,7 @@ impl Agent {
 
     fn send_status(&mut self, place: usize) {
         let is_news = self.has_news_to_report();
+        self.send_former_statuses(place);
         // The steps are uneven, so that a restored snapshot does not use the numbers of the reports that it has forgotten.
         self.totals.status_sequence += 1 + self.now.unix_us % SEQUENCE_STEPS;
         self.changes.any = true;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
 use backtrail_model::{Epoch, HostId, Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger, TriggerId};
+use backtrail_wire::link::FormerStatus;
 use serde::{Deserialize, Serialize};
 
 use super::bookmark::Bookmark;
@@ -66,6 +67,7 @@ pub struct Changes {
     /// Records or totals have changed.
     pub any: bool,
     pub refusals: Vec<RefusedTriggers>,
+    pub former_statuses: bool,
     /// The number of the last commit.
     committed: u64,
     encoded: Vec<u8>,
@@ -117,6 +119,8 @@ enum Entry<'a> {
         process: u64,
         count: Option<OpenCount>,
     },
+    /// All that the store has yet to acknowledge.
+    FormerStatuses(Cow<'a, [FormerStatus]>),
 }
 
 impl Agent {
@@ -154,6 +158,10 @@ impl Agent {
             }
         }
         self.changes.refusals.drain(..).for_each(|refused| append(&Entry::Refusal(refused), &mut out));
+        let former_statuses = Entry::FormerStatuses(Cow::Borrowed(&self.reports.former));
+        if std::mem::take(&mut self.changes.former_statuses) {
+            append(&former_statuses, &mut out);
+        }
         append(&totals, &mut out);
         if self.pool.journal.takes(out.len()) {
             self.pool.journal.append(&mut self.pool.memory, &out);
@@ -165,6 +173,7 @@ impl Agent {
             for (&process, &count) in &self.visits.counts.all {
                 append(&Entry::OpenCount { process, count: Some(count) }, &mut out);
             }
+            append(&former_statuses, &mut out);
             append(&totals, &mut out);
             self.append_long_visits(&mut out);
             // Refusals have no budget of their own, so the newest take the room that is left.
@@ -236,6 +245,7 @@ impl Agent {
                 Entry::Template { number, bytes } => {
                     self.templates.restore(number, bytes.map(AsRef::as_ref)).map_err(|_| Unusable::Corrupt)?;
                 }
+                Entry::FormerStatuses(former) => self.reports.former = former.into_owned(),
                 Entry::Refusal(refused) => self.reports.push_refusal(refused),
                 Entry::Visit { key, visit: Some(visit) } => drop(self.visits.long.all.insert(key, visit)),
                 Entry::Visit { key, visit: None } => drop(self.visits.long.all.remove(&key)),

@@ -104,14 +104,12 @@ impl Agent {
         self.list_refusal(RefusedTriggers { trace, class, reason, count });
     }
 
-    /// A trigger of an earlier epoch is counted again here, since that one may never have reported it.
+    /// A trigger of an earlier epoch counts there, as lost with it. Only its trace is named here.
     fn refuse_pending(&mut self, trace: TraceId, pending: &Pending, reason: RefusalReason) {
-        if self.totals.former_epoch(pending.sequence).is_some() {
-            self.totals.ledger[pending.class as usize].fired += u64::from(pending.unsettled());
-        }
         self.keep_refused(trace, pending);
         if pending.unsettled() > 0 {
-            self.refuse(trace, pending.class, reason, pending.unsettled());
+            let is_own = self.totals.former_epoch(pending.sequence).is_none();
+            self.refuse(trace, pending.class, reason, if is_own { pending.unsettled() } else { 0 });
         }
     }
 

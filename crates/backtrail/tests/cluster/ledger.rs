@@ -45,6 +45,29 @@ fn traces_that_are_stored_after_their_origin_reboots_count_as_stored() {
 }
 
 #[test]
+fn a_restored_trigger_that_was_never_reported_is_counted() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let flags = ["--hosts", "1", "--coordinators", "1", "--stores", "1", "--coordinator-flags=--export-delay 0s"];
+    let up = Up::start(dir.path(), &flags);
+    let (host, coordinator, application) = (up.named("host-0"), up.named("coordinator-0"), up.recorder("host-0"));
+    let fail =
+        |trace| assert!(application.visit("quote", Inbound::root(trace)).trigger(Class::Error, Reason::default()));
+    fail(TraceId::from(1));
+    up.ledger_when(|ledger| ledger["error"]["stored"] == 1);
+    end(coordinator, Signal::KILL);
+    [2, 2, 3].map(TraceId::from).into_iter().for_each(fail);
+    eventually(|| get(&format!("{}/api/v1/pins/{:032x}", text(&host["http"]), 3), 200));
+    end(host, Signal::KILL);
+    // A pool that these files do not vouch for is taken for an older copy.
+    for file in ["progress", "progress-twin"] {
+        std::fs::remove_file(std::path::Path::new(text(&host["data_dir"])).join(file)).unwrap();
+    }
+    let _restarted = [coordinator, host].map(Process::restart);
+    let expected = json!({"fired": 4, "merged": 1, "stored": 3, "refused": 0, "pending": 0});
+    up.ledger_when(|ledger| ledger["error"] == expected);
+}
+
+#[test]
 fn triggers_refused_by_full_and_paused_coordinators_are_not_refused_once_their_traces_are_stored() {
     const TRACES: u128 = 100;
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());

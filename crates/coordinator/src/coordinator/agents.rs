@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use backtrail_wire::link::{RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::link::{FormerStatus, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 
 use super::Coordinator;
@@ -114,6 +114,11 @@ impl Coordinator {
                     open: *open,
                     unix_ms,
                 });
+            }
+            ToCoordinator::FormerStatus(former) => {
+                let FormerStatus { epoch, status, open } = *former;
+                // Its counts are of an unknown time, so it does not shorten the stretch that the ledger calls unknown.
+                self.report.add_status(HostReport { host: fleet[host].id, epoch, status, open, unix_ms: 0 });
             }
             ToCoordinator::Sketches(sketches) => {
                 if let Some(thresholds) = self.merger.merge(&sketches, store_clock.remote_us(*now, *now) / 1000) {

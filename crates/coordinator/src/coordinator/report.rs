@@ -22,6 +22,8 @@ pub(crate) struct Report {
     statuses: BTreeMap<(HostId, Epoch), HostReport>,
     /// The pools whose refusals are in the sync that is in flight, and how many each has made.
     uncounted: Vec<(HostId, Epoch, u64)>,
+    /// The earlier pools whose statuses are in that sync, and the number of each status.
+    former: Vec<(HostId, Epoch, u64)>,
     /// The host whose status was the last to be sent.
     last_host: HostId,
     refusals: Vec<Refusal>,
@@ -48,6 +50,9 @@ impl Report {
             if let Some(host) = fleet.find(id).filter(|&host| fleet[host].info.epoch == epoch) {
                 fleet.send(host, ToAgent::Counted { refusals });
             }
+        }
+        for (id, epoch, sequence) in self.former.drain(..) {
+            fleet.find(id).into_iter().for_each(|host| fleet.send(host, ToAgent::CountedFormer { epoch, sequence }));
         }
     }
 
@@ -98,6 +103,8 @@ impl Report {
             self.uncounted.push((*host, *epoch, open.refusals_made));
             self.refusals.extend(open.refused.iter().map(|refused| refused.on(*host)));
         }
+        let former = statuses.iter().filter(|it| fleet.get(it.host).is_some_and(|host| host.info.epoch != it.epoch));
+        self.former.extend(former.map(|report| (report.host, report.epoch, report.status.sequence)));
         let hosts = fleet.answering(common.now);
         let identity = common.settings.identity.clone();
         let vitals = Vitals {

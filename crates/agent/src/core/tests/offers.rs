@@ -472,22 +472,30 @@ fn a_trigger_that_was_pending_in_a_restored_pool_keeps_its_id_and_is_not_counted
     assert!(!rig.agent.may_say_goodbye());
     let outcome = Outcome::Refused { class: Class::Error, reason: RefusalReason::Overload };
     rig.receive(owners(2)[0], ToAgent::Release { trace: id(2), ticket: None, outcome });
-    let counts = rig.counts(Class::Error);
-    assert_eq!((counts.fired, counts.refused_total(), counts.pending()), (2, 1, 0), "no refusal goes uncounted");
+    assert_eq!((rig.counts(Class::Error).fired, rig.counts(Class::Error).refused_total()), (1, 0));
+    let former =
+        rig.agent.reports.former.iter().map(|it| (it.epoch.0, it.status.ledger[Class::Error as usize].pending()));
+    assert_eq!(Vec::from_iter(former), [(first, 2), (5, 1)], "the store counts these as lost until they are stored");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a restored trigger")]
-fn known_issue_a_restored_trigger_that_was_never_reported_is_counted() {
+fn a_restored_pool_reports_its_old_epochs_counts_until_the_store_has_them() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
-    rig.sent.clear();
+    let (epoch, sequence) = (rig.agent.epoch(), rig.agent.status().sequence + 1);
     rig.agent.ingest(rig.now, &Batch { triggers: &[fired(1, Class::Error)], ..Batch::new(PROCESS) });
     rig.agent.renew(Renewal::Copy, Epoch(5), rig.now);
+    let reported = |rig: &mut Rig| {
+        rig.take(|_, message| {
+            let ToCoordinator::FormerStatus(former) = message else { return None };
+            let pending = Vec::from_iter(former.open.pending.iter().map(|trigger| trigger.trace));
+            Some((former.epoch, former.status.sequence, former.status.ledger[Class::Error as usize].fired, pending))
+        })
+    };
+    for acknowledged in [sequence - 1, sequence] {
+        rig = rig.restart();
+        assert_eq!(reported(&mut rig), [(epoch, sequence, 1, vec![id(1)])]);
+        rig.receive(0, ToAgent::CountedFormer { epoch, sequence: acknowledged });
+    }
     rig = rig.restart();
-    rig.store(1, Class::Error, None);
-    assert_eq!(
-        rig.counts(Class::Error).merged,
-        1,
-        "KNOWN ISSUE: a restored trigger is left to an epoch that never told of it"
-    );
+    assert_eq!((reported(&mut rig), rig.counts(Class::Error).fired), (vec![], 0));
 }
