@@ -17,5 +17,7 @@ names the last stored part by its time and its first record. A place no longer d
 A tester of that fix found that a restart forgot the job itself, since open visits are rebuilt from Begins, and its Begin had been shed. Its death then fired nothing. The journal now [keeps long visits](long-visits-were-forgotten.md):
 `a_job_that_has_outgrown_its_pin_still_runs_after_restarts_and_fires_when_it_dies`.
 
-**What is left.** A host that misses a release does not know how far it is stored: `known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release`.
+**What is left.** A host that misses a release does not know how far it is stored, so the count can be off in either direction.
 Every span is stored. An exact count would need each revision to keep each host's place, or an identity for each span, and proofs have neither, to stay small.
+A read now says `span_count_is_approximate` for every later revision with a gap that such a host can have. That needs no new format and covers stored traces too, at the price of doubting some counts that are right.
+Counting at each read was ruled out, since such a trace has over 143 MiB. The page and the command line had stopped reading at `span_count`, which could hide spans and failures, and now go by `more_spans`.

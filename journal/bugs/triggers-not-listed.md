@@ -37,8 +37,8 @@ Test: `every_trigger_of_a_trace_is_offered_to_be_listed`.
 **A refused trigger was in no revision's count,** though the ledger calls it merged once its trace is stored. The first plan was for the shard to note the refusal, and for reads to set `may_have_more_triggers` from that.
 It was dropped before it was written: the field would change within one revision, whose body readers and our own checks take to be fixed. Keeping the pin of every refused trigger would keep the load that the refusal is there to shed.
 
-So a host keeps its last 4,096 refused triggers in memory for a horizon, with no pin. It offers one again when the trace is asked for, which puts it in the revision that is being made anyway, or every 2 s if it knows the trace to be stored.
-The first version also revived a trigger beside late work, and the existing test of late work showed the fault: the trigger's offer took the place of one that is never refused.
+So a host keeps its last 4,096 refused triggers in memory for a horizon, with no pin. It offers one again when the trace is asked for, which puts it in the revision that is being made anyway, or 10 s after each refusal if it knows the trace to be stored.
+The first version revived it within 2 s and at every ask, and the existing test of late work showed the fault: the trigger's offer took the place of one that is never refused.
 A trigger that is lost with its pool cannot be counted, so a revision with a `crashed` or `unreachable` gap now says that there may be more.
 Tests: `a_refused_trigger_of_a_stored_trace_is_in_its_count` and the one after it.
 

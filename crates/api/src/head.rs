@@ -25,6 +25,8 @@ pub(crate) struct Summary {
     start: String,
     duration_ns: u64,
     span_count: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    span_count_is_approximate: bool,
     host_count: u32,
     gap_count: usize,
     class: Category,
@@ -96,6 +98,12 @@ impl ShownWait {
     }
 }
 
+const LOST_HOST: &[GapReason] = &[GapReason::Crashed, GapReason::Unreachable];
+
+fn has_gap(evidence: &Evidence, reasons: &[GapReason]) -> bool {
+    evidence.gaps.iter().any(|gap| reasons.contains(&gap.reason))
+}
+
 fn span_id(span: u64) -> Option<String> {
     (span != 0).then(|| format!("{span:016x}"))
 }
@@ -118,6 +126,10 @@ impl Summary {
             start: time_ns(outline.start_unix_ns),
             duration_ns: outline.duration_ns,
             span_count: outline.spans,
+            // Spans are counted by the length of a visit's stream. One that has lost its start may overlap the stored
+            // spans by an unknown number. A host that is lost afterwards has a gap for that in place of its eviction.
+            span_count_is_approximate: opened.revisions.len() > 1
+                && (has_gap(evidence, &[GapReason::Evicted]) || has_gap(evidence, LOST_HOST)),
             host_count: evidence.headline.hosts,
             gap_count: evidence.gaps.len(),
             class: outline.class,
@@ -197,12 +209,7 @@ impl<'a> Head<'a> {
             triggers: opened.evidence.triggers.iter().map(trigger).collect(),
             trigger_count: opened.evidence.trigger_count.total(&opened.evidence.triggers),
             // A host that is lost or silent may have taken triggers with it.
-            may_have_more_triggers: !opened.evidence.trigger_count.is_exact()
-                || opened
-                    .evidence
-                    .gaps
-                    .iter()
-                    .any(|gap| matches!(gap.reason, GapReason::Crashed | GapReason::Unreachable)),
+            may_have_more_triggers: !opened.evidence.trigger_count.is_exact() || has_gap(&opened.evidence, LOST_HOST),
         }
     }
 }

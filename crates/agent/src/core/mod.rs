@@ -268,7 +268,7 @@ impl Agent {
         match message {
             ToAgent::Ask { trace, ticket, trigger, allowance } => {
                 self.ask(link, trace, ticket, trigger, allowance);
-                self.revive_refused(trace);
+                self.revive_for_first_revision(trace);
             }
             ToAgent::RollCall(call) => {
                 self.hold(link, &call.held);

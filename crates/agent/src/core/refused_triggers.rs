@@ -14,11 +14,14 @@ use super::watch::Ending;
 
 /// About 1 MB. Further refusals are only in the ledger until older ones have expired.
 const MOST_KEPT: usize = 4096;
+/// A stored trace's trigger rests this long after each refusal, so that its late work goes first.
+const RETRY_MS: u64 = 10_000;
 
 #[derive(Debug)]
 struct Kept {
     /// `None` while it is offered again.
     trigger: Option<Pending>,
+    retry_ms: u64,
     /// A horizon after its first refusal.
     until_ms: u64,
 }
@@ -35,7 +38,8 @@ impl Agent {
             let until_ms = self.now.ms + self.settings.horizon_ms;
             let settled = pending.repeats.saturating_add(1);
             let trigger = Some(Pending { settled, offered: false, covered: 0, ..pending.clone() });
-            kept.entry(key).or_insert(Kept { trigger: None, until_ms }).trigger = trigger;
+            let until_ms = kept.get(&key).map_or(until_ms, |earlier| earlier.until_ms);
+            kept.insert(key, Kept { trigger, retry_ms: self.now.ms + RETRY_MS, until_ms });
         }
     }
 
@@ -50,7 +54,7 @@ impl Agent {
     }
 
     /// Offers the trace's refused triggers again. They take only spare room, so they cost no other trace its pin.
-    pub(super) fn revive_refused(&mut self, trace: TraceId) {
+    fn revive_refused(&mut self, trace: TraceId) {
         let hash = self.settings.key.hash(trace);
         while self.pins.has_spare_room() {
             let mut kept = self.refused_triggers.0.range_mut((trace, 0)..=(trace, u64::MAX));
@@ -64,18 +68,22 @@ impl Agent {
         }
     }
 
-    /// Late work is never refused, so it goes first. The ask that answers it revives the triggers.
-    fn has_late_work(&self, trace: TraceId) -> bool {
-        self.pins.get(self.settings.key.hash(trace)).is_some_and(|pin| pin.unstored)
+    /// Call it after an ask. A first revision then has the triggers at no further cost.
+    pub(super) fn revive_for_first_revision(&mut self, trace: TraceId) {
+        let hash = self.settings.key.hash(trace);
+        if !self.refused_triggers.0.is_empty() && self.ending(hash).is_none() && !self.was_called(hash) {
+            self.revive_refused(trace);
+        }
     }
 
     /// Revives the triggers of stored traces, and forgets those that are a horizon old.
     pub(super) fn sweep_refused(&mut self) {
         let now_ms = self.now.ms;
         self.refused_triggers.0.retain(|_, kept| now_ms < kept.until_ms);
-        let waiting = self.refused_triggers.0.iter().filter(|(_, kept)| kept.trigger.is_some());
+        let waiting =
+            self.refused_triggers.0.iter().filter(|(_, kept)| kept.trigger.is_some() && kept.retry_ms <= now_ms);
         let is_stored = |trace: &TraceId| self.ending(self.settings.key.hash(*trace)).is_some_and(Ending::is_stored);
-        let traces = waiting.map(|(&(trace, _), _)| trace).filter(|&trace| !self.has_late_work(trace));
+        let traces = waiting.map(|(&(trace, _), _)| trace);
         for trace in Vec::from_iter(traces.filter(is_stored)) {
             self.revive_refused(trace);
         }

@@ -50,6 +50,7 @@ impl Agent {
             return;
         }
         if self.sheds(trace, hash, class, &cause) {
+            self.keep_unpinned(trace, class, unix_us, &cause);
             return self.refuse(trace, class, RefusalReason::Overload, 1);
         }
         let rank = cause.rank(class);

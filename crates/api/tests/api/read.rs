@@ -236,6 +236,19 @@ async fn clients_that_stop_reading_a_large_trace_keep_nobody_from_it() {
 }
 
 #[tokio::test]
+async fn a_later_revision_that_lacks_records_says_that_its_span_count_is_approximate() {
+    let node = Node::start().await;
+    let reasons = [GapReason::Evicted, GapReason::Running, GapReason::Evicted, GapReason::Crashed];
+    for ((reason, is_approximate), base) in reasons.into_iter().zip([false, false, true, true]).zip(0..) {
+        let mut seal = seal(1, base, vec![named("host-0", &[(1 + u64::from(base), "a")])]);
+        seal.gaps = vec![gap("host-0", reason, 0)];
+        node.put(&[seal]);
+        let read = node.ok("/api/v1/traces/1?revision=latest").await;
+        assert_eq!(read["span_count_is_approximate"] == true, is_approximate, "{read}");
+    }
+}
+
+#[tokio::test]
 async fn a_read_counts_the_triggers_and_says_when_there_may_be_more() {
     use backtrail_model::TriggerCount;
     let node = Node::start().await;

@@ -26,6 +26,7 @@ import { setNow } from "./now.js";
  * @property {number} duration_ns to the end of the latest work
  * @property {number | null} response_ns
  * @property {number} span_count
+ * @property {boolean} [span_count_is_approximate]
  * @property {number} host_count
  * @property {string} class
  * @property {string} kind

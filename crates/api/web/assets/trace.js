@@ -36,7 +36,8 @@ export async function showTrace(main, id, query) {
   explore(body, trace, spans);
   if (!trace.more_spans) return;
   try {
-    for (let page = trace; page.more_spans && spans.ids.length < wanted; spans.add(page)) {
+    let page = trace;
+    for (; page.more_spans && spans.ids.length < MOST_SPANS; spans.add(page)) {
       fill(progress, [
         h("p", { class: "loading" }, h("progress", { value: spans.ids.length, max: wanted }), ` Loaded ${shown()}`),
       ]);
@@ -46,7 +47,7 @@ export async function showTrace(main, id, query) {
         (problem) => fill(progress, [...retrying(problem), note(`Loaded ${shown()}.`)]),
       );
     }
-    fill(progress, [wanted < trace.span_count && warning(`Only ${shown()} are shown. The API has them all.`)]);
+    fill(progress, [page.more_spans && warning(`Only ${shown()} are shown. The API has them all.`)]);
   } catch (problem) {
     fill(progress, [warning(problem), warning(`Only ${shown()} are shown.`)]);
   }
@@ -130,7 +131,8 @@ function heading(trace) {
       trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);
   });
-  const facts = [`${clock(trace.start)} UTC`, count(trace.span_count, "span"), count(trace.host_count, "host")];
+  const spanCount = `${trace.span_count_is_approximate ? "about " : ""}${count(trace.span_count, "span")}`;
+  const facts = [`${clock(trace.start)} UTC`, spanCount, count(trace.host_count, "host")];
   const response = trace.response_ns ?? Infinity;
   if (response < trace.duration_ns / 2) facts.push(`answered after ${duration(response)}`);
   if (trace.as_of) facts.push(`as of ${clock(trace.as_of)}`);

@@ -50,6 +50,8 @@ struct Heading {
     latest_revision: Option<u32>,
     #[serde(default)]
     maybe_lost_revisions: bool,
+    #[serde(default)]
+    span_count_is_approximate: bool,
     triggers: Vec<Trigger>,
     #[serde(default)]
     trigger_count: usize,
@@ -94,7 +96,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mut out = std::io::stdout();
     writeln!(out, "{}\n{}", introduce(&heading, waterfall.gaps.len()), waterfall.draw().trim_end())?;
-    if let left @ 1.. = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64) {
+    if waterfall.more_spans {
+        let left = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64).max(1);
         writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
     let (failed, total) = find_failures(&client, args.id, &heading.summary, &waterfall).await?;
@@ -143,14 +146,14 @@ async fn find_failures(
         }));
     };
     add(drawn, 0);
-    for offset in (drawn.spans.len()..summary.span_count as usize).step_by(PAGE_SPANS) {
+    // The summary's count of spans may be too low.
+    let (mut offset, mut has_more) = (drawn.spans.len(), drawn.more_spans);
+    while has_more {
         let query = [("revision", summary.revision as usize), ("offset", offset), ("limit", PAGE_SPANS)];
-        add(
-            &client
-                .read(&format!("traces/{id}/outline"), &query.map(|(name, value)| (name, value.to_string())))
-                .await?,
-            offset,
-        );
+        let query = query.map(|(name, value)| (name, value.to_string()));
+        let page: Waterfall = client.read(&format!("traces/{id}/outline"), &query).await?;
+        add(&page, offset);
+        (offset, has_more) = (offset + page.spans.len(), page.more_spans);
     }
     shown.sort_by_key(|failed| !failed.is_cause);
     shown.truncate(FAILURES_SHOWN);
@@ -239,7 +242,8 @@ fn introduce(heading: &Heading, gaps: usize) -> String {
             summary.operation,
             text::duration(summary.duration_ns),
             text::time(&summary.start),
-            count(summary.span_count, "span"),
+            if heading.span_count_is_approximate { "about " } else { "" }.to_owned()
+                + &count(summary.span_count, "span"),
             count(summary.host_count, "host"),
         ),
     ];

@@ -56,6 +56,8 @@ pub struct Waterfall {
     pub spans: Vec<Span>,
     sources: Vec<Source>,
     pub gaps: Vec<Gap>,
+    #[serde(default)]
+    pub more_spans: bool,
 }
 
 impl Waterfall {

@@ -19,19 +19,6 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: span_count")]
-fn known_issue_a_visit_that_has_shed_spans_is_counted_right_though_its_agent_missed_a_release() {
-    let mut rig = Rig::new(2);
-    let job = rig.begin(0, 0, "");
-    rig.collect(0, 10_000);
-    rig.evict(0);
-    rig.describe(0, |_| {});
-    rig.write_span(job, 100, 0);
-    rig.revise(0, 7100);
-    assert_eq!(rig.revisions[1].1.headline.spans, 2, "KNOWN ISSUE: span_count leaves out spans that are stored");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a finished visit")]
 fn known_issue_a_finished_visit_can_be_called_running() {
     let mut rig = Rig::new(4);

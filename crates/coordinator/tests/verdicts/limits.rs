@@ -116,6 +116,26 @@ fn a_running_visit_that_has_shed_stored_spans_still_gets_revisions_with_its_new_
     }
 }
 
+/// The API calls the count of such a revision approximate.
+#[test]
+fn a_visit_that_has_shed_spans_after_a_missed_release_leaves_a_gap_in_each_miscounted_revision() {
+    for (loses_pool, last) in [(false, "host-0 evicted"), (true, "host-0 crashed")] {
+        let mut rig = Rig::new(2);
+        let job = rig.begin(0, 0, "");
+        rig.collect(0, 10_000);
+        rig.evict(0);
+        rig.describe(0, |_| {});
+        rig.write_span(job, 100, 0);
+        assert!(rig.revise(0, 7100).ends_with("host-0 evicted"));
+        if loses_pool {
+            rig.lose_pool(0)
+        } else {
+            rig.end(&[job], 0)
+        }
+        assert!(rig.revise(0, 20_000).ends_with(last), "{:?}", rig.verdicts());
+    }
+}
+
 #[test]
 fn a_running_visit_that_has_shed_all_its_stored_spans_is_counted_right() {
     let mut rig = Rig::new(2);

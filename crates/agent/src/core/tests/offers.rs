@@ -437,7 +437,9 @@ fn a_refused_trigger_is_offered_again_only_if_its_trace_is_collected_and_for_one
         rig.offers().into_iter().for_each(|(link, _)| rig.answer_offer(link, 1, refusal));
         rig.wait(1_000);
     }
-    assert_eq!((rig.counts(Class::Slow).refused_total(), rig.is_pinned(1)), (2, false));
+    rig.wait(30_000);
+    assert!(rig.offers().iter().all(|(_, offer)| offer.reason == OfferReason::Late));
+    assert_eq!(rig.counts(Class::Slow).refused_total(), 2);
 }
 
 #[test]
