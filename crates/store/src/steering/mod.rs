@@ -132,8 +132,10 @@ impl<'a> Group<'a> {
         Some((exposure(voters), step))
     }
 
+    /// A sole voter acknowledges no traces while it has company, so a second voter in its own zone would be a step back.
     fn most_exposure(&self) -> Exposure {
-        exposure(self.voters.iter().copied()).max(exposure(self.placed()))
+        let present = if self.voters.len() == 1 { Exposure::Writes } else { exposure(self.voters.iter().copied()) };
+        present.max(exposure(self.placed()))
     }
 
     fn placed(&self) -> impl Iterator<Item = &'a Seat> + use<'a> {

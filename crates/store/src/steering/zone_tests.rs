@@ -75,6 +75,13 @@ impl Steered {
     }
 }
 
+#[test]
+fn a_sole_voter_takes_its_second_from_another_zone() {
+    let mut group = Steered::new(&[0]);
+    group.place(&[1, 3, 6]);
+    group.settle(|group| assert!(group.voters().len() == 1 || group.excess() <= 0, "{:?}", group.voters()));
+}
+
 /// One node in each of so many zones.
 fn spread(zones: std::ops::RangeInclusive<usize>) -> impl Strategy<Value = Vec<u64>> {
     let nodes = |zones: Vec<u64>| {
