@@ -13,6 +13,8 @@ use serde::{Deserialize, Deserializer};
 use crate::load::host_number;
 
 const QUICK: Duration = Duration::from_secs(2);
+/// The time in which every read must be answered while a zone is lost.
+const READ_LIMIT: Duration = Duration::from_secs(5);
 const PATIENT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -63,11 +65,17 @@ pub struct Head {
     pub readable_revisions: u32,
     pub complete: bool,
     pub gaps: Vec<Gap>,
+    pub doubt: Option<String>,
     pub state: String,
     pub reason: Option<String>,
 }
 
 impl Head {
+    /// The product says that all the request's known calls are accounted for, though some host could not confirm it.
+    pub fn is_remote(&self) -> bool {
+        self.doubt.as_deref() == Some("remote")
+    }
+
     /// As many as the node knew of.
     pub fn revisions(&self) -> u32 {
         self.latest_revision.unwrap_or(self.readable_revisions)
@@ -247,6 +255,25 @@ impl Api {
         let response =
             if response.status() == StatusCode::NOT_FOUND { response } else { response.error_for_status()? };
         Ok(response.bytes().await?)
+    }
+
+    /// Fails unless the store gives the trace's latest revision, which takes a quorum.
+    pub async fn latest(&self, store: &str, trace: TraceId) -> Result<()> {
+        let url = format!("{store}/api/v1/traces/{trace}?revision=latest");
+        self.get(url, READ_LIMIT).await?.error_for_status()?.bytes().await?;
+        Ok(())
+    }
+
+    /// Sends one span of a trace of its own to an agent, as a stock SDK would.
+    pub async fn export(&self, otlp_http: &str) -> Result<()> {
+        let now_ns = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos().to_string();
+        let span = serde_json::json!({"traceId": "57".repeat(16), "spanId": "57".repeat(8), "name": "tidy",
+            "startTimeUnixNano": now_ns, "endTimeUnixNano": now_ns});
+        let resource =
+            serde_json::json!({"attributes": [{"key": "service.name", "value": {"stringValue": "archive"}}]});
+        let body = serde_json::json!({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": [span]}]}]});
+        self.client.post(format!("{otlp_http}/v1/traces")).json(&body).send().await?.error_for_status()?;
+        Ok(())
     }
 
     pub async fn search(&self, store: &str, query: &str) -> Result<()> {

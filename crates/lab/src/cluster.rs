@@ -24,6 +24,7 @@ pub struct Node {
     pub command: Vec<String>,
     pub http: String,
     pub data_dir: Option<PathBuf>,
+    pub otlp_http: Option<String>,
 }
 
 impl Node {
@@ -40,6 +41,23 @@ impl Node {
             Some(place) => self.command[place + 1] = value.to_owned(),
             None => self.command.extend([name.to_owned(), value.to_owned()]),
         }
+    }
+
+    /// A node like this one that has not started, with addresses and a folder of its own.
+    pub fn sibling(&self, name: String, dir: PathBuf) -> Result<Self> {
+        let (listen, http, dir_text) = (free_address()?, free_address()?, dir.display().to_string());
+        let mut node =
+            Self { pid: 0, http: format!("http://{http}"), data_dir: Some(dir), otlp_http: None, ..self.clone() };
+        let addresses = [("--listen", &listen[..]), ("--advertise", &listen), ("--http", &http)];
+        let unused = [("--otlp-grpc", "127.0.0.1:0"), ("--otlp-http", "127.0.0.1:0")];
+        for (flag, value) in
+            addresses.into_iter().chain(unused).chain([("--name", &name[..]), ("--data-dir", &dir_text)])
+        {
+            if node.flag(flag).is_some() {
+                node.set_flag(flag, value);
+            }
+        }
+        Ok(Self { name, ..node })
     }
 
     /// A process that has ended but is not reaped yet does not count.

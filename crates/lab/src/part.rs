@@ -12,7 +12,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::cluster::Death;
 use crate::link::{self, Bulletin, Links, Packet};
-use crate::load::{Schedule, Share, Stream};
+use crate::load::{Absence, Schedule, Share, Stream};
 use crate::player::{Performance, Player, Remote, Setup};
 use crate::truth::{Clock, Facts};
 use crate::usage::Usage;
@@ -26,6 +26,7 @@ const HEARTBEAT_MS: u32 = 200;
 pub struct Script {
     pub seed: u64,
     pub streams: Vec<Stream>,
+    pub absences: Vec<Absence>,
     /// For each host, the process that plays it.
     pub placement: Vec<u32>,
     /// Where each process listens. The first is the checker.
@@ -37,7 +38,7 @@ pub struct Script {
 
 impl Script {
     pub fn schedule(&self) -> Schedule {
-        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone())
+        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone()).with_absences(&self.absences)
     }
 
     pub fn hosts_of(&self, machine: u32) -> Vec<u32> {

@@ -125,6 +125,13 @@ impl Trial {
             Misses::default()
         });
         findings.merge(unbalanced);
+        for expect in &expects {
+            let &Expect::WatchedDoubtedWithin(within_ms) = expect else { continue };
+            match audit.check_corrections(&audited, setting.timed.then_some(within_ms)).await {
+                Ok(wrong) => findings.merge(wrong),
+                Err(error) => findings.add(Promise::Scenario, "corrections not checked", format!("{error:#}")),
+            }
+        }
         troubles.into_iter().for_each(|(kind, detail)| findings.add(Promise::Scenario, kind, detail));
         absent.into_iter().for_each(|(store, _)| findings.add(Promise::Scenario, "store node not ready", store));
         if setting.timed {

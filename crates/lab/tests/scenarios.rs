@@ -26,6 +26,8 @@ fn short(scenario: &str) -> &'static str {
         "store-slow-at-peak" | "store-flapping" => "--hosts 6 --rps 40 --seconds 5 --slowness disk",
         "redelivery-after-eviction" => "--hosts 6 --seconds 4",
         "ring-full" | "retry-on-new-host" | "coordinator-added" => "--hosts 6 --rps 40 --seconds 8",
+        "fleet-churn" | "fleet-zone-lost" => "--hosts 9 --rps 30 --seconds 8",
+        "fleet-overload" => "--hosts 6 --rps 20 --seconds 5",
         "walk" => "--hosts 12 --rps 200 --seconds 2",
         "overload-all" => "--hosts 6 --rps 10 --seconds 4",
         "giant" => "--hosts 6 --rps 20 --seconds 5",
@@ -42,7 +44,7 @@ fn short(scenario: &str) -> &'static str {
 
 /// These are played with the wait for a first export as well as without. Some need a longer load for their faults to
 /// strike after the first traces' wait.
-const BOTH_WAYS: [(&str, Option<&str>); 20] = [
+const BOTH_WAYS: [(&str, Option<&str>); 22] = [
     ("host-killed", None),
     ("host-killed-direct", None),
     ("host-chain", None),
@@ -59,6 +61,8 @@ const BOTH_WAYS: [(&str, Option<&str>); 20] = [
     ("store-killed", Some(LONGER)),
     ("stores-killed", Some(LONGER)),
     ("fleet-losses", None),
+    ("fleet-churn", None),
+    ("fleet-death-and-deploy", Some(LONGER)),
     ("queues", None),
     ("outliving-callees", None),
     ("late-redelivery", None),
@@ -71,7 +75,7 @@ const LONGER: &str = "--hosts 6 --rps 20 --seconds 13";
 fn plays(scenario: &Scenario) -> Vec<(&'static str, String)> {
     let name = scenario.name;
     let is_late = |expect: &_| matches!(expect, scenario::Expect::LaterRevisions);
-    let waits = scenario.export_wait && scenario.steps.is_empty() && !scenario.expects.iter().any(is_late);
+    let waits = scenario.export_wait && !scenario.has_faults() && !scenario.expects.iter().any(is_late);
     let again = BOTH_WAYS.iter().find(|(own, _)| *own == name).map(|(_, size)| (size.unwrap_or(short(name)), true));
     let sizes = again.into_iter().chain([(short(name), waits)]);
     sizes.map(|(size, waits)| (name, format!("{size} --export-wait {waits}"))).collect()

@@ -48,6 +48,8 @@ pub struct Outcome {
     pub stamped_ms: u32,
     /// The first or else the latest revision, if that was found whole; otherwise zero.
     pub whole_revision: u32,
+    /// That revision has only a remote doubt.
+    pub is_remote: bool,
     /// When that revision was seen or, for a later one, committed; [`NEVER`] if that is not known.
     pub whole_ms: u32,
 }
@@ -226,9 +228,10 @@ impl Audit {
         }
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
-        let whole_revision = revisions.iter().find(|one| case.is_whole(one)).map_or(0, |one| one.head.revision);
+        let whole = revisions.iter().find(|one| case.is_whole(one)).map(|one| &one.head);
+        let (whole_revision, is_remote) = whole.map_or((0, false), |head| (head.revision, head.is_remote()));
         let whole_ms = if whole_revision == 1 { self.watched.sighting(key).readable_ms } else { NEVER };
-        let read = |outcome| Outcome { is_read: true, whole_revision, whole_ms, ..outcome };
+        let read = |outcome| Outcome { is_read: true, whole_revision, is_remote, whole_ms, ..outcome };
         audited.outcomes.extend(self.outcome(key, case, fate).map(read));
     }
 
@@ -247,6 +250,7 @@ impl Audit {
             is_read: false,
             stamped_ms: NEVER,
             whole_revision: 0,
+            is_remote: false,
             whole_ms: NEVER,
         })
     }

@@ -12,7 +12,7 @@ use crate::player::USUAL_RING_BYTES;
 use crate::report::{Report, StreamReport};
 use crate::scenario::Expect;
 use crate::usage::{LAB, ROLES, Timeline};
-use crate::watch::Work;
+use crate::watch::{Reads, Work};
 
 /// Two polls, by which two equal waits can differ.
 const POLLING_ERROR_MS: u32 = 40;
@@ -141,6 +141,33 @@ impl Evidence<'_> {
                 unless(holds, format!("stored in the last 3 s: {stored:?}"))
             }
             Expect::PoolsEvict => unless(report.pools.evicting > 0, "none does".into()),
+            Expect::StoresShareOf(base, other, least) => {
+                let [base, other] = [base, other].map(|name| self.stream(name).1.stored_per_s);
+                unless(base > 0.0 && other >= least * base, format!("{other:.0} stored/s against {base:.0}"))
+            }
+            Expect::ExtraCpuAtMost(base, other, most) => {
+                let [base, other] = [base, other].map(|name| self.stream(name).1);
+                let extra_s =
+                    (other.cost.collection_cores - base.cost.collection_cores) * (other.until_s - other.from_s);
+                unless(extra_s <= most, format!("{extra_s:.1} CPU seconds"))
+            }
+            Expect::LatestReadsAnswered => {
+                let Reads { latest_answered, latest_failed, .. } = &self.audit.watched.reads;
+                let detail = format!(
+                    "{} failed and {latest_answered} did not: {:?}",
+                    latest_failed.len(),
+                    latest_failed.first()
+                );
+                unless(latest_failed.is_empty() && *latest_answered > 0, detail)
+            }
+            // The store is asked about those, in `check_corrections`.
+            Expect::WatchedDoubtedWithin(_) => None,
+            Expect::CompleteShare(..)
+            | Expect::CompleteOrRemoteShare(..)
+            | Expect::RemoteShare(_)
+            | Expect::WholeShare(_)
+            | Expect::ErrorsInTime(_)
+            | Expect::StoredInTime(..) => self.share_failure(expect),
             Expect::Expired => {
                 let left = self.audited.outcomes.iter().filter(|outcome| outcome.fate != Fate::Expired).count();
                 unless(left == 0, format!("{left} traces have not"))
@@ -184,6 +211,15 @@ fn is_about_speed(expect: &Expect) -> bool {
             | FlatMemory
             | SharesAgain(_)
             | PoolsEvict
+            | CompleteShare(..)
+            | CompleteOrRemoteShare(..)
+            | RemoteShare(_)
+            | WholeShare(_)
+            | ErrorsInTime(_)
+            | StoredInTime(..)
+            | StoresShareOf(..)
+            | ExtraCpuAtMost(..)
+            | LatestReadsAnswered
     )
 }
 

@@ -73,6 +73,11 @@ impl Case<'_> {
         };
         if gaps.is_empty() {
             Some("false complete")
+        } else if revision.head.is_remote()
+            && caller_is_whole
+            && self.deliveries(place).all(|it| is_absent(it as usize))
+        {
+            Some("remote without a callee")
         } else if may_be_later && !is_dialled {
             None
         } else if reasons.is_empty() {
@@ -102,6 +107,8 @@ impl Case<'_> {
             "unreachable" => is_recent && (harm.silent || harm.slow),
             "crashed" => is_recent && (harm.application_died || harm.pool_lost),
             "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
+            "joined" => is_recent && harm.outside,
+            "no_counts" => harm.stock,
             _ => false,
         }
     }

@@ -20,6 +20,8 @@ pub struct Harm {
     pub slow: bool,
     /// It was not in the roster.
     pub outside: bool,
+    /// It has a stock SDK.
+    pub stock: bool,
     /// Its application died, so its last facts may be missing too.
     pub application_died: bool,
     /// Its pool was lost, with its pending triggers.
@@ -35,6 +37,7 @@ impl Harm {
         silent: false,
         slow: false,
         outside: false,
+        stock: false,
         application_died: false,
         pool_lost: false,
         ring_lost: false,
@@ -76,6 +79,8 @@ pub struct Circumstances {
     pub export_wait: bool,
     /// The scenario has faults, or more load than there is room for.
     pub is_strained: bool,
+    /// When on-call took a host out of the roster.
+    pub host_removed_ms: Option<u32>,
     /// The store forgets traces after this long.
     pub retention_ms: Option<u32>,
     /// How far the clocks of the lab's machines may disagree.
@@ -101,6 +106,7 @@ impl Circumstances {
             silent: harm.silent || new.silent,
             slow: harm.slow || new.slow,
             outside: harm.outside || new.outside,
+            stock: harm.stock || new.stock,
             application_died: harm.application_died || new.application_died,
             pool_lost: harm.pool_lost || new.pool_lost,
             ring_lost: harm.ring_lost || new.ring_lost,

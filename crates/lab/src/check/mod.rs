@@ -3,6 +3,7 @@
 
 pub mod audit;
 mod census;
+mod corrections;
 pub mod deadlines;
 pub mod expectations;
 mod findings;
@@ -12,6 +13,7 @@ mod harm;
 mod judge;
 pub mod ledger;
 pub mod misses;
+mod shares;
 pub mod sweep;
 mod tally;
 #[cfg(test)]

@@ -28,6 +28,7 @@ struct World {
     circumstances: Circumstances,
     stored: Vec<Stored>,
     gaps: Vec<Gap>,
+    doubt: Option<String>,
 }
 
 fn span_id(visit: u32, span: u32) -> u64 {
@@ -64,6 +65,7 @@ impl World {
             circumstances: Circumstances::default(),
             stored: (0..15).map(stored).collect(),
             gaps: Vec::new(),
+            doubt: None,
         }
     }
 
@@ -134,7 +136,8 @@ impl World {
     fn judged_with(&self, state: Option<&str>) -> [Vec<&'static str>; 2] {
         let mut tally = Tally::new(&self.request, &self.cast);
         self.stored.iter().for_each(|&span| tally.add_protobuf(&self.encode(span)));
-        let head = Head { revision: 1, complete: self.gaps.is_empty(), gaps: self.gaps.clone(), ..Head::default() };
+        let (gaps, doubt) = (self.gaps.clone(), self.doubt.clone());
+        let head = Head { revision: 1, complete: gaps.is_empty(), gaps, doubt, ..Head::default() };
         let triggers =
             [TriggerFact { key: Key::default(), host: 0, class: Class::Error, at_us: u64::from(FIRED_MS) * 1000 }];
         let case = Case::new(&self.request, &self.cast, &self.circumstances, &self.facts, &triggers);
@@ -191,6 +194,23 @@ fn a_false_complete_is_caught_whichever_visit_is_missing() {
     for visit in 0..5 {
         World::new().without(visit).shows(&["false complete"]);
         World::new().without(visit).killed(visit).shows(&["false complete"]);
+    }
+}
+
+#[test]
+fn a_remote_doubt_may_hide_a_second_receiver_and_never_the_only_one() {
+    let remote = |world: World| world.killed(4).doubt(4, "unreachable").edit(|it| it.doubt = Some("remote".into()));
+    remote(World::new().without(4)).shows(&[]);
+    remote(World::new().without(3).without(4)).shows(&["remote without a callee"]);
+}
+
+#[test]
+fn only_a_host_that_has_joined_or_has_a_stock_sdk_is_doubted_for_that() {
+    for (cause, harm) in
+        [("joined", Harm { outside: true, ..Harm::NONE }), ("no_counts", Harm { stock: true, ..Harm::NONE })]
+    {
+        World::new().struck(7, harm).doubt(7, cause).shows(&[]);
+        World::new().killed(7).doubt(7, cause).shows(&["untrue gap"]);
     }
 }
 

@@ -1,5 +1,6 @@
 //! What is to be played: requests as plans, and when each is due.
 
+mod absence;
 mod plan;
 mod replay_file;
 mod schedule;
@@ -8,6 +9,7 @@ mod traffic;
 
 use std::sync::Arc;
 
+pub use absence::Absence;
 pub use plan::{Cast, Hop, Process, Request, Visit, host_name, host_number};
 pub use replay_file::ReplayFile;
 pub use schedule::{Schedule, Share, Stream};
@@ -55,6 +57,11 @@ pub trait Load: Send + Sync {
 
     /// The most span bytes that each process is expected to record in a second, which sizes its ring.
     fn peak_bytes_per_s(&self) -> Vec<u64>;
+
+    /// The processes that exit during the load, each with its time in microseconds. No visit runs in one after that.
+    fn exits(&self) -> Vec<(u32, u64)> {
+        Vec::new()
+    }
 
     /// The span bytes of each process's largest visit, where that estimate can miss it. It may take seconds.
     fn largest_visits(&self) -> Vec<u64> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use backtrail_model::TraceId;
 use serde::{Deserialize, Serialize};
 
-use super::{Cast, Key, Load, Request, Shape, Topology};
+use super::absence::Rota;
+use super::{Absence, Cast, Key, Load, Request, Shape, Topology};
 use crate::random::{Random, mix};
 
 /// Requests of one shape, evenly spaced.
@@ -71,12 +72,20 @@ pub struct Schedule {
     cast: Cast,
     share: Share,
     is_own: Vec<bool>,
+    rota: Rota,
+    exits: Vec<(u32, u64)>,
 }
 
 impl Schedule {
     pub fn new(hosts: u32, seed: u64, streams: Vec<Stream>) -> Self {
         let (topology, share) = (Topology::new(hosts), Share { hosts: (0..hosts).collect(), untracked: Some((0, 1)) });
-        Self { cast: topology.cast(), topology, streams, seed, share, is_own: vec![true; hosts as usize] }
+        let (is_own, rota, exits) = (vec![true; hosts as usize], Rota::default(), Vec::new());
+        Self { cast: topology.cast(), topology, streams, seed, share, is_own, rota, exits }
+    }
+
+    pub fn with_absences(self, absences: &[Absence]) -> Self {
+        let exits = absences.iter().filter_map(|absence| Some((absence.host, absence.exit_us()?))).collect();
+        Self { rota: Rota::new(absences), exits, ..self }
     }
 
     pub fn with_share(self, share: Share) -> Self {
@@ -135,11 +144,16 @@ impl Load for Schedule {
                 visit.operation = self.topology.operation(visit.process, visit.operation);
             }
         }
+        self.rota.reroute(&mut visits, &self.topology, stream.due_us(key.index()));
         Arc::new(Request::new(self.trace(key), random.bits(), visits))
     }
 
     fn is_tracked(&self, stream: usize) -> bool {
         self.streams[stream].tracked
+    }
+
+    fn exits(&self) -> Vec<(u32, u64)> {
+        self.exits.clone()
     }
 
     /// Estimated from each stream's first requests, as if all streams ran at once.

@@ -84,6 +84,12 @@ impl Topology {
         peers.find(|&peer| peer != host).unwrap_or((host + 1) % self.hosts)
     }
 
+    /// The host, then those that run its service from the next one on, and then all.
+    pub fn stand_ins(&self, host: u32) -> impl Iterator<Item = u32> {
+        let peers = |from: u32, until: u32| (from..until).step_by(self.services as usize);
+        peers(host, self.hosts).chain(peers(host % self.services, host)).chain(0..self.hosts)
+    }
+
     /// A host of the least busy service, which the `hot` scenarios make fail.
     pub fn failing_host(&self, random: &mut Random) -> u32 {
         self.host_of(self.services - 1, random)

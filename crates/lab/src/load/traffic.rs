@@ -33,6 +33,8 @@ pub struct Mix {
     /// The share of messages and proxied calls that are delivered again, up to `delivery_us` later.
     pub copies: f64,
     pub delivery_us: u64,
+    /// Unless it is zero, the entry also sends a message that is delivered at once, and again this much later.
+    pub redelivery_us: u64,
     /// Every request calls the failing service, which fires the error.
     pub hot: bool,
 }
@@ -52,6 +54,7 @@ impl Mix {
         stripped: 0.0,
         copies: 0.25,
         delivery_us: 40_000,
+        redelivery_us: 0,
         hot: false,
     };
 
@@ -201,7 +204,17 @@ impl Mixer<'_> {
             self.visits[culprit].work_us += (40_000.0 * self.random.heavy()).min(400_000.0) as u64;
         }
         self.fire(class);
+        if self.mix.redelivery_us > 0 {
+            self.redeliver();
+        }
         self.visits
+    }
+
+    fn redeliver(&mut self) {
+        let host = self.topology.inner_host(self.random);
+        let message = Visit { hop: Hop::Message { service_known: true }, ..self.visit(host, 0) };
+        let process = self.topology.peer_of(host, self.random);
+        self.visits.extend([message, Visit { process, copy: true, delay_us: self.mix.redelivery_us, ..message }]);
     }
 
     fn fire(&mut self, class: Class) {

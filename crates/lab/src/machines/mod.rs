@@ -70,6 +70,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let script = Script {
         seed,
         streams: programme.streams.clone(),
+        absences: Vec::new(),
         placement: layout.placement.clone(),
         addresses: layout.addresses.iter().map(|address| address.dialled(0)).collect(),
         stop_s: programme.stop_s,

@@ -26,7 +26,9 @@ pub fn signal(&Step(_, act, who): &Step) -> Option<Signal> {
 }
 
 pub fn can_play(scenario: &Scenario) -> bool {
-    scenario.retention_s.is_none() && scenario.steps.iter().all(|step| signal(step).is_some())
+    scenario.retention_s.is_none()
+        && scenario.changes.is_none()
+        && scenario.steps.iter().all(|step| signal(step).is_some())
 }
 
 pub struct Programme {

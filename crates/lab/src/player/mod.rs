@@ -5,7 +5,7 @@ mod stage;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -51,7 +51,7 @@ pub struct Setup {
 pub struct Player {
     setup: Setup,
     /// For each process. Those of other machines record nothing.
-    recorders: Vec<Recorder>,
+    recorders: Mutex<Vec<Recorder>>,
     is_stopping: AtomicBool,
 }
 
@@ -86,16 +86,29 @@ impl Player {
         }
         let processes = setup.load.cast().processes.iter().zip(peaks);
         Ok(Self {
-            recorders: processes.map(recorder).collect::<Result<_>>()?,
+            recorders: Mutex::new(processes.map(recorder).collect::<Result<_>>()?),
             setup,
             is_stopping: AtomicBool::new(false),
         })
     }
 
+    fn recorders(&self) -> MutexGuard<'_, Vec<Recorder>> {
+        self.recorders.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Gives each thread the recorders. One whose process exits is kept only by them, and closes when the last lets it go.
+    fn share_recorders(&self, threads: usize) -> Vec<Vec<Recorder>> {
+        let mut recorders = self.recorders();
+        let shares = vec![recorders.clone(); threads];
+        self.setup.load.exits().into_iter().for_each(|(process, _)| recorders[process as usize] = Recorder::default());
+        shares
+    }
+
     /// Waits until the agents of the hosts that are `expected` to run have found their rings, and tells if they did.
     pub async fn attach(&self, expected: impl Fn(u32) -> bool) -> bool {
         let start = Instant::now();
-        for (process, recorder) in self.setup.load.cast().processes.iter().zip(&self.recorders) {
+        let recorders = self.recorders().clone();
+        for (process, recorder) in self.setup.load.cast().processes.iter().zip(recorders) {
             while self.setup.data_dirs[process.host as usize].is_some()
                 && !recorder.is_attached()
                 && expected(process.host)
@@ -117,13 +130,14 @@ impl Player {
         let open = inbox.clone();
         let thread = std::thread::spawn(move || {
             std::thread::scope(|scope| {
-                for (thread, messages) in receivers.into_iter().enumerate() {
+                let shares = player.share_recorders(performance.threads);
+                for (thread, (messages, recorders)) in receivers.into_iter().zip(shares).enumerate() {
                     let (player, performance) = (&*player, &performance);
-                    scope.spawn(move || Stage::new(player, performance, thread).run(&messages));
+                    scope.spawn(move || Stage::new(player, performance, thread, recorders).run(&messages));
                 }
             });
             let mut last = Facts::default();
-            let processes = player.setup.load.cast().processes.iter().zip(&player.recorders);
+            let processes = player.setup.load.cast().processes.iter().zip(player.recorders().clone());
             let overflowed = processes.filter(|(_, recorder)| recorder.dropped_records() > 0);
             last.totals.overflowed.extend(overflowed.map(|(process, _)| process.host));
             performance.facts.send(last).ok();

@@ -11,7 +11,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use backtrail_model::Class;
-use backtrail_sdk::{Call, Inbound, Peer, Reason, Route, Span};
+use backtrail_sdk::{Call, Inbound, Peer, Reason, Recorder, Route, Span};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -43,6 +43,7 @@ enum Event {
     Record(usize),
     Advance(usize),
     Fire(usize),
+    Exit(u32),
     GiveUp { slot: usize, serial: u64 },
 }
 
@@ -69,6 +70,7 @@ pub struct Stage<'a> {
     performance: &'a Performance,
     cast: &'a Cast,
     thread: usize,
+    recorders: Vec<Recorder>,
     /// The planned time of the event in hand, and the real time.
     planned_us: u64,
     now_us: u64,
@@ -96,13 +98,14 @@ fn describe(span: &mut Span, content: &mut Content, request: &Request, visit: u3
 }
 
 impl<'a> Stage<'a> {
-    pub fn new(player: &'a Player, performance: &'a Performance, thread: usize) -> Self {
+    pub fn new(player: &'a Player, performance: &'a Performance, thread: usize, recorders: Vec<Recorder>) -> Self {
         let (events, deliveries, stays, awaited, delayed_triggers, content, facts) = Default::default();
         Self {
             player,
             performance,
             cast: player.setup.load.cast(),
             thread,
+            recorders,
             planned_us: 0,
             now_us: 0,
             events,
@@ -129,6 +132,8 @@ impl<'a> Stage<'a> {
             }
             self.events.extend(next.map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
         }
+        let exits = self.player.setup.load.exits().into_iter();
+        self.events.extend(exits.map(|(process, at_us)| Reverse((at_us, Event::Exit(process)))));
         while !self.is_stopping() && clock.signed_us() < 0 {
             std::thread::sleep(clock.until(0).min(LONGEST_SLEEP));
         }
@@ -172,6 +177,7 @@ impl<'a> Stage<'a> {
                     let (request, key, visit) = self.delayed_triggers.remove(slot);
                     self.fire(&request, key, visit);
                 }
+                Event::Exit(process) => self.recorders[process as usize] = Recorder::default(),
                 Event::GiveUp { slot, serial } => self.conclude(slot, serial, None),
             }
             handled += 1;
@@ -277,8 +283,7 @@ impl<'a> Stage<'a> {
             (_, Hop::Message { .. }) => Inbound::new(&delivery.traceparent, &delivery.tracestate).consumer(),
             _ => Inbound::new(&delivery.traceparent, &delivery.tracestate),
         };
-        let span =
-            self.player.recorders[plan.process as usize].visit(&self.cast.operations[plan.operation as usize], inbound);
+        let span = self.recorders[plan.process as usize].visit(&self.cast.operations[plan.operation as usize], inbound);
         if plan.calls_outside {
             span.call(Peer { dialled: OUTSIDE_API, service: "" }).replied("", Route::Dialled(OUTSIDE_API));
         }
@@ -449,7 +454,7 @@ impl<'a> Stage<'a> {
             _ => "",
         };
         let reason = Reason { operation: &self.cast.operations[plan.operation as usize], error };
-        self.player.recorders[plan.process as usize].trigger(request.trace, class, reason);
+        self.recorders[plan.process as usize].trigger(request.trace, class, reason);
         let host = self.cast.processes[plan.process as usize].host;
         match self.player.setup.load.is_tracked(key.stream()) {
             true => self.facts.triggers.push(TriggerFact { key, host, class, at_us: self.now_us }),

@@ -25,7 +25,7 @@ use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
 use crate::player::USUAL_RING_BYTES;
 use crate::report::Setting;
-use crate::scenario::{self, Expect, Scenario, Size, Who};
+use crate::scenario::{self, Expect, Scenario, Size, Who, ZONES};
 use crate::truth::Clock;
 use crate::usage::await_warmth;
 use crate::verdict::{Checking, Trial};
@@ -151,7 +151,7 @@ pub async fn run(args: Args) -> Result<bool> {
         export_wait_ms: scenario.export_wait_ms(),
         ..Setting::default()
     };
-    let has_faults = !scenario.steps.is_empty();
+    let has_faults = scenario.has_faults();
     let has_spares =
         setting.coordinators >= scenario.coordinators as usize && setting.stores >= scenario.stores as usize;
     let (coordinators, stores) = (scenario.coordinators, scenario.stores);
@@ -168,7 +168,10 @@ pub async fn run(args: Args) -> Result<bool> {
 impl Run<'_> {
     fn up_flags(&self) -> Vec<String> {
         let Setting { hosts, coordinators, stores, pool_size, .. } = self.setting;
-        let hosts = hosts + u32::from(self.scenario.steps.iter().any(|step| step.2 == Who::IdleAgent));
+        let changes = self.scenario.changes_at(&self.size);
+        let hosts =
+            hosts + u32::from(self.scenario.steps.iter().any(|step| step.2 == Who::IdleAgent)) - changes.joiners;
+        let zones = changes.has_zones.then(|| format!("--zones={ZONES}"));
         let sizes = format!("--hosts {hosts} --coordinators {coordinators} --stores {stores} --pool-size {pool_size}");
         let retention = self.scenario.retention_s.map(|seconds| (Role::Store, format!("--retention {seconds}s")));
         let threads = self.setting.cores_set_apart[0]
@@ -177,7 +180,13 @@ impl Run<'_> {
         let threads = threads.map(|threads| (Role::Coordinator, format!("--threads {threads}")));
         let of_roles = self.scenario.node_flags(&self.size).into_iter().chain(retention).chain(threads);
         let of_roles = of_roles.map(|(role, flags)| format!("--{role}-flags={flags}"));
-        sizes.split(' ').map(String::from).chain(of_roles).chain(self.args.up_flags.iter().cloned()).collect()
+        sizes
+            .split(' ')
+            .map(String::from)
+            .chain(zones)
+            .chain(of_roles)
+            .chain(self.args.up_flags.iter().cloned())
+            .collect()
     }
 
     async fn saboteur<'s>(&self, site: &'s mut Site) -> Result<Saboteur<'s>> {
@@ -189,7 +198,7 @@ impl Run<'_> {
     }
 
     fn set_cores_apart(&self, nodes: &[Vec<Node>]) -> Result<()> {
-        let pids = |role: Role| nodes[role as usize].iter().map(|node| node.pid);
+        let pids = |role: Role| nodes[role as usize].iter().map(|node| node.pid).filter(|&pid| pid != 0);
         let (mut cores, mut others) = (Cores::all()?, Vec::from_iter(pids(Role::Agent).chain([std::process::id()])));
         for (role, count) in [Role::Coordinator, Role::Store].into_iter().zip(self.setting.cores_set_apart) {
             match count {
@@ -210,6 +219,7 @@ impl Run<'_> {
         let script = Script {
             seed: self.setting.seed,
             streams,
+            absences: self.scenario.changes_at(&self.size).absences,
             placement: (0..self.size.hosts).map(place).collect(),
             addresses: std::iter::once(own_address).chain(victims_address).collect(),
             batch_us: 0,
@@ -283,7 +293,8 @@ impl Run<'_> {
         let played = part.play(&player, clock, listener, facts.clone(), move |bulletin| {
             bulletin.facts.into_iter().for_each(|batch| _ = facts.send(batch));
         });
-        let struck = saboteur.strike(self.scenario.steps, self.size.seconds, clock, &subject.stores);
+        let steps = self.scenario.all_steps(&self.size);
+        let struck = saboteur.strike(&steps, self.size.seconds, clock, &subject.stores);
         tokio::try_join!(played, struck)?;
         let ended_s = clock.us() as f64 / 1e6;
         let watched = watcher.finish(self.setting.timed).await?;

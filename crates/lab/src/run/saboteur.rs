@@ -13,9 +13,10 @@ use super::network::{Conditions, Network};
 use super::slowness::{Brakes, Slowness};
 use crate::api::Api;
 use crate::check::{Circumstances, Harm};
-use crate::cluster::{Manifest, Node, Site, eventually, free_address, product};
+use crate::cluster::{Manifest, Node, Site, eventually, product};
+use crate::load::host_name;
 use crate::random::Random;
-use crate::scenario::{Act, Scenario, Size, Step, Who};
+use crate::scenario::{Act, Scenario, Size, Step, Who, ZONES};
 use crate::slow_disk;
 use crate::truth::Clock;
 use crate::usage::Meter;
@@ -53,6 +54,10 @@ fn places(who: Who, nodes: &[Vec<Node>], victims: &[u32]) -> (usize, Vec<usize>)
         Who::Agents => (Role::Agent as usize, victims.iter().map(|&host| host as usize).collect()),
         Who::Applications => (APPLICATIONS, vec![0]),
         Who::IdleAgent => (Role::Agent as usize, vec![nodes[Role::Agent as usize].len() - 1]),
+        Who::Host(host) => (Role::Agent as usize, vec![host as usize]),
+        Who::LastZone(role) => {
+            (role as usize, (ZONES as usize - 1..nodes[role as usize].len()).step_by(ZONES as usize).collect())
+        }
         Who::One(role, place) => (role as usize, vec![place]),
         Who::Every(role) => (role as usize, (0..nodes[role as usize].len()).collect()),
     }
@@ -71,7 +76,11 @@ impl<'a> Saboteur<'a> {
         seed: u64,
         slowness: Slowness,
     ) -> Result<Self> {
-        let [agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
+        let [mut agents, coordinators, stores] = Role::ALL.map(|role| manifest.with_role(role));
+        for name in (agents.len() as u32..size.hosts).map(host_name) {
+            let dir = data_dir(&agents[0])?.with_file_name(&name);
+            agents.push(agents[0].sibling(name, dir)?);
+        }
         let nodes = [agents, coordinators, stores, Vec::new()];
         let mut relayed = Vec::new();
         for step in scenario.steps.iter().filter(|step| is_on_network(step.1, slowness)) {
@@ -103,7 +112,7 @@ impl<'a> Saboteur<'a> {
         if let Some(step) = steps.iter().find(|step| step.1 == Act::Measure && slowness == Slowness::Disk) {
             self.insert_slow_disks(step.2).await?;
         }
-        self.nodes.iter().flatten().for_each(|node| node.meter(&self.meter));
+        self.nodes.iter().flatten().filter(|node| node.pid != 0).for_each(|node| node.meter(&self.meter));
         for &Step(_, act, who) in steps.iter().filter(|step| step.0 < 0.0) {
             self.act(act, who, &Stores::default()).await?;
             self.account(act, who, 0, 0);
@@ -132,19 +141,35 @@ impl<'a> Saboteur<'a> {
     }
 
     fn account(&mut self, act: Act, who: Who, from_ms: u32, until_ms: u32) {
-        let harm = match (who, act) {
-            (Who::Agents, Act::Leave) => Harm { outside: true, ..Harm::NONE },
-            (Who::Agents, Act::Kill | Act::Stop | Act::Pause | Act::CutOff) => Harm::SILENT,
-            (Who::Agents, Act::Slow) => Harm { slow: true, ..Harm::NONE },
-            (Who::Agents, Act::Wipe) => Harm { pool_lost: true, ..Harm::NONE },
-            (Who::Agents, Act::CorruptRings | Act::TruncateRings) => Harm { ring_lost: true, ..Harm::NONE },
-            (Who::Agents, Act::Start | Act::Resume | Act::Reconnect) => {
-                return self.victims.iter().for_each(|&host| self.circumstances.mend(host, until_ms));
-            }
-            (Who::Applications, Act::Kill) => Harm { application_died: true, ..Harm::NONE },
+        let (role, places) = places(who, &self.nodes, &self.victims);
+        let hosts = match who {
+            Who::Applications if act == Act::Kill => self.victims.clone(),
+            Who::IdleAgent if act != Act::Export => return,
+            _ if role == Role::Agent as usize => places.into_iter().map(|host| host as u32).collect(),
             _ => return,
         };
-        self.victims.iter().for_each(|&host| self.circumstances.strike(host, from_ms, harm));
+        let circumstances = &mut self.circumstances;
+        let harm = match act {
+            Act::Kill if who == Who::Applications => Harm { application_died: true, ..Harm::NONE },
+            Act::Leave | Act::Join => Harm { outside: true, ..Harm::NONE },
+            Act::Kill | Act::Stop | Act::Pause | Act::CutOff => Harm::SILENT,
+            Act::ShutDown => Harm { pool_lost: true, ..Harm::SILENT },
+            Act::Slow => Harm { slow: true, ..Harm::NONE },
+            Act::Export => Harm { stock: true, ..Harm::NONE },
+            Act::Wipe => Harm { pool_lost: true, ..Harm::NONE },
+            Act::CorruptRings | Act::TruncateRings => Harm { ring_lost: true, ..Harm::NONE },
+            Act::Start | Act::Resume | Act::Reconnect => {
+                return hosts.into_iter().for_each(|host| circumstances.mend(host, until_ms));
+            }
+            Act::RemoveHost => return circumstances.host_removed_ms = Some(until_ms),
+            _ => return,
+        };
+        for host in hosts {
+            circumstances.strike(host, from_ms, harm);
+            if act == Act::Join {
+                circumstances.mend(host, until_ms);
+            }
+        }
     }
 
     /// Returns a note for the report.
@@ -174,6 +199,16 @@ impl<'a> Saboteur<'a> {
             Act::Pause => node.signal(Signal::STOP),
             Act::Resume => node.signal(Signal::CONT),
             Act::Start => self.start(node)?,
+            Act::Join => {
+                self.start(node)?;
+                self.await_ready(node).await?
+            }
+            Act::ShutDown => {
+                self.ended.push(node.pid);
+                node.signal(Signal::USR1)
+            }
+            Act::RemoveHost => self.remove_host(node).await?,
+            Act::Export => self.api.export(node.otlp_http.as_deref().context("it takes no OTLP")?).await?,
             Act::AwaitReady => self.await_ready(node).await?,
             Act::Wipe => {
                 // It is moved away first, since an application that runs on makes its ring again at once.
@@ -186,7 +221,7 @@ impl<'a> Saboteur<'a> {
             Act::CorruptRings => files::corrupt_rings(&data_dir(node)?, &mut self.random)?,
             Act::TruncateRings => files::truncate_rings(&data_dir(node)?)?,
             Act::Forget => stores.set_member(&node.http, false),
-            Act::Add => self.add(node.clone(), stores).await?,
+            Act::Add => self.add(node, stores).await?,
             Act::Remove => self.remove_store(node).await?,
             Act::AwaitRebuilt => {
                 self.await_ready(node).await?;
@@ -284,28 +319,26 @@ impl<'a> Saboteur<'a> {
     }
 
     /// Starts a node like this one, with addresses and a folder of its own.
-    async fn add(&mut self, mut node: Node, stores: &Stores) -> Result<()> {
-        let (role, listen, http) = (node.role().context("no role")?, free_address()?, free_address()?);
-        node.name = format!("{role}-{}", self.nodes[role as usize].len());
-        let (name, dir) = (node.name.clone(), self.site.dir.join(&node.name));
-        let dir_text = dir.display().to_string();
-        let flags = [
-            ("--name", &name),
-            ("--listen", &listen),
-            ("--advertise", &listen),
-            ("--http", &http),
-            ("--data-dir", &dir_text),
-        ];
-        for (flag, value) in flags {
-            if node.flag(flag).is_some() {
-                node.set_flag(flag, value);
-            }
-        }
-        (node.http, node.data_dir) = (format!("http://{http}"), Some(dir));
+    async fn add(&mut self, model: &Node, stores: &Stores) -> Result<()> {
+        let role = model.role().context("no role")?;
+        let name = format!("{role}-{}", self.nodes[role as usize].len());
+        let mut node = model.sibling(name.clone(), self.site.dir.join(name))?;
         self.start(&mut node)?;
         self.await_ready(&node).await?;
         stores.set_member(&node.http, role == Role::Store);
         self.nodes[role as usize].push(node);
+        Ok(())
+    }
+
+    /// The store removes only a host that has been silent for some time.
+    async fn remove_host(&self, node: &Node) -> Result<()> {
+        let program = product()?;
+        let is_removed = eventually(PATIENCE, || async {
+            let mut command = tokio::process::Command::new(&program);
+            command.args(["remove-host", &node.name, "--dir"]).arg(&self.site.dir).kill_on_drop(true);
+            command.output().await.is_ok_and(|output| output.status.success())
+        });
+        ensure!(is_removed.await, "{} cannot be removed after {PATIENCE:?}", node.name);
         Ok(())
     }
 

@@ -1,6 +1,8 @@
 //! Scenarios as data: a load, the faults that strike during it, and what the run must show.
 
+mod changes;
 mod faults;
+mod fleet;
 mod hidden;
 mod loads;
 mod slow;
@@ -10,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
+pub use self::changes::{Changes, ZONES};
 use crate::check::Circumstances;
 pub use crate::check::gates::Gate;
 use crate::load::{Mix, Shape, Stream, Topology};
@@ -28,7 +31,11 @@ pub enum Who {
     Applications,
     /// A further agent, which no application ever uses.
     IdleAgent,
+    /// This host's agent.
+    Host(u32),
     One(Role, usize),
+    /// The role's nodes in the last of the [`ZONES`].
+    LastZone(Role),
     Every(Role),
 }
 
@@ -39,6 +46,14 @@ pub enum Act {
     Stop,
     /// The same for an agent with no application, which takes its host out of the roster.
     Leave,
+    /// SIGUSR1, as when an agent's machine shuts down. The step does not wait for its end.
+    ShutDown,
+    /// Starts an agent that has never run.
+    Join,
+    /// Takes a silent host out of the roster with on-call's command, as soon as that is accepted.
+    RemoveHost,
+    /// A stock SDK sends the agent one span of a request that nothing flags.
+    Export,
     Pause,
     Resume,
     Start,
@@ -114,6 +129,26 @@ pub enum Expect {
     SharesAgain(Role),
     /// Some pools are full, and evict.
     PoolsEvict,
+    /// At least this share of the stream is complete in 10 s.
+    CompleteShare(&'static str, f64),
+    /// The same, counting those that are whole with only a remote doubt.
+    CompleteOrRemoteShare(&'static str, f64),
+    /// At least this share of the traces that are whole, and not complete in 10 s, have only a remote doubt.
+    RemoteShare(f64),
+    /// At least this share of the traces that lost no record are whole in 10 s.
+    WholeShare(f64),
+    /// At least this share of the errors are whole in 10 s.
+    ErrorsInTime(f64),
+    /// At least this share of the stream's stored traces are whole in 10 s.
+    StoredInTime(&'static str, f64),
+    /// Traces are stored during the second stream at this share of the rate during the first, at least.
+    StoresShareOf(&'static str, &'static str, f64),
+    /// The coordinators and store nodes use at most so many more CPU seconds during the second stream than at the first's rate.
+    ExtraCpuAtMost(&'static str, &'static str, f64),
+    /// No trace that was watched when a host lost its pool is complete so many milliseconds after the host's return or removal.
+    WatchedDoubtedWithin(u32),
+    /// Every read of an acknowledged trace's latest revision is answered within 5 s.
+    LatestReadsAnswered,
 }
 
 /// A scenario's size, from its defaults and the command line.
@@ -162,6 +197,8 @@ pub struct Scenario {
     /// The number of hosts that steps strike, of so many.
     pub victims: fn(u32) -> u32,
     pub steps: &'static [Step],
+    /// Further steps, for hosts that come and go.
+    pub changes: Option<fn(&Size) -> Changes>,
     pub expects: &'static [Expect],
     /// The figures that a timed run must reach.
     pub gate: Gate,
@@ -200,6 +237,23 @@ impl Scenario {
         })
     }
 
+    pub fn has_faults(&self) -> bool {
+        !self.steps.is_empty() || self.changes.is_some()
+    }
+
+    pub fn changes_at(&self, size: &Size) -> Changes {
+        self.changes.map(|plan| plan(size)).unwrap_or_default()
+    }
+
+    /// Its own steps and those of its changes, in order.
+    pub fn all_steps(&self, size: &Size) -> Vec<Step> {
+        let mut steps: Vec<Step> = self.steps.iter().copied().chain(self.changes_at(size).steps(size)).collect();
+        if self.changes.is_some() {
+            steps.sort_by(|one, other| one.0.total_cmp(&other.0));
+        }
+        steps
+    }
+
     /// Two gates let traces other than errors be late, and one of them lets those be refused.
     pub const fn with_gate(self, gate: Gate) -> Self {
         match gate {
@@ -233,7 +287,7 @@ impl Scenario {
             fires_on_crash,
             all_calls_direct,
             export_wait,
-            is_strained: !self.steps.is_empty() || evicts || refuses || self.delays,
+            is_strained: self.has_faults() || evicts || refuses || self.delays,
             retention_ms,
             ..Circumstances::default()
         }
@@ -264,6 +318,7 @@ pub(crate) const STORM: Scenario = Scenario {
     tail_s: |_| 4.0,
     victims: |_| 0,
     steps: &[],
+    changes: None,
     expects: &[],
     gate: Gate::None,
     coordinators: 2,
@@ -281,7 +336,9 @@ pub(crate) const STORM: Scenario = Scenario {
 };
 
 pub fn all() -> impl Iterator<Item = &'static Scenario> {
-    [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS, verdicts::SCENARIOS].into_iter().flatten()
+    [loads::SCENARIOS, faults::SCENARIOS, slow::SCENARIOS, hidden::SCENARIOS, verdicts::SCENARIOS, fleet::SCENARIOS]
+        .into_iter()
+        .flatten()
 }
 
 /// Reads the name of one of the scenarios that are `offered`.

@@ -15,7 +15,7 @@ use backtrail_model::{TraceId, rendezvous};
 use bytes::Bytes;
 pub use pins::PinProbe;
 pub use poller::{Polling, Sighting, Watched, Watcher, is_finely_polled};
-pub use readers::Read;
+pub use readers::{Read, Reads};
 pub use tier::Work;
 
 use crate::api::{Api, Ledger, Refused, Stamp, Status};

@@ -13,6 +13,8 @@ use crate::load::{Key, Load};
 use crate::random::Random;
 
 const READ_INTERVAL: Duration = Duration::from_millis(20);
+/// This share of the earlier traces is also read by `revision=latest`.
+const LATEST_SHARE: f64 = 0.25;
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 /// A larger trace is left to the final check, which streams it.
 const MAX_SPANS: u64 = 2000;
@@ -35,6 +37,9 @@ pub struct Reads {
     pub searches_us: Vec<u32>,
     /// Reads and searches that got an error or no answer.
     pub unavailable: u64,
+    /// Reads of a latest revision: how many were answered, and why the others were not.
+    pub latest_answered: u64,
+    pub latest_failed: Vec<String>,
 }
 
 pub async fn run(subject: Arc<Subject>, acknowledged: mpsc::Receiver<Key>) -> Reads {
@@ -70,6 +75,13 @@ async fn read(subject: &Subject, mut acknowledged: mpsc::Receiver<Key>, reads: &
                 Err(_) => reads.unavailable += 1,
             }
             tokio::time::sleep(READ_INTERVAL).await;
+        }
+        if let Some(key) = earlier.filter(|_| random.chance(LATEST_SHARE)) {
+            let trace = subject.schedule.trace(key);
+            match subject.stores.ask(|store| async move { subject.store_api.latest(&store, trace).await }).await {
+                Ok(()) => reads.latest_answered += 1,
+                Err(error) => reads.latest_failed.push(format!("at {} ms: {error:#}", subject.clock.ms())),
+            }
         }
     }
 }
