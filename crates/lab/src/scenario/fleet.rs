@@ -138,7 +138,7 @@ pub const SCENARIOS: &[Scenario] = &[
         about: "Two hosts a second are reset without a goodbye",
         changes: Some(resets),
         delays: true,
-        expects: &[Gap(&["crashed", "unreachable"]), WholeShare(0.99)],
+        expects: &[Gap(&["unverified"]), WholeShare(0.99)],
         ..FLEET
     },
     Scenario {
