@@ -3,6 +3,7 @@
 mod deploying;
 mod disks;
 mod doors;
+mod inventory;
 mod known_issues;
 mod ledger;
 mod local;
