@@ -106,7 +106,7 @@ def _is_cause(facts: Facts, case: Case, body: Body, cause: str | None, host: str
     match cause:
         case "unreachable":
             return bool(facts.timeline.of(host, case.fired, body.stored_at))
-        case "crashed":
+        case "crashed" | "joined":
             return facts.timeline.wiped(host, _seeming_start(facts, case, body), body.stored_at)
         case "evicted":
             return facts.may_have_evicted(host, _seeming_start(facts, case, body) - CALLER_SECONDS, body.stored_at)

@@ -15,7 +15,7 @@ In 3,000 `--slow` seeds, with two small fixes beside it, the waits went from 3 t
 A bare link holds only the trace and the span, which the span's messages share, so a second delivery and a second message leave the same records. Doubting every such count would leave no such batch `complete`.
 The verdict itself stays true: the roll call finds every visit that has begun, and a message that is still queued has none.
 
-**Two spans of a giant trace can share an ID.** Found by arithmetic: the mark leaves 47 random bits. Both spans are kept, since a span's identity is more than its ID. More bits would need a shorter mark, which more outside parents would have. Counting IDs up in each process was weighed, and not tried: 2,000 processes would still collide in one such trace in 70,000, and a fork that the library does not see would repeat every ID.
+**Two spans of a giant trace can share an ID.** See [the schemes that were tried](../unique-span-ids.md).
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
 

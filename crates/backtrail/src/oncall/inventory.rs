@@ -10,6 +10,9 @@ use serde_json::json;
 use super::client::{Client, ClientArgs, decode, print_json};
 use super::text::harmless;
 
+pub const UNCONFIRMED: &str = "The roster may lack hosts since a restore, so traces are unverified. If `backtrail status \
+    --all` lists every host, run `backtrail inventory --confirm-roster`.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Declare that exactly the hosts in this file exist, one name a line; - is standard input
@@ -65,7 +68,7 @@ pub async fn run(Args { set, kubernetes, confirm, confirm_roster, client: args }
     match roster_confirmed {
         true if confirm_roster => writeln!(out, "The roster is confirmed.")?,
         true => {}
-        false => writeln!(out, "The roster may lack hosts, so no trace is complete. Use --set or --confirm-roster.")?,
+        false => writeln!(out, "{UNCONFIRMED}")?,
     }
     Ok(())
 }

@@ -145,13 +145,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (cluster, fleet, ledger) = tokio::join!(read("cluster"), read("fleet"), read("ledger"));
     let (cluster, mut out) = (cluster?, std::io::stdout());
     if args.client.json {
-        let all = json!({"cluster": cluster, "hosts": fleet?["hosts"], "ledger": ledger?});
+        let (fleet, ledger) = (fleet?, ledger?);
+        let all = json!({"cluster": cluster, "hosts": fleet["hosts"], "roster_confirmed": fleet["roster_confirmed"], "ledger": ledger});
         return Ok(out.write_all(&JsonEscaper::default().pass(format!("{all}\n").as_bytes()))?);
     }
     // The nodes come first, since they explain why the rest may be unavailable.
     writeln!(out, "{}", nodes(&Cluster::deserialize(&cluster)?))?;
     let most = if args.all { usize::MAX } else { MOST_LINES };
-    writeln!(out, "{}", hosts(Vec::deserialize(&fleet?["hosts"])?, most))?;
+    let fleet = fleet?;
+    writeln!(out, "{}", hosts(Vec::deserialize(&fleet["hosts"])?, most))?;
+    if fleet["roster_confirmed"] == false {
+        writeln!(out, "{}\n", super::inventory::UNCONFIRMED)?;
+    }
     write!(out, "{}", triggers(&ledger?, most)?)?;
     Ok(write!(out, "{}", super::thresholds::news(&client, most).await?)?)
 }

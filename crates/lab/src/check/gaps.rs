@@ -105,7 +105,7 @@ impl Case<'_> {
         let is_recent = harm.overlaps(self.began_ms(), NEVER);
         match mishap {
             "unreachable" => is_recent && (harm.silent || harm.slow),
-            "crashed" => is_recent && (harm.application_died || harm.pool_lost),
+            "crashed" | "joined" => is_recent && (harm.application_died || harm.pool_lost),
             "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
             "joined" => is_recent && harm.outside,
             "no_counts" => harm.stock,
