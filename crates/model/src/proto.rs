@@ -137,8 +137,6 @@ pub fn write_field(out: &mut Vec<u8>, number: u32, value: Value<'_>) {
 pub struct SpanHead<'a> {
     pub id: u64,
     pub parent: u64,
-    /// Its flags say that its parent is in the same process.
-    pub has_local_parent: bool,
     pub name: &'a [u8],
     pub kind: u8,
     pub start_unix_ns: u64,
@@ -170,8 +168,6 @@ impl<'a> SpanHead<'a> {
                 (7, Value::Fixed64(start)) => head.start_unix_ns = start,
                 (8, Value::Fixed64(end)) => head.end_unix_ns = end,
                 (15, Value::Bytes(status)) => head.read_status(status),
-                // Bit 8 says that it is known whether the parent is remote, and bit 9 that it is.
-                (16, Value::Fixed32(flags)) => head.has_local_parent = flags & 0x300 == 0x100,
                 _ => {}
             }
             if is_enough(&head) {

@@ -1,7 +1,7 @@
 //! Gathers the facts of one piece from its records, on its agent.
 
 use backtrail_model::identity::Identifier;
-use backtrail_model::proto::SpanHead;
+use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::record::{self, Body, Header, LOOSE_VISIT, Record, flag};
 use backtrail_model::trail::{self, Trail};
 use backtrail_model::{HostId, Text};
@@ -79,8 +79,7 @@ impl Gatherer {
                 span: head.id,
                 parent_span: head.parent,
                 identity,
-                // A server's or a consumer's parent may have been made by hand from a request's headers.
-                has_local_parent: head.has_local_parent && ![KIND_SERVER, KIND_CONSUMER].contains(&head.kind),
+                has_local_parent: is_loose && has_local_parent(&head, body),
                 layer: FRESH,
             });
         }
@@ -118,6 +117,13 @@ impl Gatherer {
         self.facts.marks.clear();
         std::mem::take(&mut self.longest_loose_ms)
     }
+}
+
+/// By the span's flags. A server's or a consumer's parent may have been made by hand from a request's headers.
+fn has_local_parent(head: &SpanHead<'_>, span: &[u8]) -> bool {
+    // Bit 8 says that it is known whether the parent is remote, and bit 9 that it is.
+    let is_local = |field| matches!(field, (16, Value::Fixed32(flags)) if flags & 0x300 == 0x100);
+    ![KIND_SERVER, KIND_CONSUMER].contains(&head.kind) && Fields::new(span).any(is_local)
 }
 
 /// A client's bytes as a name of bounded length.
