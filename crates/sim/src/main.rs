@@ -57,6 +57,9 @@ struct Mix {
     /// Gives each seed more hosts, requests that run for seconds, and links that stall.
     #[arg(long)]
     stalling: bool,
+    /// Gives each seed more hosts, which join, leave and are reset one after another.
+    #[arg(long)]
+    churning: bool,
     /// Gives each seed a storm and one slow host, coordinator or store.
     #[arg(long)]
     slow: bool,
@@ -67,6 +70,7 @@ impl Mix {
         match self {
             Self { harsh: true, .. } => Scenario::harsh(seed),
             Self { stalling: true, .. } => Scenario::stalling(seed),
+            Self { churning: true, .. } => Scenario::churning(seed),
             Self { slow: true, .. } => Scenario::slow(seed),
             _ => Scenario::of_seed(seed),
         }

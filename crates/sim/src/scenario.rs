@@ -184,6 +184,33 @@ impl Scenario {
         scenario
     }
 
+    /// The seed's scenario in a fleet that never stands still: most hosts join, leave or are reset, one after another, while
+    /// earlier traces are watched. Sometimes the coordinators are restarted in turn too.
+    pub fn churning(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        let (first_changing, period) = (scenario.hosts, 20 * SECOND);
+        scenario.hosts += rng.random_range(4..16);
+        let workload = &mut scenario.workload;
+        (workload.requests, workload.period) = (workload.requests.min(120), period);
+        workload.hops.extend(OPEN_HOPS.choose(rng));
+        scenario.faults.truncate(usize::from(rng.random_bool(0.3)));
+        for host in first_changing..scenario.hosts {
+            let moment = START + rng.random_range(0..period + 10 * SECOND);
+            let (kind, at, lasts) = match rng.random_range(0..3) {
+                0 => (FaultKind::JoinLate, 0, moment),
+                1 => (FaultKind::Leave, moment, NEVER),
+                _ => (FaultKind::LoseHost, moment, rng.random_range(100 * MS..3 * SECOND)),
+            };
+            scenario.faults.push(Fault { at, lasts, kind, host, coordinator: 0 });
+        }
+        let deploy_at = START + rng.random_range(0..2 * period);
+        for coordinator in (0..scenario.coordinators).take(if rng.random_bool(0.3) { usize::MAX } else { 0 }) {
+            let (at, kind) = (deploy_at + coordinator as Time * 11 * SECOND, FaultKind::DrainCoordinator);
+            scenario.faults.push(Fault { at, lasts: 500 * MS, kind, host: 0, coordinator });
+        }
+        scenario
+    }
+
     /// The seed's scenario under a storm, with one slow node: from the start, from the peak, or flapping.
     pub fn slow(seed: u64) -> Self {
         let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));

@@ -21,6 +21,7 @@ const PAST_HARSH_FAILURES: &[u64] = &[
 ];
 const HARSH_SEEDS: u64 = 100;
 const STALLING_SEEDS: u64 = 60;
+const CHURNING_SEEDS: u64 = 60;
 const SLOW_SEEDS: u64 = 30;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
@@ -73,6 +74,11 @@ fn past_failures_that_declare_no_stock_sdk_stay_mended_with_the_default_wait_too
 #[test]
 fn every_promise_holds_while_links_stall() {
     holds((0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]), Scenario::stalling, "--stalling");
+}
+
+#[test]
+fn every_promise_holds_while_hosts_come_and_go() {
+    holds((0..CHURNING_SEEDS).into_par_iter(), Scenario::churning, "--churning");
 }
 
 #[test]
