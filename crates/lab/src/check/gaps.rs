@@ -105,9 +105,9 @@ impl Case<'_> {
         let is_recent = harm.overlaps(self.began_ms(), NEVER);
         match mishap {
             "unreachable" => is_recent && (harm.silent || harm.slow),
-            "crashed" | "joined" => is_recent && (harm.application_died || harm.pool_lost),
+            "crashed" => is_recent && (harm.application_died || harm.pool_lost),
             "evicted" => is_recent && harm.ring_lost || self.circumstances.evicts,
-            "joined" => is_recent && harm.outside,
+            "joined" => is_recent && (harm.outside || harm.pool_lost),
             "no_counts" => harm.stock,
             _ => false,
         }
