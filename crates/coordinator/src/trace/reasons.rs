@@ -309,19 +309,22 @@ impl<'a> Reasons<'a> {
 
     /// A loss is dated by the host's next pool, which may be from long after the request.
     fn lost_pool(&self, host: HostId) -> (Doubt, Text) {
-        let Common { store_clock, now, .. } = self.common;
+        let Common { fleet, store_clock, now, .. } = self.common;
         let first_pool_at = self.answer(host).and_then(|answer| answer.first_pool_at);
         let lost_at = first_pool_at.or_else(|| self.answer(host)?.pool_lost_at);
-        let when = lost_at.map(|at| store_clock.by(at, *now)).unwrap_or_default();
-        match first_pool_at {
-            Some(_) => {
-                (Doubt::Joined, format_compact!("joined the fleet{when}, so it cannot vouch for the time before"))
-            }
-            None => (
-                Doubt::Crashed,
-                format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
-            ),
+        // The doubt of a host that has not answered this roll call is from an earlier one.
+        let is_its_own = |gap: &&Gap| gap.host.as_deref().map(HostId::of) == Some(host) && lost_at.is_none();
+        let stored =
+            |cause| self.collection.stored_gaps().iter().filter(is_its_own).find(|gap| gap.cause == Some(cause));
+        if let Some(Gap { cause: Some(cause), detail, .. }) = stored(Doubt::Crashed).or_else(|| stored(Doubt::Joined)) {
+            return (*cause, detail.clone());
         }
+        let when = lost_at.map(|at| store_clock.by(at, *now)).unwrap_or_default();
+        let has_lost_none = lost_at.is_none() && fleet.get(host).is_some_and(|host| host.lost_epochs.is_empty());
+        if first_pool_at.is_some() || has_lost_none {
+            return (Doubt::Joined, format_compact!("joined the fleet{when}, so it cannot vouch for the time before"));
+        }
+        (Doubt::Crashed, format_compact!("lost its pool{when}, which may have held spans that this trace lacks"))
     }
 
     fn since(&self) -> Since {

@@ -85,13 +85,18 @@ fn a_host_that_has_only_joined_has_not_crashed() {
     rig.roster.retain(|entry| entry.info.name != "host-3");
     rig.replace_coordinator();
     rig.run(5000);
-    rig.pair(Via::Proxy);
+    let (entry, trail) = rig.pair(Via::Proxy);
     rig.run(2000);
     rig.hosts[3].pool_born_ms = rig.now_ms;
     rig.start(3);
     rig.run(1000);
     assert_eq!(rig.collect(0, 500), ["2 spans, host-3 unverified"]);
     assert_eq!(gaps(&rig)[0].cause, Some(Doubt::Joined));
+    rig.kill(3);
+    rig.visit(2, entry, &trail);
+    rig.revise(2, 7100);
+    let causes = Vec::from_iter(gaps(&rig).iter().filter_map(|gap| gap.cause));
+    assert_eq!(causes, [Doubt::Unreachable, Doubt::Joined], "its silence is no crash either");
 }
 
 #[test]
