@@ -7,4 +7,4 @@
 | `running`, of a host that had only just offered the trace | The simulator, harsh seed 91001238 | After the last call the seal waited for a roll call's hits, but not for an offer's piece, even with time to spare. | It waits for both until the deadline. | `an_offer_just_before_the_seal_does_not_make_its_host_running` |
 
 **What the second fix broke.** A tester of the fixes had a live visit called `crashed`: it had begun while its agent was down for a resize, and waited in a ring. The record must now be from when the lost pool was still linked.
-A coordinator that has started since cannot tell, and says `running` (`known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_running`). A crashed End from the agent was not chosen, since it would end the pin of a job that really runs on.
+A coordinator that has started since could not tell, and said `running`, until [the agent began to say so](verdicts-still-open.md). A crashed End from the agent was not chosen, since it would end the pin of a job that really runs on.

@@ -39,6 +39,7 @@ In two (100090089) an overloaded coordinator took the trace up many seconds late
 
 **A visit that began while its agent hung is `crashed`, if the next agent has a new pool.** Found by a tester of the fixes. Its record waited in a ring, and is yet older than the end of the lost pool's link, so it
 [passes for one in a copy](reasons-after-a-return-or-a-restore.md). Its end corrects the gap. Counting from when the pool was last heard was weighed: an idle agent is heard only every 10 s, and a visit in a real copy would then stay `running` for good.
+It is fixed since. The coordinator had been guessing what the agent knows, so a pool that is a copy now says in its `Hello` when its newest record came. That also lets a coordinator that never saw the lost pool give the right gap.
 
 **A hung visit stays `running` after a reboot, if the coordinators restarted long after its last revision.** Found by a tester of histories. Only the sealer's memory lists such traces, and an heir reads back five minutes of seals.
 A fix would have a host offer its running stored visits to each new coordinator, or the store find them by host. Neither was tried.

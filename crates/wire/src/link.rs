@@ -131,6 +131,8 @@ pub struct Hello {
     pub horizon_ms: u64,
     /// Where `info.uncounted` is set: the services that may be using a stock SDK.
     pub stock_services: Vec<Text>,
+    /// If the pool is an older copy: when its newest record came. A visit from before then may have ended in the lost part.
+    pub copy_ends_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

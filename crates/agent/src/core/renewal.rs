@@ -22,7 +22,7 @@ impl Agent {
     /// Commits the new epoch. Only an agent that is opened afterwards may use the pool.
     pub fn renew(&mut self, why: Renewal, epoch: Epoch, now: Now) {
         if why == Renewal::Copy {
-            self.totals.rewound_ms = now.ms;
+            (self.totals.rewound_ms, self.totals.copy_ends_ms) = (now.ms, self.pool.log.newest_ms());
             self.processes().into_iter().for_each(|process| _ = self.visits.counts.remove(process));
         }
         // The lost part of the pool may have reported its pending triggers, so they keep their IDs and their counts there.

@@ -179,6 +179,7 @@ impl Agent {
             pool_made_at_ms: self.pool.created_ms,
             horizon_ms: self.settings.horizon_ms,
             stock_services,
+            copy_ends_at_ms: self.totals.copy_ends_ms,
         };
         if hello != self.reports.hello {
             self.reports.hello = hello;

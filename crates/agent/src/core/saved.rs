@@ -39,6 +39,8 @@ pub struct Totals {
     pub loss_ms: Option<u64>,
     /// When the pool was last found to be an older copy. It may lack the End of any visit from before.
     pub rewound_ms: u64,
+    /// When that copy's newest record came.
+    pub copy_ends_ms: Option<u64>,
     /// When a doubted visit was last given up. Those that had been in doubt for a horizon by then have had their turn to fire as hung.
     pub given_up_ms: u64,
     /// The longest export delay of late, and when it was last seen.

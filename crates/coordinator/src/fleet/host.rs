@@ -109,8 +109,8 @@ pub(crate) struct Host {
     pub horizon: Option<Time>,
     /// Every other pool that is known of. Until `info` is registered, one of them may prove to be the live one.
     pub lost_epochs: Vec<Epoch>,
-    /// When the link of the last of those closed, if this coordinator had it.
-    pub lost_pool_linked_until: Option<Time>,
+    /// As in its `Hello`.
+    pub copy_ends_at_ms: Option<u64>,
     /// The pools that the store's roster shows as lost, which never come back, and the one that it shows as live.
     pub barred_epochs: Vec<Epoch>,
     pub(super) stored_epoch: Option<Epoch>,

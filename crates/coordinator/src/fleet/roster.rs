@@ -41,7 +41,7 @@ impl Fleet {
 
     /// Takes a registration from the host itself.
     pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Time) {
-        let Hello { info, pool_made_at_ms, horizon_ms, stock_services, .. } = hello;
+        let Hello { info, pool_made_at_ms, horizon_ms, stock_services, copy_ends_at_ms, .. } = hello;
         let host = &mut self[index];
         host.is_registered &= host.info == info && host.departure.is_none();
         let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);
@@ -51,7 +51,7 @@ impl Fleet {
         let is_known = |&(epoch, _): &(Epoch, Time)| epoch == info.epoch && host.pool_made_at_ms == pool_made_at_ms;
         host.pool_heard_at = host.pool_heard_at.filter(is_known).or(Some((info.epoch, now)));
         (host.pool_made_at_ms, host.stock_services) = (pool_made_at_ms, stock_services);
-        host.horizon = Some(millis(horizon_ms));
+        (host.horizon, host.copy_ends_at_ms) = (Some(millis(horizon_ms)), copy_ends_at_ms);
         let (is_new_pool, former) = (host.info.epoch != info.epoch, host.info.clone());
         let is_in_doubt = is_new_pool || host.pongs_wanted > 0;
         host.has_told_of_exporters = info.uncounted || (host.has_told_of_exporters && !is_new_pool);
@@ -186,8 +186,6 @@ impl Fleet {
         let former = std::mem::replace(&mut host.info, info).epoch;
         if former != host.info.epoch && former != Epoch::default() {
             host.lose(former);
-            let had_link = host.generation > u32::from(host.link.is_some());
-            host.lost_pool_linked_until = had_link.then_some(host.down_since);
             host.clock = RemoteClock::default();
         }
     }

@@ -439,7 +439,7 @@ impl Collection {
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         piece.evicted |= crumbs.is_err();
         stream.count_piece(&piece, epoch_tag);
-        stream.began_by = piece.began_at_ms.map(|at_ms| host.clock.latest(at_ms, *now)).or(stream.began_by);
+        stream.began_at_ms = piece.began_at_ms.or(stream.began_at_ms);
         let written_by = piece.newest_at_ms.map_or(*now, |at_ms| host.clock.latest(at_ms, *now));
         if piece.record_bytes > 0 {
             self.ended_by = self.ended_by.max(Some(if piece.longest_loose_ms > 0 { LONG_AGO } else { written_by }));

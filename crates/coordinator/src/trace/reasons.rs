@@ -458,14 +458,12 @@ impl<'a> Reasons<'a> {
     }
 
     /// An older copy of a pool has visits open whose ends were in the lost part. Its agent waits a horizon for those.
-    ///
-    /// A record from when the lost pool was still linked can only be in a copy. A later one may have waited in a ring.
     fn may_have_ended_in_lost_pool(&self, id: HostId) -> bool {
         let Common { fleet, now, .. } = self.common;
         let lost_at = self.answer(id).and_then(|answer| answer.pool_lost_at);
         fleet.find(id).zip(lost_at).is_some_and(|(index, lost_at)| {
-            let began_by = self.collection.walk.get(index).and_then(|stream| stream.began_by);
-            began_by.is_some_and(|at| Some(at) < fleet[index].lost_pool_linked_until)
+            let began_at_ms = self.collection.walk.get(index).and_then(|stream| stream.began_at_ms);
+            began_at_ms.is_some_and(|at_ms| Some(at_ms) <= fleet[index].copy_ends_at_ms)
                 && now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
         })
     }

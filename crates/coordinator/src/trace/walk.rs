@@ -10,7 +10,6 @@ use super::USUAL;
 use super::few::Few;
 use crate::fleet::Host;
 use crate::ids::HostIndex;
-use crate::time::Time;
 
 /// One host of the walk, and its stream of records.
 #[derive(Debug)]
@@ -29,8 +28,8 @@ pub(crate) struct Stream {
     pub received: u64,
     pub allowed: u64,
     pub taken: u64,
-    /// No earlier than the host's oldest record of the trace was written, once a piece on this link has said.
-    pub began_by: Option<Time>,
+    /// When its oldest record was written, on its host's boot clock.
+    pub began_at_ms: Option<u64>,
     /// What the seal waits for after the last call.
     due: Due,
     /// It is to be asked. A host whose piece is stored is left alone until something calls for it.
@@ -69,7 +68,7 @@ impl Stream {
             received: 0,
             allowed: 0,
             taken: 0,
-            began_by: None,
+            began_at_ms: None,
             due: Due::Nothing,
             is_wanted: false,
             is_offering: false,

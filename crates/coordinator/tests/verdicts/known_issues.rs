@@ -1,6 +1,5 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
-use backtrail_model::Epoch;
 use backtrail_model::tier::{Identity, Tier};
 
 use crate::rig::{Rig, Via};
@@ -118,15 +117,6 @@ fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a visit in an older copy")]
-fn known_issue_a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_running() {
-    let mut rig = crate::pools::open_across_epochs(0);
-    rig.replace_coordinator();
-    rig.collect(0, 57_000);
-    assert!(!rig.revise(1, 7100).contains("running"), "KNOWN ISSUE: a visit in an older copy stays `running`");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: the wait")]
 fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
     let verdict = crate::exports::verdict_after_ten_seconds(4200);
@@ -178,27 +168,6 @@ fn known_issue_a_visit_that_has_hung_for_long_stops_running_with_its_pool_though
     rig.run(75_000);
     let last = rig.verdicts().pop().unwrap();
     assert!(!last.contains("running"), "KNOWN ISSUE: no coordinator remembers the running visit");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a record that waited")]
-fn known_issue_a_visit_that_began_while_its_agent_hung_is_not_crashed_with_that_pool() {
-    let mut rig = Rig::new(2);
-    let entry = rig.begin(0, 0, "");
-    let trail = rig.send_call(entry, 1, Via::Dialled);
-    rig.end(&[entry], 0);
-    rig.hosts[1].is_paused = true;
-    rig.run(200);
-    rig.begin(1, entry, &trail);
-    rig.run(500);
-    rig.kill(1);
-    rig.run(500);
-    (rig.hosts[1].pool_born_ms, rig.hosts[1].info.epoch, rig.hosts[1].is_paused) = (rig.now_ms, Epoch(2), false);
-    rig.start(1);
-    rig.run(33_000);
-    let first = rig.collect(0, 7100).remove(0);
-    assert!(!first.contains("host-1 crashed"), "KNOWN ISSUE: a record that waited in a ring passes for one in a copy");
-    assert!(first.contains("host-1 running"), "{first}");
 }
 
 #[test]

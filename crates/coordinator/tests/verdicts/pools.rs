@@ -160,6 +160,7 @@ pub fn open_across_epochs(begins_in: usize) -> Rig {
     rig.end(&[entry], 0);
     for step in 0..3 {
         if step == 1 {
+            rig.hosts[1].copy_ends_at_ms = Some(rig.now_ms);
             rig.kill(1);
         } else if step == 2 {
             (rig.hosts[1].pool_born_ms, rig.hosts[1].info.epoch) = (rig.now_ms, Epoch(2));
@@ -182,4 +183,32 @@ fn a_visit_that_is_open_in_an_older_copy_of_its_pool_does_not_stay_running() {
         // Its agent offers the trace when it gives up on the end.
         assert!(rig.revise(1, 7100).contains(verdict), "{:?}", rig.verdicts());
     }
+}
+
+#[test]
+fn a_visit_that_began_while_its_agent_hung_is_not_crashed_with_that_pool() {
+    let mut rig = Rig::new(2);
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.hosts[1].is_paused = true;
+    rig.run(200);
+    rig.begin(1, entry, &trail);
+    rig.run(500);
+    rig.kill(1);
+    rig.run(500);
+    (rig.hosts[1].pool_born_ms, rig.hosts[1].info.epoch, rig.hosts[1].is_paused) = (rig.now_ms, Epoch(2), false);
+    rig.start(1);
+    rig.run(33_000);
+    let first = rig.collect(0, 7100).remove(0);
+    assert!(!first.contains("host-1 crashed"), "a record that waited in a ring passes for one in a copy");
+    assert!(first.contains("host-1 running"), "{first}");
+}
+
+#[test]
+fn a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_running() {
+    let mut rig = open_across_epochs(0);
+    rig.replace_coordinator();
+    rig.collect(0, 57_000);
+    assert!(!rig.revise(1, 7100).contains("running"), "a visit in an older copy stays `running`");
 }

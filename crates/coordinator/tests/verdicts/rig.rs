@@ -30,6 +30,7 @@ pub struct Host {
     /// The ticket, its asks, and the bytes sent.
     stream: Option<(Ticket, u32, usize)>,
     pub pool_born_ms: u64,
+    pub copy_ends_at_ms: Option<u64>,
     /// When the oldest record that it holds was written.
     pub oldest_ms: Option<u64>,
     newest_ms: Option<u64>,
@@ -210,7 +211,8 @@ impl Rig {
             ..Source::default()
         });
         let (pool_made_at_ms, stock_services) = (self.hosts[host].pool_born_ms, info.services.clone());
-        let hello = Hello { info, key_check, pool_made_at_ms, horizon_ms: 60_000, stock_services };
+        let copy_ends_at_ms = self.hosts[host].copy_ends_at_ms;
+        let hello = Hello { info, key_check, pool_made_at_ms, horizon_ms: 60_000, stock_services, copy_ends_at_ms };
         self.send(host, ToCoordinator::Hello(Box::new(hello)));
         self.send(host, ToCoordinator::Source { number: 0, source });
     }

@@ -655,3 +655,17 @@ fn a_slowdown_that_flags_every_request_leaves_room_for_errors_and_counts_what_it
     assert_eq!((slow.fired, slow.refused_total()), (REQUESTS, REQUESTS - pinned));
     assert_eq!((errors.fired, errors.refused_total()), (REQUESTS / 1000, 0));
 }
+
+#[test]
+fn only_a_pool_that_is_a_copy_tells_when_its_records_end() {
+    for (why, expected) in [(Renewal::Copy, Some(1_000)), (Renewal::Snapshot, None)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        rig.record(&[begin(1, 1, 0)]);
+        rig.wait(5_000);
+        rig.agent.renew(why, Epoch(5), rig.now);
+        rig = rig.restart();
+        let told =
+            rig.take(|_, sent| if let ToCoordinator::Hello(it) = sent { Some(it.copy_ends_at_ms) } else { None });
+        assert_eq!(told, [expected; LINKS]);
+    }
+}

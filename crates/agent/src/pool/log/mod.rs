@@ -159,6 +159,10 @@ impl Log {
         self.blocks.iter().filter(|block| block.place != Place::Gone).map(|block| block.head.first_ms).min()
     }
 
+    pub fn newest_ms(&self) -> Option<u64> {
+        self.blocks.iter().map(|block| block.head.last_ms).max()
+    }
+
     fn block(&self, number: u32) -> &Block {
         &self.blocks[number.wrapping_sub(self.first_block) as usize]
     }
