@@ -14,7 +14,8 @@ Two known issues' tests showed both.
 **The request thread.** Finding a free slot for each visit would cost an atomic operation on a shared line. Visits' allocations are recycled already, so each keeps its slot for life, and a visit costs five plain stores to one line.
 Slots take separate cache lines until half are in use. Spare allocations hold slots too, so after a burst of over 8,192 visits some later ones have none, and are known only by their records, as before.
 
-It costs under 10 ns a visit.
+In the `record` benchmark, five alternating runs on a machine with a load of over 100 gave medians of 430 to 475 ns a visit before and 420 to 649 after, which is only noise.
+The fastest runs were 315 ns before and 320 after on one thread, and 313 and 316 on two. Three earlier pairs gave 291 and 286. So it costs about 5 ns at most, and has yet to be timed on a quiet machine.
 
 **No new ring format.** The table takes one of the 43 small chunks, which is 0.8% of the ring. A 0.5.0 agent sees a chunk that is never written. A 0.5.0 application writes records there, which fail the slots' checksum. So either side can be upgraded first.
 
