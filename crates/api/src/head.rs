@@ -62,6 +62,8 @@ struct ShownCause {
     rule: Text,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     approximate: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    timed_out: bool,
 }
 
 impl ShownCause {
@@ -69,6 +71,7 @@ impl ShownCause {
         let cause = Outline::cause(&evidence.headline, &evidence.triggers);
         let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
         Self {
+            timed_out: cause.is_timeout(),
             basis: cause.basis,
             site: cause.site.into(),
             error: cause.error,

@@ -79,8 +79,10 @@ impl Params {
         self.take(name, "a time such as 2027-01-05T02:40:00Z, or a duration ago such as 15m", |text| {
             // The plus sign of an offset arrives as a space unless the client escaped it.
             let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
-            match time {
+            let midnight = || format!("{text}T00:00Z").parse();
+            match time.or_else(|_| midnight()) {
                 Ok(time) => Some(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64),
+                Err(_) if text == "now" => Some(now_unix_ns),
                 Err(_) => Some(now_unix_ns.saturating_sub(duration_ns(text)?)),
             }
         })

@@ -45,7 +45,8 @@ const ASSETS: &[(&str, &str)] = &assets![
 ];
 
 pub(crate) fn router() -> Router {
-    let views = ["/", "/fleet", "/trace/{id}"].map(|path| (path.to_owned(), file("index.html", PAGE)));
+    let views = ["/", "/fleet", "/fleet/", "/trace/{id}", "/trace/{id}/"]
+        .map(|path| (path.to_owned(), file("index.html", PAGE)));
     let assets = ASSETS.iter().map(|(name, text)| (format!("/assets/{name}"), file(name, text)));
     let signed_in = Router::new().route(SIGN_IN, get(Redirect::to("/")));
     views.into_iter().chain(assets).fold(signed_in, |router, (path, file)| router.route(&path, file))

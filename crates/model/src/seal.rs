@@ -201,6 +201,15 @@ pub struct Wait {
     pub duration_ns: u64,
 }
 
+impl RootCause {
+    /// Whether its service is missing because the caller stopped waiting.
+    pub fn is_timeout(&self) -> bool {
+        let error = self.error.to_ascii_lowercase();
+        let says_so = ["timeout", "timed out", "timedout", "deadline"].iter().any(|words| error.contains(words));
+        self.basis == Basis::Missing && (says_so || ["http 408", "http 504", "grpc 4"].contains(&&*error))
+    }
+}
+
 /// What a [`RootCause`] rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 pub use backtrail_model::identity::split_pair;
 use backtrail_model::proto::{Fields, Value, read_varint};
-use backtrail_model::{Gap, GapReason, Headline, Source, SpanGroup, TriggerNote};
+use backtrail_model::{Gap, GapReason, Headline, Source, SpanGroup, TraceId, TriggerNote};
 use backtrail_rules::has_failed;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -34,6 +34,8 @@ pub enum Term<'a> {
     Fraction(&'a [u8], u64),
     /// The rule of a trigger. Packs before format 7 have none.
     Rule(&'a [u8]),
+    /// Another trace that a trigger names. Packs before format 7 have none.
+    Related(&'a TraceId),
 }
 
 impl<'a> Term<'a> {
@@ -54,6 +56,7 @@ impl<'a> Term<'a> {
             Self::Echo(number, service) => xxh3_64_with_seed(service, 7 + u64::from(number)),
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
             Self::Rule(rule) => xxh3_64_with_seed(rule, 9),
+            Self::Related(trace) => xxh3_64_with_seed(&trace.0, 10),
             Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
             Self::Integer(key, number) => Key::of(key).with_integer(number),
@@ -95,7 +98,7 @@ impl Key {
     }
 }
 
-/// The terms that a seal adds to those of its spans: its rules, and the hosts and services whose spans are missing.
+/// The terms that a seal adds to those of its spans: its triggers' own, and the hosts and services whose spans are missing.
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
     let cause = Outline::cause(headline, triggers).site;
     for (service, operation) in [(&headline.service, &headline.operation), (&cause.service, &cause.operation)] {
@@ -104,7 +107,10 @@ pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each
     }
     let hosts = hosts_with_missing_work(gaps).chain(Some(&*cause.host).filter(|host| !host.is_empty()));
     hosts.for_each(|host| each(Term::Host(host.as_bytes())));
-    triggers.iter().for_each(|trigger| each(Term::Rule(trigger.cause.rule.as_bytes())));
+    for TriggerNote { cause, .. } in triggers {
+        each(Term::Rule(cause.rule.as_bytes()));
+        cause.related.iter().for_each(|trace| each(Term::Related(trace)));
+    }
 }
 
 /// The hosts of the gaps that are known to be real. An unverified host may have had no part in the request.

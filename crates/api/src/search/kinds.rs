@@ -83,6 +83,7 @@ async fn describe(reader: &Reader, timeline: &Timeline, kind: u64, tally: Tally)
         json!({
             "kind": format!("{kind:016x}"), "class": example.outline.class, "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
+            "timed_out": cause.is_timeout(),
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
             "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.unix_ns),
             "example": example.trace.to_string(), "counts": timeline.counts(&tally.buckets),

@@ -43,7 +43,8 @@ impl<'a> Restated<'a> {
                 all.push(Self { outline, filter, seal_filter: Some(MATCH_ALL) });
                 continue;
             };
-            let mut hashes = Vec::new();
+            // More spans count as failed today than did then, so only reading the trace can tell.
+            let mut hashes = vec![term::Term::Attribute(b"error", b"true").hash()];
             term::of_seal(headline, triggers, gaps, &mut |term| hashes.push(term.hash()));
             let seal_filter = Some(Bytes::copy_from_slice(filter_of(*trace, &hashes, hashes.len()).as_bytes()));
             let outline = Outline::of(headline, triggers, gaps).on_stores_clock(headline);

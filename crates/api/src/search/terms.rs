@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Source, SpanGroup};
+use backtrail_model::{Source, SpanGroup, TraceId};
 use backtrail_pack::term::{self, Term};
 use backtrail_pack::{BadComparison, Comparison, Content, Evidence, Outline};
 use foldhash::HashMap;
@@ -26,6 +26,7 @@ pub(crate) struct Terms {
     pub operation: Option<String>,
     pub host: Option<String>,
     pub rule: Option<String>,
+    pub related: Option<TraceId>,
     pub attributes: Vec<Comparison>,
 }
 
@@ -44,7 +45,8 @@ struct Seen {
 impl Terms {
     pub fn take(params: &mut Params) -> Result<Self, Failure> {
         let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
-        let mut terms = Self { service, operation, host, rule: params.text("rule")?, attributes: Vec::new() };
+        let (rule, related) = (params.text("rule")?, params.take("related", "a trace ID", |id| id.parse().ok())?);
+        let mut terms = Self { service, operation, host, rule, related, attributes: Vec::new() };
         params.all("attribute").iter().try_for_each(|filter| terms.add_attribute(filter.parse()))?;
         Ok(terms)
     }
@@ -74,7 +76,9 @@ impl Terms {
             (Some(service), Some(operation)) => Some(Term::Endpoint(service, operation)),
             _ => service.map(Term::Service).or(operation.map(Term::Operation)),
         };
-        [place, host.map(Term::Host), rule.map(Term::Rule)].into_iter().flatten()
+        [place, host.map(Term::Host), rule.map(Term::Rule), self.related.as_ref().map(Term::Related)]
+            .into_iter()
+            .flatten()
     }
 
     /// The conditions that the index can check. Every match meets them.
@@ -95,7 +99,9 @@ impl Terms {
     /// Reads only the entries that may help, and only until every condition is met.
     pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
         let (evidence, all) = (&opened.evidence, all_of(self.attributes.len()));
-        if self.rule.as_ref().is_some_and(|rule| evidence.triggers.iter().all(|it| it.cause.rule != rule)) {
+        let causes = || evidence.triggers.iter().map(|trigger| &trigger.cause);
+        let lacks_rule = self.rule.as_ref().is_some_and(|rule| causes().all(|cause| cause.rule != rule));
+        if lacks_rule || self.related.is_some_and(|trace| causes().all(|cause| !cause.related.contains(&trace))) {
             return Ok(false);
         }
         let mut seen = Seen { has_place: self.has_place_in(evidence), ..Seen::default() };

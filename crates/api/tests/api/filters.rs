@@ -58,7 +58,9 @@ fn kept_for_each_reason() -> Vec<Seal> {
 }
 
 async fn check_reasons(node: &Node) {
-    let cases: [(&str, &[usize]); 13] = [
+    let cases: [(&str, &[usize]); 15] = [
+        ("start=2027-01-15&end=2027-01-16&class=related", &[6]),
+        ("end=2027-01-15", &[]),
         ("class=error", &[0, 1]),
         ("class=manual", &[1, 2, 4]),
         ("class=slow", &[3, 4]),

@@ -59,8 +59,9 @@ function otherToken(id) {
 /**
  * @param {string} id
  * @param {Absence} absence
+ * @param {() => void} onTriggered
  */
-export function absencePanel(id, absence) {
+export function absencePanel(id, absence, onTriggered) {
   const [title, reason] = explain(absence);
   const action = h("p");
   const trigger = async () => {
@@ -70,9 +71,8 @@ export function absencePanel(id, absence) {
       headers: { "content-type": "application/json" },
       body: JSON.stringify({ trace_id: id }),
     };
-    await ask("triggers", {}, request).then(
-      () => fill(action, ["Triggered. It opens here if any host still holds it."]),
-      (problem) => fill(action, [warning(problem), problem instanceof Forbidden && otherToken(id)]),
+    await ask("triggers", {}, request).then(onTriggered, (problem) =>
+      fill(action, [warning(problem), problem instanceof Forbidden && otherToken(id)]),
     );
   };
   if (["unknown", "maybe_lost", "refused"].includes(absence.state))

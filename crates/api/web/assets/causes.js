@@ -49,9 +49,10 @@ export function causeLink(cause, href, more = "") {
 
 /**
  * What went wrong, in the words that follow the cause's service and operation.
- * @param {Pick<Cause, "basis" | "service" | "error" | "approximate">} cause
+ * @param {Pick<Cause, "basis" | "service" | "error" | "approximate" | "timed_out">} cause
  */
-export function symptom({ basis, service, error, approximate }) {
+export function symptom({ basis, service, error, approximate, timed_out: isLate }) {
+  if (isLate) return `did not answer in time (${error})`;
   if (approximate) return `${error}, or its callee`;
   if (basis === "missing") return error ? `missing (${error})` : "missing";
   return error || (basis === "wait" ? "longest wait" : service ? "" : "triggered by ID");

@@ -1,16 +1,17 @@
 // The cards above a waterfall: the trace's stored cause, what it lacks, and why it was kept.
 
-import { traceLink } from "./api.js";
+import { ask, traceLink } from "./api.js";
 import { symptom } from "./causes.js";
 import { badge, button, h } from "./dom.js";
 import { clock, duration, number } from "./format.js";
 import { NONE } from "./tree.js";
 
-/** @import { Gap, Outline, Site, Trigger } from "./api.js" */
+/** @import { Found, Gap, Outline, Site, Trigger } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Tree } from "./tree.js" */
 
 const GAPS_NAMED = 4;
+const CLOCK_SLACK_MS = 60_000;
 
 /**
  * Why a host is listed, with the cause of an `unverified` gap.
@@ -130,6 +131,19 @@ function triggerLine(trigger) {
 function relatedCard({ triggers }) {
   const ids = new Set(triggers.flatMap((trigger) => (trigger.related_to ? [] : trigger.related)));
   return ids.size > 0 && card("plain", "Related requests", h("span", { class: "list" }, ...[...ids].map(otherTrace)));
+}
+
+/**
+ * The traces whose triggers name this one, but for those that it was kept for. Only a search knows them, since being
+ * named makes no revision.
+ * @param {Outline} trace
+ */
+export async function namedByCard({ trace_id: related, time, duration_ns: tookNs, triggers }) {
+  const start = new Date(Date.parse(time) - tookNs / 1e6 - CLOCK_SLACK_MS).toJSON();
+  /** @type {Found} */
+  const found = await ask("traces", { related, start });
+  const ids = found.traces.map((trace) => trace.trace_id).filter((id) => triggers.every((it) => it.related_to !== id));
+  return ids.length > 0 && card("plain", "Named by", h("span", { class: "list" }, ...ids.map(otherTrace)));
 }
 
 /** @param {string} id */

@@ -24,7 +24,8 @@ opener.addEventListener("submit", (event) => {
   }
 });
 for (const link of document.querySelectorAll("nav a")) {
-  if (link.getAttribute("href") === location.pathname) link.setAttribute("aria-current", "page");
+  if (link.getAttribute("href") === location.pathname.replace(/(.)\/$/, "$1"))
+    link.setAttribute("aria-current", "page");
 }
 
 async function show() {

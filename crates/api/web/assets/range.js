@@ -4,29 +4,33 @@ const HOUR_MS = 3_600_000;
 const DAY_MS = 24 * HOUR_MS;
 /** Long enough to show the outages of one shift side by side. */
 export const DEFAULT_HOURS = 6;
+const NOW = /^now$/i;
 const TIME_OF_DAY = /^\d\d?:\d\d(:\d\d)?$/;
 /** @type {Record<string, number>} */
 const UNIT_MS = { s: 1000, m: 60_000, min: 60_000, h: HOUR_MS, d: DAY_MS };
 
 /**
- * Reads `15m` (ago), `02:40` (the last such time up to `latest`), or a date and time.
+ * Reads `now`, `15m` (ago), `02:40` (the last such time up to `latest`), or a date, whose time is midnight unless it has one.
  * @param {string} text
  * @param {number} now
  * @param {number} latest
  * @returns {number} milliseconds since 1970
  */
 function parseTime(text, now, latest) {
+  if (NOW.test(text)) return now;
   const ago = /^(\d+(?:\.\d+)?)\s*(s|m|min|h|d)$/.exec(text);
   if (ago) return Math.max(0, now - Number(ago[1]) * UNIT_MS[ago[2]]);
   let time = NaN;
   if (TIME_OF_DAY.test(text)) {
     const sinceMidnight = Date.parse(`1970-01-01T${text.replace(/^\d:/, "0$&")}Z`);
     time = latest - ((latest + DAY_MS - sinceMidnight) % DAY_MS);
-  } else if (/^\d{4}-\d\d-\d\d[T ]\d\d:\d\d/.test(text)) {
+  } else if (/^\d{4}-\d\d-\d\d([T ]\d\d:\d\d|$)/.test(text)) {
     // `Date.parse` takes 30 February for a day in March.
     const day = text.slice(0, 10);
     if (new Date(day).toJSON()?.slice(0, 10) !== day) throw new Error(`There is no day ${day}.`);
-    time = Date.parse(text.replace(" ", "T") + (/(Z|[+-]\d\d:\d\d)$/.test(text) ? "" : "Z"));
+    time = Date.parse(
+      (text === day ? `${day}T00:00` : text.replace(" ", "T")) + (/(Z|[+-]\d\d:\d\d)$/.test(text) ? "" : "Z"),
+    );
   }
   if (Number.isNaN(time)) throw new Error(`“${text}” is not a time. Give 15m, 02:40 or 2027-01-05 02:40, in UTC.`);
   return time;
@@ -42,7 +46,7 @@ export function parseRange(query, now) {
   const [start, end] = ["start", "end"].map((name) => {
     const [value, ...more] = query.getAll(name).filter(Boolean);
     if (more.length > 0) throw new Error(`Give ${name} only once.`);
-    return value;
+    return name === "end" && NOW.test(value ?? "") ? undefined : value;
   });
   if (!start) {
     const to = end ? parseTime(end, now, now + HOUR_MS) : Infinity;

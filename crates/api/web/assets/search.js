@@ -14,6 +14,13 @@ import { newsPanel } from "./thresholds.js";
 /** @import { Found, Summary } from "./api.js" */
 /** @import { Counted } from "./causes.js" */
 
+/** @typedef {{rows: number, range: [number, number]}} Paged */
+/**
+ * @typedef {object} Paging
+ * @property {Paged | null} left how far the list had been paged, if the reader has come back to it
+ * @property {(paged: Paged) => void} hold stops the refreshes, and remembers the list for Back
+ */
+
 const NEWEST = 400;
 const ROWS = 50;
 const [SLICES, PER_SLICE] = [24, 25];
@@ -32,10 +39,20 @@ export async function showSearch(main, typed) {
   } catch (problem) {
     return fill(main, [filterForm(typed), warning(problem)]);
   }
-  if (String(query) !== String(typed)) history.replaceState(null, "", `?${query}`);
+  if (String(query) !== String(typed)) history.replaceState(history.state, "", `?${query}`);
   const [problems, paused] = [h("div", {}, note("Searching…")), h("div", { class: "paused", role: "status" })];
   const results = h("div", { class: "stack" });
-  const live = h("input", { type: "checkbox", checked: parseRange(query, now())[1] > now() });
+  const [visit] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  /** @type {Paging} */
+  const paging = { left: visit.type === "back_forward" ? history.state : null, hold: () => {} };
+  const live = h("input", { type: "checkbox", checked: parseRange(query, now())[1] > now() && !paging.left });
+  live.addEventListener("change", () => history.replaceState((paging.left = null), ""));
+  /** @param {Paged} paged */
+  paging.hold = (paged) => {
+    // The form is reset on Back.
+    live.checked = live.defaultChecked = false;
+    history.replaceState(paged, "");
+  };
   fill(main, [filterForm(query, h("label", { class: "inline" }, live, "Live")), paused, problems, results]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
@@ -43,7 +60,7 @@ export async function showSearch(main, typed) {
   let hasFailed = false;
   const refresh = async () => {
     try {
-      fill(results, await panels(query, results.clientWidth - 26, linkWith, () => (live.checked = false)));
+      fill(results, await panels(query, results.clientWidth - 26, linkWith, paging));
       fill(problems, []);
       hasFailed = false;
     } catch (problem) {
@@ -59,13 +76,14 @@ export async function showSearch(main, typed) {
  * @param {URLSearchParams} query
  * @param {number} width
  * @param {(changes: Record<string, string>) => string} linkWith
- * @param {() => void} hold stops the refreshes
+ * @param {Paging} paging
  */
-async function panels(query, width, linkWith, hold) {
-  const [from, end] = parseRange(query, now());
+async function panels(query, width, linkWith, paging) {
+  const [from, end] = paging.left?.range ?? parseRange(query, now());
   const to = Math.min(end, now());
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
+  filters.delete("end");
   if (end < Infinity) filters.set("end", new Date(end).toJSON());
   const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) =>
     causesPanel(kinds, to, linkWith),
@@ -107,7 +125,7 @@ async function panels(query, width, linkWith, hold) {
     causes,
     latency,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
-    listPanel(filters, found, hold),
+    await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) => paging.hold({ rows, range: [from, to] })),
   ];
 }
 
@@ -165,19 +183,20 @@ async function sampleEarlier(filters, from, to, passes = 2) {
 /**
  * @param {URLSearchParams} filters
  * @param {Found} found
- * @param {() => void} hold
+ * @param {number} firstRows
+ * @param {(rows: number) => void} hold
  */
-function listPanel(filters, found, hold) {
+async function listPanel(filters, found, firstRows, hold) {
   const body = h("div", { class: "newest" });
   let { traces, next, unreachable_shards: shards } = found;
   /** @param {number} rows */
   const show = async (rows) => {
-    if (rows > Math.max(traces.length, ROWS) && next) {
+    for (let pages = Math.ceil((rows - traces.length) / NEWEST); rows > ROWS && pages > 0 && next; pages--) {
       const page = await search(filters, { limit: String(NEWEST), page: next });
       [traces, next, shards] = [traces.concat(page.traces), page.next, shards.concat(page.unreachable_shards)];
     }
     const older = button("Older", async () => {
-      hold();
+      hold(rows + ROWS);
       // A second click before the page has come would add that page twice.
       older.disabled = true;
       await show(rows + ROWS).catch((problem) => body.append(warning(problem)));
@@ -191,7 +210,7 @@ function listPanel(filters, found, hold) {
       (next || rows < traces.length) && older,
     ]);
   };
-  show(ROWS);
+  await show(firstRows);
   return panel("Newest traces", "", body);
 }
 

@@ -4,16 +4,17 @@ import { absencePanel } from "./absent.js";
 import { Absent, Invalid, ask, traceLink } from "./api.js";
 import { gapDetails, spanDetails } from "./details.js";
 import { button, fill, h, note, verdictBadge, warning } from "./dom.js";
-import { causeNode, findings } from "./findings.js";
+import { causeNode, findings, namedByCard } from "./findings.js";
 import { clock, count, duration, number } from "./format.js";
 import { keepFresh, persist } from "./live.js";
 import { searchAround } from "./range.js";
 import { NONE, Spans, Tree, criticalPath } from "./tree.js";
 import { Waterfall } from "./waterfall.js";
 
-/** @import { Outline } from "./api.js" */
+/** @import { Absence, Outline } from "./api.js" */
 
 const FIRST_PAGE = 10_000;
+const NEAR_REVISIONS = 5;
 const LATER_PAGE = 250_000;
 /** More would exhaust a tab's memory. */
 const MOST_SPANS = 4_000_000;
@@ -33,7 +34,13 @@ export async function showTrace(main, id, query) {
   const spans = new Spans(trace);
   const wanted = Math.min(trace.span_count, MOST_SPANS);
   const shown = () => `${number(spans.ids.length)} of ${count(trace.span_count, "span")}`;
-  explore(body, trace, spans);
+  // The trace is worth showing though the search for its namers fails.
+  const namedBy = namedByCard(trace).catch(() => null);
+  const draw = () => {
+    explore(body, trace, spans);
+    namedBy.then((card) => card && body.querySelector(".findings")?.append(card));
+  };
+  draw();
   if (!trace.more_spans) return;
   try {
     let page = trace;
@@ -51,7 +58,7 @@ export async function showTrace(main, id, query) {
   } catch (problem) {
     fill(progress, [warning(problem), warning(`Only ${shown()} are shown.`)]);
   }
-  explore(body, trace, spans);
+  draw();
 }
 
 /**
@@ -78,9 +85,11 @@ function firstPage(main, id, revision) {
     if (said !== JSON.stringify(news)) fill(main, [draw()]);
     said = JSON.stringify(news);
   };
+  /** A trigger makes the trace pending, so that a second refusal is news. @param {Absence} absence */
+  const sayAbsent = (absence) => say(absence, () => absencePanel(id, absence, () => sayAbsent({ state: "pending" })));
   /** @param {unknown} problem */
   const explain = async (problem) => {
-    if (problem instanceof Absent) return say(problem.absence, () => absencePanel(id, problem.absence));
+    if (problem instanceof Absent) return sayAbsent(problem.absence);
     const lines = retrying(problem);
     // Only a quorum knows which revision is the latest, but any replica serves those that it has.
     /** @type {Outline | null} */
@@ -111,6 +120,16 @@ function revisionLink(trace, revision, label) {
   return h("a", { href: `${traceLink(trace.trace_id)}?revision=${revision}` }, label);
 }
 
+/**
+ * The revisions to link to: the first, and those near the one that is shown.
+ * @param {number} shown
+ * @param {number} latest
+ */
+function otherRevisions(shown, latest) {
+  const near = Array.from({ length: 2 * NEAR_REVISIONS + 1 }, (_, place) => shown - NEAR_REVISIONS + place);
+  return [...new Set([1, ...near])].filter((other) => other >= 1 && other <= latest && other !== shown);
+}
+
 /** @param {Outline} trace */
 function title(trace) {
   return `${trace.service} ${trace.operation}`.trim() || "Unknown request";
@@ -127,7 +146,7 @@ function heading(trace) {
     fill(revisions, [
       `revision ${trace.revision} of ${latest}`,
       trace.maybe_lost_revisions && " (the store may have lost later ones)",
-      trace.revision > 1 && revisionLink(trace, trace.revision - 1, "earlier"),
+      ...otherRevisions(trace.revision, latest).map((other) => revisionLink(trace, other, String(other))),
       trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);
   });

@@ -106,12 +106,14 @@ pub struct Cause {
     pub host: Option<String>,
     pub span_id: Option<String>,
     approximate: bool,
+    timed_out: bool,
 }
 
 impl Cause {
     pub fn describe(&self) -> String {
         let place = format!("{} {}", self.service, self.operation);
         match (&*self.basis, &*self.error) {
+            (_, error) if self.timed_out => format!("{place}: did not answer in time ({error})"),
             ("missing", "") => format!("{place}: missing"),
             ("missing", error) => format!("{place}: missing ({error})"),
             ("wait", _) => format!("{place}: longest wait"),
