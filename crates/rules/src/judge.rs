@@ -179,6 +179,10 @@ impl Judge {
             let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
             let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
             match rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled) {
+                // The threshold is all that shows a request to be slow once a rule has sampled it.
+                Some((Class::Slow, name, None)) if let Some(Suspect::Over { threshold_ns }) = suspect => {
+                    (Class::Slow, name, self.may_be_slow(span, source).then_some(threshold_ns))
+                }
                 Some(fired) => fired,
                 None => {
                     (Class::Slow, SLOW_RULE, Some(self.judge_suspect(suspect?, header.trace, span, source, now_ms)?))
@@ -229,6 +233,11 @@ impl Judge {
         self.timings.time(&operations::borrowed_name(service.as_bytes()), key, duration_ns, counts, now_ms)
     }
 
+    fn may_be_slow(&self, span: &[u8], source: &Source) -> bool {
+        let head = SpanHead::scan(span);
+        !self.rules.ignores(BuiltIn::Slow, &source.service, head.name) && !routine::is_prompt_probe(span, &head)
+    }
+
     /// The threshold, if the request is to fire as slow now. One that has no threshold yet waits for it.
     fn judge_suspect(
         &mut self,
@@ -238,8 +247,7 @@ impl Judge {
         source: &Source,
         came_ms: u64,
     ) -> Option<u64> {
-        let head = SpanHead::scan(span);
-        if self.rules.ignores(BuiltIn::Slow, &source.service, head.name) || routine::is_prompt_probe(span, &head) {
+        if !self.may_be_slow(span, source) {
             return None;
         }
         match suspect {

@@ -109,6 +109,24 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
 }
 
 #[test]
+fn a_sampled_request_that_is_also_slow_has_its_threshold() {
+    let mut judge = Judge::new(KEY);
+    judge.set_rules(Rules::parse("[[rule]]\nname = 'all'\nsample = 1.0").unwrap());
+    let fires = |judge: &mut Judge, duration_ns| {
+        let (_, cause) = judge.span(&header(1, REQUEST), &span("quote", duration_ns), &source("s"), 0).unwrap();
+        (cause.rule, cause.threshold_ns)
+    };
+    fires(&mut judge, 100_000);
+    let threshold =
+        Threshold { service: "s".into(), operation: KEY.operation("quote"), slow_ns: 200_000, is_own: true };
+    judge.set_thresholds(vec![threshold], 0);
+    assert_eq!(
+        [100_000, 900_000].map(|ns| fires(&mut judge, ns)),
+        [("all".into(), None), ("all".into(), Some(200_000))]
+    );
+}
+
+#[test]
 fn services_that_are_gone_make_room_for_new_ones() {
     let mut judge = Judge::new(KEY);
     for job in 0..3_000 {

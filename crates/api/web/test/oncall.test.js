@@ -22,7 +22,13 @@ startCluster("--hosts", "2", "--stores", "1", ...NO_EXPORT_DELAY);
 const fail = (service, name = "GET /", error = "broken") => sendChain([{ service, name, kind: 2, error }]);
 
 test("a timeout says that the service did not answer in time", async () => {
-  const call = { service: "routing", name: "GET", kind: 3, error: "timeout", attributes: { "peer.service": "depots" } };
+  const call = {
+    service: "routing",
+    name: "GET",
+    kind: 3,
+    error: "timeout",
+    attributes: { "peer.service": "depots", "http.request.method": "GET" },
+  };
   const id = await sendChain([{ service: "routing", name: "route", kind: 2, error: "timeout" }, call]);
   await page.goto(`${site}/trace/${id}`);
   await shows(".findings", /depots GET.*did not answer in time/);
