@@ -30,3 +30,11 @@ has no password.
 Dialled sockets first had no keep-alive. The simulator found that when a coordinator's machine vanishes and returns, an idle agent
 never learns that its link is dead, and so cannot be asked to pin. Heartbeats from the agent would wake it for each coordinator.
 Kernel probes after 3 s of silence wake no process, so both ends use those.
+
+## A token that only reads
+
+Any reader could remove a silent host, and so make traces `complete`. The read token opens `GET`, `HEAD` and two listed POSTs. A list of the requests that change
+something was rejected, since the next such route would be open until someone remembered the list.
+
+`up --tls` had to make tokens to try, yet scripts of 0.5.0 call it with none. So its store nodes also trust their own user on loopback, as they did, and judge a request by its token if it shows one.
+A browser shows none until it is asked, which `/sign-in` does. The read token gets a 403 for a trigger, and not a second prompt, since the page must be able to say why.

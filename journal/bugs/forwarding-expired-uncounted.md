@@ -36,3 +36,8 @@ A review pointed out that the first version of this fix had dropped that test.
 
 A full disk alone is not enough. A test of one node with a full disk and a failing backend counted all 30 with no change, since the grace for reads outlasts the forwarder's pass.
 Counting at deletion was worked through and not built: each replica deletes for itself, so two would count the same traces, and none knows which of them a leader without a forwarder has sent.
+
+**Later: counted at deletion after all.** A count that may be too high is better than none. A replica that stops waiting counts what it releases as `abandoned_revisions`, apart from the exact count.
+With three full nodes, one of which leads a shard and does not forward, the exact count was 15 of 30, and the two forwarding nodes abandoned 30 each.
+Reporting a cursor that lies below the log's base was rejected on paper: an idle shard's cursor lies there too, with nothing lost, and nothing would be said until a forwarder came back.
+The test is `a_revision_that_is_deleted_while_no_node_forwards_is_counted`, on real store nodes, since the stand-in store has no hold to end.
