@@ -44,7 +44,7 @@ export async function showSearch(main, typed) {
   const results = h("div", { class: "stack" });
   const [visit] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
   /** @type {Paging} */
-  const paging = { left: visit.type === "back_forward" ? history.state : null, hold: () => {} };
+  const paging = { left: visit?.type === "back_forward" ? history.state : null, hold: () => {} };
   const live = h("input", { type: "checkbox", checked: parseRange(query, now())[1] > now() && !paging.left });
   live.addEventListener("change", () => history.replaceState((paging.left = null), ""));
   /** @param {Paged} paged */
@@ -112,6 +112,7 @@ async function panels(query, width, linkWith, paging) {
   /** @param {number} start @param {number} end */
   const narrow = (start, end) =>
     location.assign(linkWith({ start: new Date(start).toJSON(), end: new Date(end).toJSON() }));
+  const listedUntil = Math.min(end, Date.parse(found.traces[0]?.time) + 1 || to);
   const legend = h(
     "span",
     {},
@@ -125,7 +126,9 @@ async function panels(query, width, linkWith, paging) {
     causes,
     latency,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
-    await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) => paging.hold({ rows, range: [from, to] })),
+    await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) =>
+      paging.hold({ rows, range: [from, listedUntil] }),
+    ),
   ];
 }
 
