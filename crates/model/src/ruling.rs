@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Doubt, Gap, GapReason, HostId, Text, TraceId};
+use crate::{Doubt, Gap, GapReason, HostId, RosterEntry, Text, TraceId};
 
 /// What a seal says so that rulings can reach it without its gaps being read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,14 +70,14 @@ impl Change {
     pub fn apply(&self, gaps: &mut Vec<Gap>) {
         match self {
             Self::Add { host, cause, detail } => {
-                let (host, cause) = (Some(host.clone()), Some(*cause));
-                let is_loss =
-                    |reason| matches!(reason, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
+                let host = Some(host.clone()).filter(|name| !RosterEntry::stands_for_many(name));
+                let (reason, cause, detail) = (GapReason::Unverified, Some(*cause), detail.clone());
+                let gap = Gap { host, reason, cause, detail, parent_span: 0 };
+                let is_its = |other: &Gap| gap.host.is_some() && other.host == gap.host;
+                let is_loss = |it| matches!(it, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
                 // A host that is known to lack a part needs no doubt beside that.
-                if !gaps.iter().any(|gap| gap.host == host && is_loss(gap.reason)) {
-                    gaps.retain(|gap| (&gap.host, gap.cause) != (&host, cause));
-                    let gap =
-                        Gap { host, reason: GapReason::Unverified, cause, detail: detail.clone(), parent_span: 0 };
+                if !gaps.iter().any(|other| *other == gap || is_its(other) && is_loss(other.reason)) {
+                    gaps.retain(|other| !(is_its(other) && other.cause == cause));
                     gaps.insert(gaps.partition_point(|other| *other < gap), gap);
                 }
             }
@@ -139,4 +139,19 @@ impl Decree {
         copy.rulings.iter_mut().for_each(|ruling| ruling.except.retain(|trace| trace.shard(shards) == shard));
         copy
     }
+}
+
+#[test]
+fn a_doubt_of_hosts_that_the_roster_does_not_name_has_no_host_and_replaces_no_gap() {
+    let add = |detail: &str| Change::Add {
+        host: RosterEntry::OTHERS.into(),
+        cause: Doubt::Unreachable,
+        detail: detail.into(),
+    };
+    let mut gaps = Vec::new();
+    ["one", "other", "one"].into_iter().for_each(|detail| add(detail).apply(&mut gaps));
+    assert_eq!(
+        Vec::from_iter(gaps.iter().map(|gap| (gap.host.is_some(), &*gap.detail))),
+        [(false, "one"), (false, "other")]
+    );
 }

@@ -21,7 +21,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use backtrail_model::{Class, ClusterKey, Doubt, Epoch, HostId, TraceId};
+use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
 use backtrail_store::fleet::EXPIRE_MS;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::store::{StoreRequest, Succession, Watched};
@@ -32,7 +32,7 @@ use super::absences::MOST_TRACES;
 use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
-use crate::rulings::{self, Loss, Rulings};
+use crate::rulings::{self, Loss, Lost, Rulings};
 use crate::time::{DELIVERY, HORIZON, Time, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
@@ -112,7 +112,7 @@ pub(crate) struct Inherited {
     batches: Vec<Batch>,
     looks: HashMap<HostId, Looks>,
     /// The batches before this place have been ruled on for that loss, where they need it.
-    ruled: HashMap<(HostId, Doubt), usize>,
+    ruled: HashMap<(HostId, Lost), usize>,
     /// The hosts that the dead may not have heard from since then.
     away_since: HashMap<HostId, Time>,
     read_at: Time,
@@ -227,7 +227,7 @@ impl Inherited {
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
         let dropped_at = farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now));
         if host.departure.is_none() {
-            self.ruled.remove(&(host.id, Doubt::Unreachable));
+            self.ruled.remove(&(host.id, Lost::Host));
         }
         // Until the host's clock is measured, a pool of any age seems new.
         let crashed_at = match &host.departure {
@@ -235,24 +235,24 @@ impl Inherited {
             None => host.crashed_at(now).filter(|_| host.clock.is_measured()),
         };
         let losses = match host.vanished_at() {
-            Some(at) => [(Doubt::Unreachable, Some(at)), (Doubt::Evicted, host.dropped_at)],
-            None => [(Doubt::Crashed, crashed_at), (Doubt::Evicted, dropped_at.max(host.dropped_at))],
+            Some(at) => [(Lost::Host, Some(at)), (Lost::Dropped, host.dropped_at)],
+            None => [(Lost::Pool, crashed_at), (Lost::Dropped, dropped_at.max(host.dropped_at))],
         };
-        for (cause, at) in losses.into_iter().filter_map(|(cause, at)| Some((cause, at?))) {
+        for (lost, at) in losses.into_iter().filter_map(|(lost, at)| Some((lost, at?))) {
             let unvouched = self.looks.get(&host.id).map_or(0, |looks| looks.next);
-            let ruled = self.ruled.entry((host.id, cause)).or_default();
+            let ruled = self.ruled.entry((host.id, lost)).or_default();
             let from = unvouched.max(*ruled);
             *ruled = from.max(self.batches.partition_point(|batch| batch.began_at() <= at));
             let batches = from..*ruled;
-            self.rule(batches, host, (cause, at), rulings);
+            self.rule(batches, host, (lost, at), rulings);
         }
     }
 
-    fn rule(&self, batches: Range<usize>, host: &Host, (cause, at): (Doubt, Time), rulings: &mut Rulings) {
+    fn rule(&self, batches: Range<usize>, host: &Host, (lost, at): (Lost, Time), rulings: &mut Rulings) {
         for batch in self.owed_for(batches, host, at).map(|place| &self.batches[place]) {
             let Some(number) = batch.filed_under else { continue };
             let named = rulings::Batch { sealer: batch.sealer, number, asked_at: batch.began_at() };
-            rulings.doubt(named, &Loss { host: host.info.name.clone(), cause, at }, batch.traces.iter().copied());
+            rulings.doubt(named, &Loss { host: host.info.name.clone(), lost, at }, batch.traces.iter().copied());
         }
     }
 
@@ -348,7 +348,7 @@ impl Inherited {
             // A host that could not keep its watches may have evicted late work before this look.
             let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| !answer.has_kept_watches);
             if let Some(at_ms) = forgot_at_ms {
-                self.rule(looked_at.clone(), host, (Doubt::Evicted, host.clock.latest(at_ms, now)), rulings);
+                self.rule(looked_at.clone(), host, (Lost::Forgotten, host.clock.latest(at_ms, now)), rulings);
             }
             // Only a collection can say which trace it has evicted.
             if !answer.evicted.is_empty() {

@@ -13,14 +13,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_model::{Doubt, HostId, TraceId};
+use backtrail_model::{HostId, TraceId};
 use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
 use super::rounds::{ROUND_BYTES, Round};
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
-use crate::rulings::{Batch, Loss};
+use crate::rulings::{Batch, Loss, Lost};
 use crate::time::{HORIZON, LONG_AGO, Time, millis};
 
 /// With the walk that follows, this stores late work within the 10 s that a trigger has.
@@ -124,7 +124,7 @@ impl Rounds {
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
         let pool_lost_at = host.crashed_at(now);
         let Host { watching, clock, id, info, .. } = host;
-        let loss = |cause, at| Loss { host: info.name.clone(), cause, at };
+        let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
         }
@@ -132,7 +132,7 @@ impl Rounds {
         if let Some(round) = self.get(sent.number) {
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now));
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
-                self.doubt([sent.number], *id, &loss(Doubt::Evicted, at));
+                self.doubt([sent.number], *id, &loss(Lost::Forgotten, at));
             } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
                 // A host's first look comes a whole interval after the first round that it declines.
                 watching.looked_at =
@@ -153,14 +153,14 @@ impl Rounds {
         if sent.look_since.is_none()
             && let Some(at) = pool_lost_at.filter(|&at| self.get(sent.number).is_some_and(|it| at > it.watched_since))
         {
-            self.doubt([sent.number], *id, &loss(Doubt::Crashed, at));
+            self.doubt([sent.number], *id, &loss(Lost::Pool, at));
         }
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
             let dropped_at = clock.latest(at_ms, now);
             let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
             watching.doubted_until = self.first_watched_after(dropped_at).max(watching.doubted_until);
-            self.doubt(from..watching.doubted_until, *id, &loss(Doubt::Evicted, dropped_at));
+            self.doubt(from..watching.doubted_until, *id, &loss(Lost::Dropped, dropped_at));
         }
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
     }
@@ -182,12 +182,12 @@ impl Rounds {
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
         let dropped_at_ms = farewell.and_then(|it| it.losses.dropped_at_ms).filter(|&it| Some(it) != dropped_at_ms);
         let dropped = dropped_at_ms.zip(host.departure.as_ref()).map(|(ms, left)| host.clock.latest(ms, left.at));
-        let lost = host.vanished_at().map(|at| (Doubt::Unreachable, at)).or(dropped.map(|at| (Doubt::Evicted, at)));
-        if let Some((cause, at)) = lost.filter(|_| answered_at > LONG_AGO) {
+        let loss = host.vanished_at().map(|at| (Lost::Host, at)).or(dropped.map(|at| (Lost::Dropped, at)));
+        if let Some((lost, at)) = loss.filter(|_| answered_at > LONG_AGO) {
             let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
             // The traces of a round that it never answered list it already.
             let answered = unvouched.filter(|number| !host.rounds_unsent.contains(number));
-            self.doubt(answered, host.id, &Loss { host: host.info.name.clone(), cause, at });
+            self.doubt(answered, host.id, &Loss { host: host.info.name.clone(), lost, at });
         }
     }
 

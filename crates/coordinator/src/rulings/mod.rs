@@ -42,9 +42,20 @@ pub(crate) struct Batch {
 #[derive(Clone, Debug)]
 pub(crate) struct Loss {
     pub host: Text,
-    pub cause: Doubt,
+    pub lost: Lost,
     /// No earlier than it happened.
     pub at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Lost {
+    Pool,
+    /// Records, from a full or corrupt ring.
+    Dropped,
+    /// Records that it evicted and no longer remembers.
+    Forgotten,
+    /// It is out of the roster, and said no goodbye.
+    Host,
 }
 
 /// Traces to judge again once all of these hosts are back.
@@ -71,7 +82,7 @@ impl Rulings {
 
     /// Adds the loss to each seal of the batch. `traces` are read only if the host is gone, since only its return ends that doubt.
     pub(crate) fn doubt(&mut self, batch: Batch, loss: &Loss, traces: impl Iterator<Item = TraceId>) {
-        let traces = if loss.cause == Doubt::Unreachable { traces.collect() } else { Vec::new() };
+        let traces = if loss.lost == Lost::Host { traces.collect() } else { Vec::new() };
         self.doubts.push((batch, loss.clone(), traces));
     }
 
@@ -153,16 +164,21 @@ impl Rulings {
 
 impl Loss {
     fn change(&self, clock: RemoteClock, now: Time) -> Change {
-        let detail = match self.cause {
-            Doubt::Crashed => {
-                format_compact!(
-                    "lost its pool{}, which may have held spans that this trace lacks",
-                    clock.by(self.at, now)
+        let (cause, detail) = match self.lost {
+            Lost::Pool => {
+                let when = clock.by(self.at, now);
+                (
+                    Doubt::Crashed,
+                    format_compact!("lost its pool{when}, which may have held spans that this trace lacks"),
                 )
             }
-            Doubt::Unreachable => "left the roster with no goodbye, so it may hold spans that this trace lacks".into(),
-            _ => "lost records that may have been late work of this request".into(),
+            Lost::Dropped => (Doubt::Evicted, "dropped records that may have been of this request".into()),
+            Lost::Forgotten => (Doubt::Evicted, "lost records that may have been of this request".into()),
+            Lost::Host => (
+                Doubt::Unreachable,
+                "is out of the roster with no goodbye, so it may hold spans that this trace lacks".into(),
+            ),
         };
-        Change::Add { host: self.host.clone(), cause: self.cause, detail }
+        Change::Add { host: self.host.clone(), cause, detail }
     }
 }

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, HostSum};
-use backtrail_model::{HostId, TraceId};
+use backtrail_model::{Doubt, HostId, TraceId};
 use backtrail_proof::{Answer, Since};
 use foldhash::HashSet;
 
 use super::decrees::{Draft, Subject};
-use super::{Batch, Loss, Unsettled};
+use super::{Batch, Loss, Lost, Unsettled};
 use crate::fleet::{Fleet, Host};
 
 /// At 32 bytes each, 64 MB. Older ones are judged again one by one.
@@ -143,8 +143,16 @@ impl Silences {
 impl Heard {
     /// Those that count against every trace of the batch.
     fn losses(&self, host: &Host) -> impl Iterator<Item = Loss> {
-        let (since, at) = (Since::at(self.batch.asked_at), self.answer.pool_lost_at.unwrap_or(self.batch.asked_at));
-        self.answer.losses(since).map(move |cause| Loss { host: host.info.name.clone(), cause, at })
+        let (asked_at, answer) = (self.batch.asked_at, &self.answer);
+        answer.losses(Since::at(asked_at)).map(move |cause| {
+            let lost = match cause {
+                Doubt::Crashed => Lost::Pool,
+                Doubt::Evicted if answer.dropped_at >= Some(asked_at) => Lost::Dropped,
+                Doubt::Evicted => Lost::Forgotten,
+                _ => Lost::Host,
+            };
+            Loss { host: host.info.name.clone(), lost, at: answer.pool_lost_at.unwrap_or(asked_at) }
+        })
     }
 
     /// Whether the answer leaves the trace no doubt but [`Self::losses`].
