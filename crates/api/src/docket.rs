@@ -141,6 +141,20 @@ impl Docket {
         }
     }
 
+    /// Whether a ruling before `until` gave one seal a doubt that never ends, so that no later one changes its verdict.
+    pub(crate) fn is_doubted_for_good(
+        &self,
+        trace: TraceId,
+        sealer: u64,
+        cohort: Cohort,
+        position: u64,
+        until: u64,
+    ) -> bool {
+        let state = self.read();
+        let mut earlier = state.hits(trace, sealer, cohort, position).take_while(|hit| hit.entered.position < until);
+        earlier.any(|hit| hit.change.added().is_some_and(|(_, cause)| cause != Doubt::Unreachable))
+    }
+
     /// The hosts whose silence rulings have added to one seal.
     pub fn gone(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> Box<[HostId]> {
         let state = self.read();

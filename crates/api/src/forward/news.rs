@@ -2,7 +2,7 @@
 
 use backtrail_model::TraceId;
 
-use crate::{Commit, Entered, Revision, Store, Unavailable};
+use crate::{Commit, Docket, Entered, Revision, Store, Unavailable};
 
 const COMMITS_AT_ONCE: usize = 32;
 
@@ -61,9 +61,9 @@ impl<'a> Parts<'a> {
         };
         let commits = store.commits(shard, self.after, COMMITS_AT_ONCE).await?;
         self.after = commits.last().map_or(position, |last| last.position);
-        let mut named = Vec::new();
+        let (mut named, docket) = (Vec::new(), store.docket(shard)?);
         for commit in commits.iter().filter(|commit| commit.position < position) {
-            named.extend(named_in(commit, entered)?);
+            named.extend(named_in(commit, entered, &docket)?);
         }
         named.sort_unstable();
         named.dedup();
@@ -76,9 +76,12 @@ impl<'a> Parts<'a> {
     }
 }
 
-fn named_in(commit: &Commit, entered: &Entered) -> Result<impl Iterator<Item = TraceId>, Unavailable> {
+/// The commit's traces whose verdict the decree may have changed.
+fn named_in(commit: &Commit, entered: &Entered, docket: &Docket) -> Result<impl Iterator<Item = TraceId>, Unavailable> {
     Ok(commit.seals()?.into_iter().filter_map(|(entry, _)| {
-        let (cohort, mut rulings) = (entry.filing.cohort?, entered.decree.rulings.iter());
-        rulings.any(|ruling| ruling.names(entry.trace, entry.attempt.sealer, cohort)).then_some(entry.trace)
+        let (trace, sealer, cohort) = (entry.trace, entry.attempt.sealer, entry.filing.cohort?);
+        let is_named = entered.decree.rulings.iter().any(|ruling| ruling.names(trace, sealer, cohort));
+        let is_settled = || docket.is_doubted_for_good(trace, sealer, cohort, commit.position, entered.position);
+        (is_named && !is_settled()).then_some(trace)
     }))
 }
