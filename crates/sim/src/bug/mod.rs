@@ -4,6 +4,7 @@
 mod label;
 mod witness;
 
+use backtrail_model::ruling::Decree;
 use backtrail_model::{Gap, GapReason, Seal};
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 use clap::ValueEnum;
@@ -45,6 +46,8 @@ pub enum Mistake {
     ShortWatch,
     /// Hosts do not offer late work.
     NoWatch,
+    /// Rulings add no doubt.
+    NoRuledDoubts,
     /// The answers to roll calls are lost, so seals wait for them.
     LoseRollAnswers,
     /// A trigger is offered only while it is new, so it is not offered again after a failover.
@@ -104,6 +107,10 @@ impl Bug {
         true
     }
 
+    pub(crate) fn ruling(self, Decree { rulings, .. }: &mut Decree) {
+        rulings.retain(|ruling| self != Self::Other(Mistake::NoRuledDoubts) || ruling.change.added().is_none());
+    }
+
     pub(crate) fn sealing(self, seal: &mut Seal) {
         match self {
             Self::Omit(label) => seal.gaps.retain(|gap| !label.is_on(gap)),
@@ -135,7 +142,7 @@ impl Mistake {
             Self::NeedlessGap => Check::NeedlessGap,
             Self::LoseSpans => Check::FalseComplete,
             Self::StaleVerdict | Self::ShortWatch => Check::WrongTime,
-            Self::NoWatch => Check::LateWorkLost,
+            Self::NoWatch | Self::NoRuledDoubts => Check::LateWorkLost,
             Self::LoseRollAnswers => Check::NeedlessWait,
             Self::NoFailover => Check::PinnedLate,
             Self::LateOffers => Check::StoredLate,

@@ -18,8 +18,10 @@ impl World<'_> {
     }
 
     pub(super) fn ask_store(&mut self, coordinator: usize, mut request: StoreRequest) {
-        if let (Some(bug), StoreRequest::Seal(seal)) = (self.bug, &mut request) {
-            bug.sealing(std::sync::Arc::make_mut(seal));
+        match (self.bug, &mut request) {
+            (Some(bug), StoreRequest::Seal(seal)) => bug.sealing(std::sync::Arc::make_mut(seal)),
+            (Some(bug), StoreRequest::Rule(decree)) => bug.ruling(std::sync::Arc::make_mut(decree)),
+            _ => {}
         }
         if let StoreRequest::Sync(sync) = &request {
             sync.refusals.iter().for_each(|refusal| self.oracle.refuse(refusal, &self.truth, self.now));
