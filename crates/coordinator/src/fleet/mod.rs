@@ -319,7 +319,8 @@ impl Fleet {
                 (false, false) => round_trip,
             });
             heard.push(if is_idle || (is_mute && !is_troubled) { 0 } else { round_trip });
-            let most = if is_mute { link.round_trip.max(OUTLIER * self.quick_round_trip) } else { round_trip };
+            // A lost zone's hosts are over a quarter of the traffic, and must not cut the limit as their work arrives here.
+            let most = if is_mute { link.round_trip.max(self.quick_round_trip) } else { round_trip };
             in_use.extend(is_in_use.then_some((round_trip.min(most), link.traffic.max(1))));
             is_any_late |= owed > Some(PROMPT);
         }

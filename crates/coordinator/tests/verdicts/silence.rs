@@ -67,6 +67,22 @@ fn a_reader_is_soon_told_which_silent_host_may_have_a_trace_that_no_other_has() 
 }
 
 #[test]
+fn a_zones_hosts_that_fall_silent_do_not_cut_the_limit() {
+    let mut rig = Rig::new(12);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 80);
+    rig.run(3000);
+    let limit = rig.core.stats().limit_bytes;
+    rig.hosts[8..].iter_mut().for_each(|host| host.is_paused = true);
+    let entry = rig.begin(0, 0, "");
+    rig.end(&[entry], 0);
+    rig.fire(0, Class::Error);
+    for _ in 0..40 {
+        rig.run(100);
+        assert_eq!(rig.core.stats().limit_bytes, limit, "at {} ms", rig.now_ms);
+    }
+}
+
+#[test]
 fn dead_hosts_do_not_make_their_coordinator_seem_slow() {
     let mut rig = Rig::new(7);
     rig.pair(Via::Proxy);
