@@ -44,3 +44,23 @@ empty and nothing is rebuilt. No separate detection of "a zone is down" is neede
 | A zone's first node is back | It would be given its neighbour's replicas at once, and give them back seconds later. It now waits `--rebuild-after`. A new node does not wait. |
 
 Founding takes the zones too. A cluster that was founded without them and spread itself would break the rule for its first seconds.
+
+## Under a storm
+
+120 hosts, three coordinators and six store nodes ran at 4,000 traces/s on ten cores, and one zone of three was lost. The cores were shared with
+compilers, so each row is a single noisy run. Requests that had touched the lost zone's hosts before it went are left out: a fifth of the
+last ten seconds' lost spans, most likely those that the dead coordinator held.
+
+| the zone's nodes are | later requests whole in 10 s | reads |
+| --- | --- | --- |
+| Killed, in 0.5.0, without zones | 17% waited until the zone was back | 18% of `latest` got 503 |
+| Killed, for 40 s | 99.84% in the first 10 s, and then 100%. None that was ever whole was late. | 1,192 of 1,192 got 200 |
+| Paused, so silent, with the fleet's leader among them | 95.0% in the first 10 s, and then 100%. Errors: 100%. | All stored traces, searches and the ledger got 200, the slowest in 1.0 s |
+| The same, at a load average of 100 | 97%, 84% and 84%. Errors: 100%. | The slowest in 0.8 s |
+
+An unknown ID got 503 for three seconds, while a coordinator that might hold it was silent.
+
+**Silence was worse than death, and the store was not the cause.** Its groups had new leaders within a second. The coordinators' log showed their limit on work in
+hand falling from 268 MB to 34 MB in the first 300 ms. Until a host is called silent, it counted at up to four times the usual round trip. The limit follows the upper
+quartile, and a zone is a third of the fleet. The dead coordinator's traces then arrived and needed 50 to 70 MB, so they queued, and each queued trace costs a message to every host.
+A host that has sent nothing since its ping now counts as no slower than the quickest quarter. A test with a fake clock shows the limit halving before, and unmoved after.
