@@ -1,5 +1,6 @@
 //! The program as its users run it: real processes, sockets and disks.
 
+mod backup;
 mod deploying;
 mod disks;
 mod doors;

@@ -14,6 +14,9 @@
 //! A coordinator *vouches* if it has seen the store at work and knows no newer layout. That never clears a folder which
 //! shows itself to be a copy.
 
+#[cfg(test)]
+mod simulation;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -65,10 +68,11 @@ pub struct Hearsay {
 }
 
 /// What a folder keeps of a [`Member`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Saved {
     pub joined: u64,
     pub declared: BTreeMap<String, u64>,
+    pub may_have_lost: BTreeSet<Group>,
     pub is_copy: bool,
 }
 
@@ -113,17 +117,20 @@ impl Member {
 
     /// `peers` are the addresses in the node's settings.
     pub fn with_folder(address: &str, saved: Saved, layout: &Layout, peers: &[String]) -> Self {
-        let Saved { joined, declared, is_copy } = saved;
-        let doubted = layout.abandoned().filter(|node| is_alone(layout) && (is_copy || peers.contains(node)));
+        let Saved { joined, declared, may_have_lost, is_copy } = saved;
+        let is_alone = layout.active().all(|node| node == address || declared.contains_key(node));
+        let gone = layout.abandoned().chain(declared.keys());
+        let doubted = gone.filter(|node| is_alone && (is_copy || peers.contains(node))).cloned().collect();
         Self {
             address: address.into(),
             joined: Some(joined),
             declared,
+            may_have_lost,
             was_copy: is_copy,
             is_copy,
             // A founder's folder has no name until its cluster has run.
             is_unconfirmed: layout.was_always_alone() && layout.cluster.is_named(),
-            doubted: doubted.cloned().collect(),
+            doubted,
             ..Self::default()
         }
     }
@@ -134,6 +141,7 @@ impl Member {
         (!self.is_shut_out(layout)).then(|| Saved {
             joined: self.join(layout),
             declared: self.declared.clone(),
+            may_have_lost: self.may_have_lost.clone(),
             is_copy,
         })
     }
@@ -170,8 +178,8 @@ impl Member {
     /// The nodes that nobody waits for.
     pub fn abandoned(&self, layout: &Layout, peers: &impl Peers) -> BTreeSet<u64> {
         let rumoured = self.rumoured(layout, peers);
-        let committed = layout.abandoned().filter(|node| !self.doubted.contains(*node) && !rumoured.contains(node));
-        committed.chain(self.declared.keys()).map(|address| node_id(address)).collect()
+        let gone = layout.abandoned().filter(|node| !rumoured.contains(node)).chain(self.declared.keys());
+        gone.filter(|node| !self.doubted.contains(*node)).map(|address| node_id(address)).collect()
     }
 
     /// The other members of a newer layout that this node has only heard of, and the silent nodes that may be such.
@@ -227,11 +235,10 @@ impl Member {
         }
     }
 
-    /// An operator declares that the node at this address is gone for good. This node does not lead the `stalled` groups.
+    /// An operator declares that the node at this address is gone for good. This node is the only voter of the `stalled`
+    /// groups, and does not lead them.
     pub fn abandon(&mut self, layout: &Layout, peers: &impl Peers, address: String, stalled: &[Group]) {
-        let is_stranger = !layout.members.contains_key(&address) && !layout.is_abandoned(&address);
-        let was_awaited = is_stranger || !self.abandoned(layout, peers).contains(&node_id(&address));
-        if is_alone(layout) && was_awaited {
+        if !self.abandoned(layout, peers).contains(&node_id(&address)) {
             self.may_have_lost.extend(stalled);
         }
         self.doubted.remove(&address);
@@ -251,7 +258,8 @@ impl Member {
 
     /// `are_groups_led` says whether every replica here has joined a group that has a leader.
     pub fn end_doubts(&mut self, layout: &Layout, peers: &impl Peers, are_groups_led: bool) {
-        self.doubted.retain(|node| layout.is_abandoned(node) && peers.contact(node) == Contact::Never);
+        let is_gone = |node: &String| layout.is_abandoned(node) || self.declared.contains_key(node);
+        self.doubted.retain(|node| is_gone(node) && peers.contact(node) == Contact::Never);
         let may_have_grown = self.may_have_grown(layout, peers);
         self.is_unconfirmed &= may_have_grown;
         self.is_copy &= if is_alone(layout) { may_have_grown } else { !are_groups_led };

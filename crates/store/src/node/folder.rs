@@ -1,6 +1,6 @@
 //! A node's data folder as a whole: its lock, whose it is, and how a founder's is prepared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -34,6 +34,8 @@ pub struct Owner {
     pub declared: BTreeMap<String, u64>,
     /// A file of version 3 may end before them, or before the [`Stamp`] that follows them.
     pub sightings: Sightings,
+    /// See [`crate::membership::Member::may_have_lost`].
+    pub may_have_lost: BTreeSet<Group>,
     /// The file is not the one that the node wrote, or was written while the node still doubted such a copy.
     #[serde(skip)]
     pub is_copy: bool,
@@ -89,25 +91,19 @@ impl Owner {
     }
 
     fn founder(address: &str, layout: &Layout) -> Self {
-        let (joined, (declared, sightings, is_copy)) = (layout.version, <_>::default());
-        Self { address: address.into(), joined, layout: layout.clone(), declared, sightings, is_copy }
+        let (joined, (declared, sightings, may_have_lost, is_copy)) = (layout.version, <_>::default());
+        Self { address: address.into(), joined, layout: layout.clone(), declared, sightings, may_have_lost, is_copy }
     }
 
     fn read(path: &Path) -> io::Result<Option<(Self, u8)>> {
         let Some((version, bytes)) = small::load_bytes(path)? else { return Ok(None) };
-        let former = |(address, layout): (String, FormerLayout)| Self {
-            address,
-            joined: 0,
-            layout: layout.into(),
-            declared: BTreeMap::new(),
-            sightings: Sightings::new(),
-            is_copy: false,
-        };
+        let former =
+            |(address, layout): (&str, FormerLayout)| Self { joined: 0, ..Self::founder(address, &layout.into()) };
         let actual = Stamp::of(&path.metadata()?);
         let stamped =
             |(owner, stamp): (Self, Option<Stamp>)| Self { is_copy: stamp.is_some_and(|it| it != actual), ..owner };
         let unzoned = |(address, joined, layout, declared, sightings, stamp): (_, _, UnzonedLayout, _, _, _)| {
-            stamped((Self { address, joined, layout: layout.into(), declared, sightings, is_copy: false }, stamp))
+            stamped((Self { joined, declared, sightings, ..Self::founder(address, &layout.into()) }, stamp))
         };
         let owner = match version {
             small::VERSION => postcard::from_bytes(&bytes).map(stamped),

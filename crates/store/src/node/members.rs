@@ -77,11 +77,11 @@ impl Context {
 
     /// Takes what the folder says, if it has been in a cluster. `peers` are the addresses in the settings.
     pub(super) fn recall(&self, owner: Option<Owner>, peers: &[String]) {
-        let Some(Owner { joined, layout, declared, sightings, is_copy, .. }) = owner else {
+        let Some(Owner { joined, layout, declared, sightings, may_have_lost, is_copy, .. }) = owner else {
             *self.members.member.lock() = Member::with_empty_folder(&self.address);
             return;
         };
-        let saved = Saved { joined, declared, is_copy };
+        let saved = Saved { joined, declared, may_have_lost, is_copy };
         *self.members.member.lock() = Member::with_folder(&self.address, saved, &layout, peers);
         *self.view.sightings.lock() = sightings;
         self.view.offer(&layout);
@@ -101,7 +101,7 @@ impl Context {
         let held: Vec<Group> =
             (0..=layout.fleet_group()).filter(|&it| self.gives_up(&layout, it, &address, running)).collect();
         self.members.given_up.lock().extend(held);
-        let is_stalled = |&group: &Group| self.replica(group).and_then(|replica| replica.leadership()).is_err();
+        let is_stalled = |&group: &Group| self.replica(group).ok().is_none_or(|replica| replica.is_stalled_alone());
         let stalled: Vec<_> = (0..=layout.fleet_group()).filter(is_stalled).collect();
         self.members.member.lock().abandon(&layout, self, address, &stalled);
         // A full disk must not keep an operator from ending a stall.
@@ -211,11 +211,13 @@ impl Context {
     pub(super) async fn save_layout(&self) -> Result<(), Unavailable> {
         let mut saved = self.members.saved.lock().await;
         let layout = self.layout()?;
-        let Some(Saved { joined, declared, is_copy }) = self.members.member.lock().prepare_save(&layout) else {
+        let Some(Saved { joined, declared, may_have_lost, is_copy }) = self.members.member.lock().prepare_save(&layout)
+        else {
             return Ok(());
         };
         let (address, sightings) = (self.address.clone(), self.view.sightings.lock().clone());
-        let owner = Owner { address, joined, layout: Layout::clone(&layout), declared, sightings, is_copy };
+        let owner =
+            Owner { address, joined, layout: Layout::clone(&layout), declared, sightings, may_have_lost, is_copy };
         if saved.as_ref() == Some(&owner) {
             return Ok(());
         }

@@ -224,6 +224,11 @@ impl Replica {
         self.log.membership_at(u64::MAX).voter_ids().eq([self.context.id])
     }
 
+    /// Whether it is the only voter by its log, and does not lead.
+    pub fn is_stalled_alone(&self) -> bool {
+        self.is_sole_voter() && self.leadership().is_err()
+    }
+
     /// Whether a sole voter has learned of company. It must not lead until it has heard the others and begun a generation.
     pub(super) fn has_company(&self) -> bool {
         self.joined.was_alone.load(Relaxed) && !(self.is_placed_alone() && self.context.rumoured().is_empty())
