@@ -127,6 +127,19 @@ pub fn founding_entry(log_id: LogId, addresses: &[String]) -> Entry {
     Entry { log_id, payload: EntryPayload::Membership(membership) }
 }
 
+/// The entries with which these nodes found a group anew, from `first` on. They note that earlier entries may be lost. For the
+/// fleet's group those may have named hosts, so its roster is in doubt until an operator confirms it.
+pub fn refounding_entries(first: LogId, addresses: &[String], is_fleet: bool, unix_us: u64) -> Vec<Entry> {
+    let doubt = is_fleet.then_some(Note::Declare(backtrail_api::Declaration::RosterInDoubt));
+    let notes = [Note::Refounded].into_iter().chain(doubt).zip(first.index + 1..);
+    let notes = notes.map(|(note, index)| note_entry(LogId { index, ..first }, &note, unix_us));
+    [founding_entry(first, addresses)].into_iter().chain(notes).collect()
+}
+
+pub fn note_entry(log_id: LogId, note: &Note, unix_us: u64) -> Entry {
+    Entry { log_id, payload: EntryPayload::Normal(Command::new(note, Bytes::new(), unix_us)) }
+}
+
 pub fn log_id(term: u64, node_id: u64, index: u64) -> LogId {
     LogId::new(Leader { term, node_id }, index)
 }

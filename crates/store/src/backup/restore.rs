@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{anyhow, bail};
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use tokio::time::sleep;
 
 use super::source::Source;
@@ -19,12 +18,11 @@ use super::{PATIENCE, Page, Step};
 use crate::admin::addresses_and_zones;
 use crate::beat::BEAT;
 use crate::blocking;
-use crate::fleet::Declaration;
 use crate::generation::Generation;
 use crate::layout::Layout;
 use crate::node::founding_layout;
 use crate::protocol::{Inner, Request};
-use crate::raft::{Command, Entry, Group, Note, founding_entry, log_id, node_id};
+use crate::raft::{Entry, Group, Note, log_id, node_id, note_entry, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Live;
 
@@ -92,15 +90,13 @@ impl Restore {
     fn founding_entries(&self, group: Group, position: u64) -> Vec<Entry> {
         let nodes = &self.layout.places[group as usize];
         let id = |index| log_id(self.layout.version, node_id(&nodes[0]), index);
-        let mut notes = vec![Note::Refounded];
-        if group == self.layout.fleet_group() {
-            notes.extend([Note::Layout(self.layout.clone()), Note::Declare(Declaration::RosterInDoubt)]);
+        let is_fleet = group == self.layout.fleet_group();
+        let mut entries = refounding_entries(id(position), nodes, is_fleet, self.unix_us);
+        if is_fleet {
+            let next = id(position + entries.len() as u64);
+            entries.push(note_entry(next, &Note::Layout(self.layout.clone()), self.unix_us));
         }
-        let entry = |(note, index)| {
-            let payload = EntryPayload::Normal(Command::new(note, Bytes::new(), self.unix_us));
-            Entry { log_id: id(index), payload }
-        };
-        [founding_entry(id(position), nodes)].into_iter().chain(notes.iter().zip(position + 1..).map(entry)).collect()
+        entries
     }
 
     async fn add(&self, group: Group, page: Page) -> anyhow::Result<()> {

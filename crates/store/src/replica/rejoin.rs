@@ -12,8 +12,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_node::throttled;
-use bytes::Bytes;
-use openraft::{EntryPayload, LogIdOptionExt};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -24,7 +23,7 @@ use crate::generation::{Generation, Rejoin, Start};
 use crate::hearing::Finding;
 use crate::membership::Handshake;
 use crate::protocol::{Inner, Request};
-use crate::raft::{Command, Entry, LogId, Membership, Note, Vote, founding_entry, log_id, node_id};
+use crate::raft::{LogId, Membership, Vote, log_id, node_id, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Peer;
 
@@ -195,7 +194,7 @@ impl Replica {
         self.context.view.layout().map(|layout| Generation::of(layout.version)).unwrap_or_default()
     }
 
-    /// Writes the only two entries that an era's first term ever has: the new membership, and the date.
+    /// Writes the only entries that an era's first term ever has.
     async fn refound(&self, term: u64) -> io::Result<()> {
         let (context, next) = (&self.context, self.log.last().next_index());
         tracing::warn!(
@@ -204,9 +203,8 @@ impl Replica {
         );
         *self.joined.generation.lock() = Generation::of(term);
         self.log.save_vote(Vote::new(term, context.id)).await?;
-        let founding = founding_entry(log_id(term, context.id, next), std::slice::from_ref(&context.address));
-        let payload = EntryPayload::Normal(Command::new(&Note::Refounded, Bytes::new(), context.now_us()));
-        self.log.append(vec![founding, Entry { log_id: log_id(term, context.id, next + 1), payload }], || {});
+        let (nodes, is_fleet) = (std::slice::from_ref(&context.address), self.index.is_none());
+        self.log.append(refounding_entries(log_id(term, context.id, next), nodes, is_fleet, context.now_us()), || {});
         self.log.flush().await
     }
 

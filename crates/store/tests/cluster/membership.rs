@@ -233,6 +233,7 @@ async fn the_survivor_of_an_abandon_restarts_alone() {
     cluster.stop(0).await;
     cluster.run(0);
     writer.store(10).await;
+    assert_eq!(cluster.answer(0, "/api/v1/fleet").await.1["roster_confirmed"], false);
 }
 
 #[tokio::test]

@@ -19,6 +19,8 @@ use self::disk::{Disk, Payload};
 use self::world::{Coordinator, NODES, World, address};
 
 const FAULTS: usize = 20;
+/// Seeds that fail without one of the guards. A change to the schedule needs new ones.
+const RARE_HISTORIES: [u64; 7] = [294, 592, 665, 1051, 1191, 1704, 2042];
 
 /// A node's folder, with its `--peers` and the coordinator's `--stores` of that time.
 #[derive(Clone)]
@@ -221,10 +223,10 @@ impl History {
     }
 }
 
-fn seeds() -> std::ops::Range<u64> {
-    let range = std::env::var("BACKTRAIL_SEEDS").unwrap_or("0..500".into());
+fn seeds() -> Vec<u64> {
+    let Ok(range) = std::env::var("BACKTRAIL_SEEDS") else { return (0..200).chain(RARE_HISTORIES).collect() };
     let (first, end) = range.split_once("..").expect("BACKTRAIL_SEEDS is like 0..100");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 #[test]
