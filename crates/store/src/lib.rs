@@ -4,7 +4,7 @@
 //! there until it expires. The leader decides which of a pack's seals win before it proposes the entry, so the index
 //! is only a cache of the log. One more group keeps the fleet's state and the placement of every group.
 //!
-//! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `zones`, `space`, `delays`, `hearing`, `membership` and `steering` hold the decisions, and do no I/O.
+//! [`shard`], [`fleet`], `agreement`, `past`, `layout`, `zones`, `space`, `delays`, `handshake`, `membership` and `steering` hold the decisions, and do no I/O.
 
 mod addressee;
 pub mod admin;
@@ -20,7 +20,7 @@ mod disk;
 pub mod fleet;
 mod gathering;
 mod generation;
-mod hearing;
+mod handshake;
 mod lane;
 mod layout;
 mod membership;

@@ -19,7 +19,7 @@ use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::fleet::Question;
 use crate::generation::Generation;
-use crate::hearing::Testimony;
+use crate::handshake::Testimony;
 use crate::layout::Layout;
 use crate::membership::Hearsay;
 use crate::node::proxy::Get;

@@ -1,6 +1,6 @@
 //! Receipts: what each replica has promised its group, kept outside the data folder, in memory that outlives the process.
 //!
-//! A disk cannot show that it is current, so a replica that starts has to [hear](crate::hearing) every other voter. A
+//! A disk cannot show that it is current, so a replica that starts has to [hear](crate::handshake) every other voter. A
 //! receipt is written after each sync and before the answer that depends on it, and is not copied or rolled back with the
 //! disk. So a disk that has all of its receipt has forgotten nothing, and its replica may go on as if it had been paused.
 

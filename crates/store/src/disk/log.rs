@@ -25,7 +25,7 @@ use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
 use super::writer::{self, Job};
 use super::{chain, small};
-use crate::hearing::Testimony;
+use crate::handshake::Testimony;
 use crate::raft::{Command, Entry, LogId, Membership, Vote, entry_len, membership_of};
 
 /// A written entry stays in memory until it is applied and every follower has it, within these bounds.

@@ -3,7 +3,7 @@
 //! [`Member`] is a state machine with no I/O and no clock. It learns of other nodes only through [`Peers`], so
 //! `node::members` runs it on a real node, and `simulation` on nodes whose disks are lost or rolled back.
 //!
-//! A node cannot tell that its folder was rolled back. With other voters, the [rejoin handshake](crate::hearing) covers that.
+//! A node cannot tell that its folder was rolled back. With other voters, the [rejoin handshake](crate::handshake) covers that.
 //! A node whose folder says that it is alone has nobody to ask, so it doubts the folder at every start:
 //!
 //! | the folder says | the node waits for | until |
@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::hearing::{Finding, Testimony, judge};
+use crate::handshake::{Finding, Testimony, judge};
 use crate::layout::Layout;
 use crate::raft::{Group, node_id};
 

@@ -22,7 +22,7 @@ use super::{Raft, Replica};
 use crate::beat::{self, BEAT};
 use crate::disk::index::{Index, Progress};
 use crate::disk::log::{Base, Log};
-use crate::hearing::Finding;
+use crate::handshake::Finding;
 use crate::node::Context;
 use crate::raft::{Group, Membership};
 use crate::{blocking, disk};
@@ -170,7 +170,7 @@ impl Replica {
             enable_elect: self.log.last() >= *self.floor.lock(),
             enable_pre_vote: Some(true),
             enable_leader_restore: Some(false),
-            // The library leaves the safety of this to its user. `hearing` provides it.
+            // The library leaves the safety of this to its user. `handshake` provides it.
             allow_log_reversion: Some(true),
             backoff: Some("50ms 100ms 200ms 200ms 200ms".into()),
             install_snapshot_timeout: 30_000,
@@ -208,7 +208,7 @@ impl Replica {
                 led = Instant::now();
             } else {
                 match self.finding(opened) {
-                    // Each full hearing is enough alone, and a later one may ask for less.
+                    // Each full handshake is enough alone, and a later one may ask for less.
                     Finding::Join { floor, .. } => {
                         let mut held = self.floor.lock();
                         *held = floor.min(*held);

@@ -13,7 +13,7 @@ use super::Replica;
 use crate::beat::{self, BEAT};
 use crate::disk::index::{self, Index, Progress};
 use crate::disk::log::{Base, Holder, Limits, Log};
-use crate::hearing::Testimony;
+use crate::handshake::Testimony;
 use crate::node::Context;
 use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::{Command, Group, LogId, node_id};

@@ -1,4 +1,4 @@
-//! How a replica comes to take part in its group, by the rule in [`crate::hearing`], and when it has to do so again.
+//! How a replica comes to take part in its group, by the rule in [`crate::handshake`], and when it has to do so again.
 //!
 //! A group begins a new [`Generation`] wherever another history of it may exist, with committed entries that Raft cannot
 //! undo. A replica takes part in only the generation that it joined, and before it joins a later one it checks that it
@@ -20,7 +20,7 @@ use super::Replica;
 use crate::beat::BEAT;
 use crate::blocking;
 use crate::generation::{Generation, Rejoin, Start};
-use crate::hearing::Finding;
+use crate::handshake::Finding;
 use crate::membership::Handshake;
 use crate::protocol::{Inner, Request};
 use crate::raft::{LogId, Membership, Vote, log_id, node_id, refounding_entries};
@@ -29,7 +29,7 @@ use crate::view::Peer;
 
 /// Coordinators have this long to tell a node that starts as a sole voter that the cluster has grown.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
-/// A hearing that takes longer gives way to a receipt.
+/// A handshake that takes longer gives way to a receipt.
 const RESUME_AFTER: Duration = Duration::from_millis(500);
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -84,7 +84,7 @@ impl Replica {
 
     pub(super) async fn hear(self: &Arc<Self>, opened: Instant) -> io::Result<()> {
         let (context, began) = (&self.context, Instant::now());
-        let (mut since, mut is_second_hearing) = (opened, false);
+        let (mut since, mut is_second_round) = (opened, false);
         loop {
             let finding = self.finding(since);
             let is_overdue = matches!(finding, Finding::Waiting(_)) && began.elapsed() > RESUME_AFTER;
@@ -98,7 +98,7 @@ impl Replica {
                     None => sleep(BEAT).await,
                 },
                 // Statuses from different moments can look like lost entries, so all are asked for again.
-                Finding::Refound { .. } if !is_second_hearing => (since, is_second_hearing) = (Instant::now(), true),
+                Finding::Refound { .. } if !is_second_round => (since, is_second_round) = (Instant::now(), true),
                 Finding::Refound { term } => {
                     let era = Generation::of(term).dated(self.layout_generation(), context.now_us() / 1_000_000);
                     return self.refound(era.first_term()).await;

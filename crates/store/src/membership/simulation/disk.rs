@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::BasicNode;
 
-use crate::hearing::Testimony;
+use crate::handshake::Testimony;
 use crate::layout::Layout;
 use crate::membership::Saved;
 use crate::raft::{LogId, Membership, Vote, log_id, node_id};

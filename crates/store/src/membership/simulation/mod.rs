@@ -1,7 +1,7 @@
 //! Seeded histories of a store whose nodes crash, lose their disks, are rolled back, grow and are abandoned.
 //!
 //! The nodes run the real [`Member`](super::Member), rejoin handshake, generations, layout and steering. Polls, disks and Raft
-//! are simulated, for one group that keeps both the layout and the traces. [`crate::hearing`] has a model check of the
+//! are simulated, for one group that keeps both the layout and the traces. [`crate::handshake`] has a model check of the
 //! handshake alone, which covers every interleaving of a few steps. Neither runs `view::restore`, which matters only when
 //! most folders are put back at once.
 //!

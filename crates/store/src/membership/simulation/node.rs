@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk::{Disk, Payload};
 use crate::generation::{Generation, Rejoin, Start};
-use crate::hearing::{Finding, Testimony};
+use crate::handshake::{Finding, Testimony};
 use crate::layout::Layout;
 use crate::membership::{Contact, Handshake, Member, Peers};
 use crate::raft::{LogId, Vote, node_id};

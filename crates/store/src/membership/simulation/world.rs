@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::disk::{Disk, Payload};
 use super::node::{Node, Seen};
 use crate::generation::Generation;
-use crate::hearing::{Finding, Testimony};
+use crate::handshake::{Finding, Testimony};
 use crate::layout::Layout;
 use crate::membership::{Hearsay, Saved};
 use crate::raft::{Vote, node_id};

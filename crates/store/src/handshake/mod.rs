@@ -1,4 +1,4 @@
-//! How a replica that has just started rejoins its group.
+//! The rejoin handshake: how a replica that has just started comes to take part in its group.
 //!
 //! A replica cannot tell that its disk is old or empty, so it may have forgotten votes that it cast and entries that it
 //! acknowledged. Every quorum that it was part of had another voter in it. So before it takes any part in Raft it hears
