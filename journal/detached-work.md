@@ -31,7 +31,17 @@ A thread or task that a request started has the same fault. It leaves that trace
 
 On a real cluster a failed request brought its queued job, also one that began after the first revision, and a failed job brought its request. `plugins/python/tests/test_handoffs.py` has each kind of hand-over.
 
+## What the first hooks broke
+
+| fault | cause | fix |
+| --- | --- | --- |
+| An application that called gevent's `patch_all` first died at start-up with a `TypeError`. | gevent puts classes written in C in the module `queue`. Every test had installed the plug-in first. | Only the module's own classes are patched. |
+| A task that outlived its request left the trace when it borrowed a connection from a FIFO pool. A worker that borrowed one lost its job's link. | A connection that another request had put back looked like that request's job. | A queue is a pool from the first time that a request puts back the last object taken. A weak reference tells that object from a later one at its address. |
+| A queue on a `deque` with a `maxlen` kept every request's context. | Givers were forgotten only when the queue was empty. | They are forgotten when they outnumber the items. |
+| A forked child's open span lost its children at a read from a pipe, as by a manager's proxy. | Any span of the forker's trace was left. | Only the forker's own span is left. |
+| A pipe's end could not be pickled, and a batch with a link to no context raised. | The shared page, and a missing check. | Both are allowed for. |
+
 ## What is left
 
-`SimpleQueue` is written in C and cannot be patched, and an application's own queue or `subprocess` passes nothing. A worker that a request started keeps that request's context for a queue's jobs while the request is open:
+`SimpleQueue` and gevent's queues are written in C and cannot be patched, and an application's own queue or `subprocess` passes nothing. A worker that a request started keeps that request's context for a queue's jobs while the request is open:
 it looks the same as the request borrowing a connection.

@@ -73,6 +73,12 @@ def test_the_agent_gets_every_link_of_a_batch_and_exporters_keep_their_limit(sdk
     assert (line.get("droppedLinksCount"), len(exported.links), exported.dropped_links) == (None, 128, 372)
 
 
+def test_a_large_batch_may_have_a_link_with_no_context(sdk):
+    links = [Link(None), *(Link(SpanContext(number, number, True)) for number in range(1, 201))]
+    sdk.tracer.start_span("process", kind=SpanKind.CONSUMER, links=links).end()
+    assert len(sdk.spooled()[-1]["links"]) == 200
+
+
 def test_a_spans_type_is_kept(sdk):
     sdk.tracer.start_span("GET", _type="http.server.request").end()
     assert sdk.spooled()[-1]["type"] == "http.server.request"

@@ -1,12 +1,16 @@
 """Work that starts a trace of its own is linked with the request that handed it over."""
 
 import asyncio
+import collections
 import contextvars
+import gc
 import multiprocessing.pool
+import pickle
 import queue
 import subprocess
 import sys
 import threading
+import weakref
 
 import gevent
 import pytest
@@ -28,6 +32,20 @@ if __name__ == "__main__":
         child = multiprocessing.get_context("spawn").Process(target=job)
         child.start()
     child.join()
+"""
+
+MONKEY_PATCHED = """
+from gevent import monkey
+monkey.patch_all()
+import queue
+from opentelemetry.sdk.trace import TracerProvider
+import backtrail_opentelemetry
+
+backtrail_opentelemetry.install(provider := TracerProvider())
+with provider.get_tracer("test").start_as_current_span("request"):
+    jobs = queue.Queue()
+    jobs.put("job")
+    assert jobs.get() == "job"
 """
 
 
@@ -133,6 +151,70 @@ def test_a_request_that_takes_what_another_has_put_in_a_queue_keeps_its_own_trac
 
     contextvars.copy_context().run(run)
     assert related(sdk) == []
+
+
+class Connection:
+    pass
+
+
+def borrow(pool):
+    pool.put_nowait(pool.get_nowait())
+
+
+@pytest.mark.parametrize("make", [queue.Queue, asyncio.Queue])
+def test_work_that_borrows_a_connection_stays_with_its_own_request(sdk, make):
+    pool, jobs = make(), make()
+    pool.put_nowait(Connection())
+    with sdk.tracer.start_as_current_span("request"):
+        late_task = contextvars.copy_context()
+        jobs.put_nowait("job")
+    with sdk.tracer.start_as_current_span("other request"):
+        borrow(pool)
+    late_task.run(lambda: [pool.get_nowait(), job(sdk, "late work")])
+    with sdk.tracer.start_as_current_span("other request"):
+        pool.put_nowait(Connection())
+    contextvars.Context().run(lambda: [jobs.get_nowait(), borrow(pool), job(sdk)])
+    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    assert traces["late work"] == traces["request"]
+    assert related(sdk) == [("request", "job")]
+
+
+def test_a_queue_that_drops_its_oldest_items_keeps_none_of_their_requests(sdk):
+    latest, requests = queue.Queue(), []
+    latest.queue = collections.deque(maxlen=3)
+    for _ in range(50):
+        with sdk.tracer.start_as_current_span("request") as request:
+            latest.put("reading")
+            requests.append(weakref.ref(vars(request.get_span_context()).setdefault("mark", Connection())))
+    sdk.exporter.clear()
+    sdk.to_agent.clear()
+    gc.collect()
+    assert sum(request() is not None for request in requests) < 10
+
+
+@pytest.mark.parametrize("pure_python", ["", "1"])
+def test_the_plug_in_starts_after_gevent_has_replaced_the_queues(sdk, monkeypatch, pure_python):
+    monkeypatch.setenv("PURE_PYTHON", pure_python)
+    subprocess.run([sys.executable, "-c", MONKEY_PATCHED], check=True, timeout=120)
+
+
+def test_a_pipes_end_can_still_be_pickled(sdk):
+    assert all(pickle.dumps(end) for end in multiprocessing.Pipe())
+
+
+def test_a_forked_child_that_reads_a_pipe_inside_a_span_of_its_own_stays_under_that_span(sdk):
+    def work():
+        with sdk.tracer.start_as_current_span("step"):
+            job(sdk, reader.recv())
+
+    forking = multiprocessing.get_context("fork")
+    (reader, writer), child = forking.Pipe(), forking.Process(target=work)
+    writer.send("query")
+    with sdk.tracer.start_as_current_span("request"):
+        child.start()
+        child.join()
+    spans = {span["name"]: span for span in sdk.spooled() if "name" in span}
+    assert spans["query"].get("parentSpanId") == spans["step"]["spanId"]
 
 
 def pipe(forking):

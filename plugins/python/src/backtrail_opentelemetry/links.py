@@ -23,14 +23,14 @@ def install() -> None:
         if bounded.dropped and isinstance(links, Sequence):
             # The SDK keeps the last ones.
             kept = set(map(id, bounded))
-            dropped = [link for link in links if link and link.context.is_valid and id(link) not in kept]
+            dropped = [it for it in links if it and it.context and it.context.is_valid and id(it) not in kept]
             vars(bounded)[_KEPT] = dropped[: min(bounded.dropped, _MOST_KEPT)]
         return bounded
 
     @functools.wraps(stock_add)
     def add_link(span: Span, link: Link) -> None:
         bounded = cast("BoundedList[Link]", span._links)
-        oldest, dropped = next(iter(bounded._dq), link), bounded.dropped
+        oldest, dropped = bounded._dq[0] if bounded._dq else link, bounded.dropped
         stock_add(span, link)
         if bounded.dropped > dropped and len(kept := vars(bounded).setdefault(_KEPT, [])) < _MOST_KEPT:
             kept.append(oldest)

@@ -3,6 +3,7 @@
 import functools
 import mmap
 import os
+import weakref
 from collections.abc import Callable
 from types import ModuleType
 from typing import Any
@@ -15,7 +16,7 @@ from .patches import on_import
 from .processor import place_of
 
 # Attributes of a queue, of a process and of a pipe's ends.
-_GIVERS, _STARTER, _WRITER = "_backtrail_givers", "_backtrail_starter", "_backtrail_writer"
+_ITEMS, _STARTER, _WRITER = "_backtrail_items", "_backtrail_starter", "_backtrail_writer"
 # What a pipe's shared memory holds in place of the ID of the one trace that has written to it.
 _NOBODY, _SEVERAL = bytes(16), b"\xff" * 16
 
@@ -37,47 +38,85 @@ def _current() -> SpanContext:
     return get_current_span().get_span_context()
 
 
+class _Items:
+    """What is known of one queue's items."""
+
+    def __init__(self) -> None:
+        #: By each item's `id`, the spans under which it was put.
+        self.givers: dict[int, list[SpanContext]] = {}
+        self.count = 0
+        #: The last item that an open request took, and that request's trace.
+        self.lent: tuple[weakref.ref[object], int] | None = None
+        #: A request has put back what it took, so the items are connections or the like, and no jobs.
+        self.is_pool = False
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        """A queue that is pickled or copied deeply has other items."""
+        return _Items, ()
+
+    def note_put(self, item: object, own: SpanContext, size: int) -> None:
+        self.is_pool = self.lent is not None and self.lent[1] == own.trace_id and self.lent[0]() is item is not None
+        self._forget_if_over(0 if self.is_pool else size)
+        if not self.is_pool:
+            self.givers.setdefault(id(item), []).append(own)
+            self.count += 1
+
+    def take_giver(self, item: object, size: int) -> SpanContext | None:
+        giver = None
+        if waiting := self.givers.pop(id(item), None):
+            giver, self.count = waiting.pop(0), self.count - 1
+            if waiting:
+                self.givers[id(item)] = waiting
+        self._forget_if_over(size)
+        return giver
+
+    def _forget_if_over(self, size: int) -> None:
+        """An application may remove items by hand, and a `deque` with a `maxlen` drops them."""
+        if self.count > size:
+            self.givers, self.count = {}, 0
+
+
 def _watch_queues(module: ModuleType) -> None:
+    # gevent and eventlet put classes of their own here, which may take no attributes.
     for kind in (module.Queue, module.PriorityQueue):
-        _watch_queue(kind)
+        if kind.__module__ == module.__name__:
+            _watch_queue(kind, getattr(kind, "_qsize", kind.qsize))
 
 
-def _watch_queue(kind: Any) -> None:
+def _watch_queue(kind: Any, size_of: Callable[[Any], int]) -> None:
     """Remembers the span under which each item was put. The queue's lock is held in both methods."""
     stock_put, stock_get = kind._put, kind._get
 
+    def items_of(queue: Any) -> _Items:
+        items: _Items = vars(queue).get(_ITEMS) or vars(queue).setdefault(_ITEMS, _Items())
+        return items
+
     def put(queue: Any, item: object) -> None:
         # A subclass with a `_get` of its own would never forget them.
-        if (own := _current()).is_valid and type(queue)._get is get:
-            vars(queue).setdefault(_GIVERS, {}).setdefault(id(item), []).append(own)
+        if type(queue)._get is get and (own := _current()).is_valid and not (items := items_of(queue)).is_pool:
+            items.note_put(item, own, size_of(queue))
         stock_put(queue, item)
 
     def get(queue: Any) -> object:
-        item, giver = stock_get(queue), None
-        if givers := vars(queue).get(_GIVERS):
-            if waiting := givers.pop(id(item), None):
-                giver = waiting.pop(0)
-                if waiting:
-                    givers[id(item)] = waiting
-            # An application may remove items by hand.
-            if not (queue._qsize if hasattr(queue, "_qsize") else queue.qsize)():
-                givers.clear()
-        if giver or handoffs.has_giver():
-            _take_job(giver)
+        item, items = stock_get(queue), items_of(queue)
+        if not items.is_pool:
+            _take(item, items, items.take_giver(item, size_of(queue)) if items.count else None)
         return item
 
     kind._put, kind._get = put, get
 
 
-def _take_job(giver: SpanContext | None) -> None:
+def _take(item: object, items: _Items, giver: SpanContext | None) -> None:
     """An open request is only borrowing the item. A worker may have kept the context of a request that is over."""
     own = _current()
     if not own.is_valid:
-        contexts.attach(handoffs.given_by(giver, contexts.get_current()))
-    elif giver and giver.trace_id != own.trace_id:
-        place = place_of(own)
-        if place and place.visit and place.visit.has_ended():
+        if giver or handoffs.has_giver():
+            contexts.attach(handoffs.given_by(giver, contexts.get_current()))
+    elif (place := place_of(own)) and place.visit and place.visit.has_ended():
+        if giver and giver.trace_id != own.trace_id:
             contexts.attach(handoffs.given_by(giver, handoffs.started_by(own)))
+    elif type(item).__weakrefoffset__:
+        items.lent = weakref.ref(item), own.trace_id
 
 
 def _watch_processes(module: ModuleType) -> None:
@@ -106,6 +145,12 @@ def _note_forker() -> None:
     _forker = own if (own := _current()).is_valid else None
 
 
+class _Shared(mmap.mmap):
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        """A pipe's end that is pickled has no known writer."""
+        return type(None), ()
+
+
 def _watch_pipes(module: Any) -> None:
     """A forked child stays in its request's trace until it reads a pipe to which anything else has written."""
     kind, stock_pipe = module.Connection, module.Pipe
@@ -113,7 +158,7 @@ def _watch_pipes(module: Any) -> None:
 
     @functools.wraps(stock_pipe)
     def pipe(*args: Any, **kwargs: Any) -> object:
-        ends, writer = stock_pipe(*args, **kwargs), mmap.mmap(-1, len(_NOBODY))
+        ends, writer = stock_pipe(*args, **kwargs), _Shared(-1, len(_NOBODY))
         for end in ends:
             vars(end)[_WRITER] = writer
         return ends
@@ -121,7 +166,8 @@ def _watch_pipes(module: Any) -> None:
     @functools.wraps(stock_receive)
     def receive(end: object, *args: Any, **kwargs: Any) -> object:
         message = stock_receive(end, *args, **kwargs)
-        if _forker and _forker.trace_id == _current().trace_id:
+        # A span that the child has begun itself keeps its children.
+        if _forker and _forker.span_id == _current().span_id:
             writer = vars(end).get(_WRITER)
             if writer is None or writer[:] != _trace_of(_forker):
                 contexts.attach(handoffs.started_by(_forker))
