@@ -14,11 +14,12 @@ pub fn full_name(namespace: &str, name: &str) -> Text {
     if namespace.is_empty() { name.into() } else { format_compact!("{namespace}/{name}") }
 }
 
-/// The names to which a service answers in rules, searches and calls: its full name, and then what follows each slash.
+/// The names to which a service answers in rules, searches and calls: its full name, and then what follows each of its
+/// last slashes, shortest first.
 #[inline]
 pub fn names(full_name: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let after_slash = |name: &&[u8]| name.iter().position(|&byte| byte == b'/').map(|place| place + 1);
-    std::iter::successors(Some(full_name), move |name| Some(&name[after_slash(name)?..])).take(MOST_NAMES)
+    let slashes = full_name.iter().enumerate().rev().filter(|(_, byte)| **byte == b'/');
+    std::iter::once(full_name).chain(slashes.map(|(place, _)| &full_name[place + 1..])).take(MOST_NAMES)
 }
 
 pub fn answers_to(full_name: &str, name: &str) -> bool {

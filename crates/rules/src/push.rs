@@ -36,7 +36,7 @@ pub(crate) fn is_delivery(endpoints: &[Endpoint], service: &str, span: &[u8]) ->
     let head = SpanHead::scan(span);
     // A request with no parent has no sender to miss.
     head.parent != 0
-        && (endpoints.iter().any(|it| it.service.matches(service.as_bytes()) && it.operation.matches(head.name))
+        && (endpoints.iter().any(|it| it.service.matches_service(service) && it.operation.matches(head.name))
             || DELIVERY_KEYS.into_iter().any(|key| value(key).is_some())
             || USER_AGENT_KEYS.into_iter().filter_map(value).any(|agent| is_queue(&attribute::text(agent))))
 }

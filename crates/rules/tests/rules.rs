@@ -319,3 +319,13 @@ fn a_rule_names_a_service_with_its_namespace_or_without_and_a_namespace_can_be_h
     let shown = judge("redact = ['service.namespace']").cause("any", b"", &source("rates/api")).service;
     assert!(shown.starts_with("redacted~") && shown.ends_with("/api"), "{shown}");
 }
+
+#[test]
+fn a_push_endpoint_is_declared_by_its_services_name_with_its_namespace_or_without() {
+    let request = [span("POST /events", 1), message(&[(4, Value::Bytes(&[9; 8]))])].concat();
+    let declares = |pattern: &str| {
+        let judge = judge(&format!("[[push]]\nservice = '{pattern}'"));
+        ["rates/api", "example.com/freight/rates/eu/api"].map(|service| judge.is_delivery(service, &request))
+    };
+    assert_eq!(["api", "rates/api", "rates"].map(declares), [[true, true], [true, false], [false, false]]);
+}
