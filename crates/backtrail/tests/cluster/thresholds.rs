@@ -29,8 +29,8 @@ fn a_threshold_survives_a_restart_of_everything_and_is_unnamed_until_a_trace_is_
     };
     let up = Up::start(dir.path(), &NODES);
     send(&up, 1..301, 20);
-    assert!(!listed(&up, "unnamed~").contains("ada"));
-    assert!(!get(&up.api("thresholds"), 200).unwrap().contains("ada"));
+    assert!(!listed(&up, "unnamed~").contains("users"));
+    assert!(!get(&up.api("thresholds"), 200).unwrap().contains("users"));
     drop(up);
 
     let up = Up::start(dir.path(), &NODES);
