@@ -79,6 +79,7 @@ With real processes, three hosts went from 300 requests a second to 4,500, all 2
 | Each slice is either clearly slower or alike. | On the Pareto a minute has too few tail requests to be sure, so each doubtful slice joined the usual and raised the bar for the next. | A doubtful slice stays open for up to ten lengths. Caught: the ramp from 51% to 100%, and 1.5% of slow requests from 91% to 100%. One case fell, from 98% to 96%. |
 | Hosts send exact buckets only near the threshold. | A run lies far from it, so the new threshold came from buckets 19% wide. After a warm-up 1.4% were flagged. | A report also keeps exact buckets near its own p99. Caught after the Pareto's warm-up, measured with the change above: from 84% to 100%. |
 | A service's pool keeps the first 200 requests of each operation. | Three endpoints of 1 ms set it, and a later route of 50 ms with IDs in its names was an incident: all of its 6,000 requests were flagged. | An operation that gets its own threshold withdraws its weight from the pool, which learns again if little is left. At most 220 are flagged. |
+| A slice that is like the usual needs 200 requests to close. | At two requests a minute, 80 calm minutes stayed in one slice, which the next incident closed as slower. That incident became the usual within minutes, so 15% of it was caught, and on-call saw a slowdown throughout the calm. | While there is a run, 20 requests in ten lengths close a slice, and a slower slice counts for ten lengths at most. Four incidents of 30 minutes are each caught whole. |
 
 Two simpler tests for "unlike" were rejected by reasoning, and not run. The share above the threshold itself trips on a daily cycle when durations are
 nearly equal. The slice's own p99 misses one slow instance of 80, whose 1.25% sits on the edge and lets the threshold slip into the slow mode.

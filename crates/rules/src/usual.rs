@@ -19,6 +19,8 @@ const AMPLE_TAIL: f64 = 20.0;
 const SHORTEST_SLICE_MS: u64 = 10_000;
 /// A slice that may be slower than usual stays open for up to this many times its length.
 const DOUBTED_SLICES: u64 = 10;
+/// This many requests, in a slice that has stayed open that long, show that a quiet operation's slowdown is over.
+const LEAST_FOR_RECOVERY: f64 = 20.0;
 /// Durations are unlike the usual if they differ by this factor. Hosts report exact buckets up to 1.41.
 const UNLIKE: f64 = 1.3;
 /// A young usual resists a slowdown for this many times its own age, since it may only be that of a quiet start.
@@ -177,14 +179,18 @@ impl Usual {
         let Some(slow_ns) = self.slow_ns.filter(|_| self.slice.ms >= slice_ms) else { return };
         let excess = policy.excess(&self.slice.durations, &self.usual.durations, slow_ns as f64 * UNLIKE);
         // Adding doubtful slices one by one would let the usual follow a ramp.
-        let is_doubtful = excess == Excess::Possible && self.slice.ms < DOUBTED_SLICES * slice_ms;
-        if excess != Excess::Clear && (is_doubtful || self.slice.durations.total() < policy.least_samples()) {
+        let longest_ms = DOUBTED_SLICES * slice_ms;
+        let is_doubtful = excess == Excess::Possible && self.slice.ms < longest_ms;
+        let may_have_recovered = self.slower.is_some() && self.slice.ms >= longest_ms;
+        let least = if may_have_recovered { LEAST_FOR_RECOVERY } else { policy.least_samples() };
+        if excess != Excess::Clear && (is_doubtful || self.slice.durations.total() < least) {
             return;
         }
         let slice = std::mem::take(&mut self.slice);
         self.observed_ms += slice.ms;
         if excess == Excess::Clear {
-            self.take_slower(&slice, unix_ms, policy);
+            // A longer slice is a quiet operation's, and may have been calm until its last few requests.
+            self.take_slower(&Stretch { ms: slice.ms.min(longest_ms), ..slice }, unix_ms, policy);
         } else {
             self.slowdown = None;
             self.slower = self.slower.take().filter(|run| run.ms > slice.ms).map(|mut run| {

@@ -234,6 +234,29 @@ fn a_silence_does_not_count_as_the_time_that_a_slowdown_has_lasted() {
     }
 }
 
+/// Two requests a minute. Returns the share that is flagged.
+fn run_quietly(fleet: &mut Fleet, rng: &mut SmallRng, minutes: u64, factor: u64) -> f64 {
+    let requests = (0..2 * minutes).flat_map(|_| {
+        fleet.now_ms += 29_000;
+        fleet.run(1, 1, |_| factor * steady(rng))
+    });
+    share(&Vec::from_iter(requests))
+}
+
+#[test]
+fn the_calm_between_a_quiet_operations_incidents_is_no_slowdown() {
+    let (mut fleet, mut rng) = warm_fleet(1, 0, 0);
+    run_quietly(&mut fleet, &mut rng, 24 * 60, 1);
+    for _ in 0..4 {
+        assert_eq!(run_quietly(&mut fleet, &mut rng, 30, 40), 1.0);
+        assert!(fleet.summary().slowdown.is_some());
+        run_quietly(&mut fleet, &mut rng, 80, 1);
+        assert_eq!(fleet.summary().slowdown, None);
+    }
+    run_quietly(&mut fleet, &mut rng, 75, 40);
+    assert!(run_quietly(&mut fleet, &mut rng, 200, 40) < 0.05, "a lasting change did not become the usual");
+}
+
 #[test]
 fn a_failure_gives_its_threshold_no_duration() {
     // A plug-in tells of a failure after the response by a second span of the same request.
