@@ -74,7 +74,9 @@ The storm is the one above, on ten cores that compilers shared. Each row is one 
 | --- | --- | --- |
 | An idle host loses its pool | 252,000 seals, 1.3 GB and 335 CPU seconds, over 86 s | No seal, no measurable disk, and about 1 CPU second. The cost of the next 30 s rose 1.01 times. |
 | The same, earlier and beside more compiling | | The same counts, but the cost rose 1.26 times. The agents' CPU rose alike, which points at the neighbours. No control was run. |
-| A host dies and is removed, and the coordinators restart in turn | 31% of the watched traces lack its gap 170 s later | None lacks it at the end. The one that was shown got it 0.2 s after the removal. |
+| A host dies and is removed, and the coordinators restart in turn | 31% of the watched traces lack its gap 170 s later | In two runs, none lacks it at the end. Each run showed one trace's date, which was under 0.3 s after the removal. |
+
+The first row, and the second run of the last, used a build with `rulings-direct`, whose changes need a flag that was off.
 
 The simulator fails as often as before, and in the same ways: needless gaps and waits. No seed gave a false `complete`, an unnamed host or lost late work, apart from seed 122 above.
 
