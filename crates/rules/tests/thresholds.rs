@@ -226,6 +226,18 @@ fn a_gentle_rise_is_followed_and_is_listed_once_it_has_doubled() {
 }
 
 #[test]
+fn a_ramp_of_half_an_hour_does_not_take_a_long_tails_threshold_with_it() {
+    let (mut fleet, mut rng) = warm_fleet(1, 0, 0);
+    fleet.run(1800, 50, |_| pareto(&mut rng));
+    let (before_ns, mut factor) = (fleet.summary().slow_ns, 1.0);
+    fleet.run(1800, 50, |_| {
+        factor *= 10_f64.powf(1.0 / 90_000.0);
+        (pareto(&mut rng) as f64 * factor) as u64
+    });
+    assert!(fleet.summary().slow_ns < before_ns * 3 / 2, "{before_ns} became {}", fleet.summary().slow_ns);
+}
+
+#[test]
 fn a_silence_does_not_count_as_the_time_that_a_slowdown_has_lasted() {
     let (mut fleet, mut rng) = warm_fleet(1, 600, 10);
     for _ in 0..3 {
@@ -297,10 +309,14 @@ fn a_coordinator_takes_the_history_that_another_has_saved() {
     let (mut other, mut judge) = (Merger::new(MergerConfig::default(), 7), Judge::new(KEY));
     other.load(SavedThresholds::default(), 0);
     (0..300).for_each(|_| drop(judge.span(&header(1, REQUEST), &span("quote", 900 * MS), &source("rates"), 0)));
-    let sketches = judge.timings.take_sketches(0);
-    assert!(other.merge(&sketches, 0).unwrap()[0].slow_ns >= 900 * MS);
-    other.load(SavedThresholds { entries: fleet.saved.values().cloned().collect(), ..Default::default() }, 0);
-    assert_eq!(other.merge(&sketches, 0).unwrap()[0].slow_ns, fleet.summary().slow_ns);
+    let (sketches, now_ms) = (judge.timings.take_sketches(0), 120_000);
+    // It has the longer history, and has sent that too late.
+    for unix_ms in [0, now_ms] {
+        assert!(other.merge(&sketches, unix_ms).unwrap()[0].slow_ns >= 900 * MS);
+    }
+    assert!(!other.to_save(now_ms).entries.is_empty());
+    other.load(SavedThresholds { entries: fleet.saved.values().cloned().collect(), ..Default::default() }, now_ms);
+    assert_eq!(other.merge(&sketches, now_ms).unwrap()[0].slow_ns, fleet.summary().slow_ns);
 }
 
 #[test]
