@@ -17,7 +17,7 @@ The first guess, from a profile of the dead state, was a loop of repeated offers
 | 95 | 360 | 130,000 | 4 MB | 1.4 s | 3,900 |
 | 128 | 2 | 279,000 | 4 MB | 0.8 s | 38,400 |
 
-The rate fell long before any offer was repeated. A profile of all the cores at 60 s gave 60% to the agents and their deciding loop, and 6% to the coordinators' link and part threads. `Agent::advance` alone had 14%.
+The rate fell long before any offer was repeated. A profile of all the cores at 60 s gave 60% to the programs' main threads, whose busiest functions were all the agent's, and 6% to the coordinators' link and part threads. `Agent::advance` alone had 14%.
 
 1. **A backlog cost CPU in every second.** Each new table of weights, and each `Busy`, had an agent review all its pins. Weights change four times a second in an overload, and an agent had 50,000 pins.
 2. **The limit answered by starving the only work that shortens a backlog.** It shrinks when hosts answer late, and assumes that the work in hand is the cause. Here the cause was the waiting traces, so it sank to its floor of 4 MB and stayed.
@@ -32,7 +32,7 @@ The rate fell long before any offer was repeated. A profile of all the cores at 
 | A change of weights has only the offered pins reviewed, and searches pass at most 20,000 pins a second. | 200 tables and 200 `Busy` messages beside 20,000 pins took 8,000,000 steps. They now take no more than twice what they take beside 2,000. |
 | A link carries at most 1,024 offers that the coordinator's core has not taken, and 1,024 more for errors. | A coordinator that fell silent ten times was sent 54,989 offers for 4,999 traces. It is now sent 1,024. |
 | The queue holds what can be stored in 10 s, and at least 20,000. | In a model of the queue, ten minutes at three times the capacity leave nine seconds of work. An outage of the store still refuses nothing. |
-| Agents refuse slow traces by the hash threshold that their coordinator announces, with a margin of a half. | In the run below, a coordinator read 4,000 to 7,000 offers a second of the 10,800 that fired for it. |
+| Agents refuse slow traces by the hash threshold that their coordinator announces, with a margin of a half. | In the run below, a coordinator read 4,000 to 9,500 offers a second of the 10,800 that fired for it. |
 
 The first two rows are from the agent's unit tests, with and without the change. I did not run the whole storm with each change alone.
 
@@ -40,8 +40,8 @@ The first two rows are from the agent's unit tests, with and without the change.
 | --- | --- | --- |
 | Stored a second in the overload's second half, all coordinators | about 1,500 | 5,000 to 7,800 |
 | Errors whole in 10 s, after the first ten seconds of it | never finished | 95 to 99% |
-| The queue after the load | still growing when the run was stopped, 100 s later | empty 50 s later |
-| A coordinator's heap | 2.4 GB and growing | 1.1 GB |
+| The queue after the load | about 320,000 on each coordinator 80 s later | empty 50 s later |
+| A coordinator's heap | 2.4 GB | 1.1 GB |
 | `overload-all --hosts 60`, which flags every request: errors whole in 10 s | 89.5% | 99.99% |
 | The same: stored a second in the overload; agents' cores | 4,550; 4.5 | 6,490; 3.0 |
 

@@ -140,6 +140,22 @@ fn a_death_fires_for_a_plug_ins_visit_that_has_been_quiet_since_its_pool_was_los
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: a quiet visit")]
+fn known_issue_a_death_fires_for_a_plug_ins_quiet_visit_though_the_agents_folder_was_emptied() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.write(&begin(1));
+    assert_eq!(host.drain(), (0, 0));
+    let spool = folder.path().join(SPOOL);
+    [spool.with_extension("open"), spool].into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    plugin.file = new_file(folder.path());
+    let mut host = Host::start(folder.path());
+    assert_eq!(host.drain(), (0, 0));
+    drop(plugin);
+    assert_eq!(host.drain().0, 1, "KNOWN ISSUE: a quiet visit fires nothing once its pool and its list are both lost");
+}
+
+#[test]
 fn a_line_is_read_once_on_whichever_side_of_the_pools_commit_the_agent_is_killed() {
     for pool_committed in [false, true] {
         let folder = tempfile::tempdir().unwrap();
