@@ -57,6 +57,8 @@ last ten seconds' lost spans, most likely those that the dead coordinator held.
 | Killed, for 40 s | 99.84% in the first 10 s, and then 100%. None that was ever whole was late. | 1,192 of 1,192 got 200 |
 | Paused, so silent, with the fleet's leader among them | 95.0% in the first 10 s, and then 100%. Errors: 100%. | All stored traces, searches and the ledger got 200, the slowest in 1.0 s |
 | The same, at a load average of 100 | 97%, 84% and 84%. Errors: 100%. | The slowest in 0.8 s |
+| Silent, with the change below, on starved cores | 64%, 80% and 66%, with slow traces refused. Errors: 100%. The limit had collapsed before the fault. | The slowest in 1.4 s |
+| Silent, with the change, on quiet cores | 100% throughout, the slowest in 6.0 s, and no backlog | The slowest in 1.2 s |
 
 An unknown ID got 503 for three seconds, while a coordinator that might hold it was silent.
 
@@ -64,3 +66,6 @@ An unknown ID got 503 for three seconds, while a coordinator that might hold it 
 hand falling from 268 MB to 34 MB in the first 300 ms. Until a host is called silent, it counted at up to four times the usual round trip. The limit follows the upper
 quartile, and a zone is a third of the fleet. The dead coordinator's traces then arrived and needed 50 to 70 MB, so they queued, and each queued trace costs a message to every host.
 A host that has sent nothing since its ping now counts as no slower than the quickest quarter. A test with a fake clock shows the limit halving before, and unmoved after.
+No run had quiet cores without the change, so the table does not show what it gains by itself.
+
+Of the requests from just before the loss, whose hosts it did touch, 0.1 to 0.2% were stored late even on quiet cores, the last after 11.4 s.
