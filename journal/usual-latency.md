@@ -84,6 +84,24 @@ With real processes, three hosts went from 300 requests a second to 4,500, all 2
 Two simpler tests for "unlike" were rejected by reasoning, and not run. The share above the threshold itself trips on a daily cycle when durations are
 nearly equal. The slice's own p99 misses one slow instance of 80, whose 1.25% sits on the edge and lets the threshold slip into the slow mode.
 
+## Incidents among names with IDs
+
+A name with no threshold learnt from whatever it saw. In an incident its own median rose after ten requests, and its first threshold came from the incident. Each name that got one also
+withdrew from the pool, which emptied and learnt the incident too. The table has the share caught in minutes 15 to 30 of an incident at 40 times the usual, with 40 requests a second.
+
+| names | before | no learning in trouble, while over 256 names are held | the same, once 256 have been held (chosen) |
+| --- | --- | --- | --- |
+| Zipf over 100,000 | 86% and 94%, after 10 and 60 calm minutes | 100% | 100% |
+| 300, evenly | 3% | 100% | 100% |
+| each polled 30 times | 46% | 84% | 100% |
+| each polled 250 times | 1% | 100% | 100% |
+
+*Trouble* is four times the usual share of slow requests in the pool's last ten seconds or so, of which the name has under a quarter. One new slow operation has nearly all of them, so it still
+learns, and 9 of its requests were flagged. The middle column fell short when a full table was swept, and then held few names. The pool's own slowdown would come up to a minute late, and was not tried as the sign.
+
+**What it costs.** Five or more slower routes that appear together in such a service are a slowdown for an hour. A service with fewer names is left alone, since there a release that renames every span would be one too.
+A coordinator that has restarted must see 256 names again.
+
 ## Other choices
 
 - **A young usual holds for 30 times its age.** The first ten seconds may be a quiet start, which should not flag everything for an hour. Two minutes earn the full hour.

@@ -22,6 +22,7 @@ mod outcome;
 mod pattern;
 mod plain_names;
 mod push;
+mod recent;
 mod redact;
 mod routine;
 mod source_redactors;

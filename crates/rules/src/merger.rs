@@ -10,10 +10,13 @@ use backtrail_model::{
 };
 
 use crate::operations::{self, Operations};
+use crate::recent::Recent;
 use crate::usual::{Policy, Usual};
 
 const MAX_OPERATIONS: usize = 16_384;
 const MAX_OPERATIONS_PER_SERVICE: usize = 1024;
+/// A service with more names than this is taken to have IDs in them.
+const MOST_NAMES_WITHOUT_IDS: usize = 256;
 const SWEEP_MS: u64 = 30_000;
 const QUIET_MS: u64 = 600_000;
 const FORGET_IDLE_MS: u64 = 7 * 86_400_000;
@@ -64,6 +67,9 @@ pub struct Merger {
 #[derive(Debug, Default)]
 struct Operation {
     usual: Usual,
+    recent: Recent,
+    /// It is the pool of a service that has had over [`MOST_NAMES_WITHOUT_IDS`] names.
+    has_ids: bool,
     name: Option<Text>,
     /// When a host last reported it, and when anything last told of it.
     reported_ms: Option<u64>,
@@ -102,18 +108,38 @@ impl Merger {
         }
         self.sweep(unix_ms);
         for Sketch { service, operation, buckets } in sketches.iter().filter(|sketch| !sketch.buckets.is_empty()) {
-            let service = operations::name(service.as_bytes());
-            let Some((key, entry)) = self.operations.entry(&service, *operation) else { continue };
-            let counts_in_pool = key != OperationKey::OTHERS && entry.usual.slow_ns().is_none();
-            entry.count(buckets, unix_ms, self.policy);
-            let leaving = entry.usual.slow_ns().map(|_| entry.usual.durations().total());
-            if counts_in_pool && let Some((_, pool)) = self.operations.entry(&service, OperationKey::OTHERS) {
-                pool.count(buckets, unix_ms, self.policy);
-                // A pool that health checks had filled would take a later route with IDs in its names for an incident.
-                leaving.into_iter().for_each(|requests| pool.usual.withdraw(requests, self.policy));
-            }
+            self.count(&operations::name(service.as_bytes()), *operation, buckets, unix_ms);
         }
         Some(sketches.iter().filter_map(|sketch| self.threshold(&sketch.service, sketch.operation)).collect())
+    }
+
+    fn count(&mut self, service: &str, operation: OperationKey, buckets: &[(u16, u32)], unix_ms: u64) {
+        let (policy, names) = (self.policy, self.operations.len_of(service));
+        let has_own = self.operations.get(service, operation).is_some_and(|entry| entry.usual.slow_ns().is_some());
+        let is_pooled = !has_own || operation == OperationKey::OTHERS;
+        let pool = self.operations.get_mut(service, OperationKey::OTHERS).filter(|_| is_pooled);
+        let pool_with_ids = pool.and_then(|pool| {
+            pool.has_ids |= names > MOST_NAMES_WITHOUT_IDS;
+            let slow_ns = pool.usual.slow_ns().filter(|_| pool.has_ids)?;
+            Some((pool.recent.count(buckets, slow_ns, unix_ms), slow_ns))
+        });
+        let Some((key, entry)) = self.operations.entry(service, operation) else { return };
+        if key == OperationKey::OTHERS || has_own {
+            return entry.count(buckets, unix_ms, policy);
+        }
+        // A name that learnt from an incident would take it for the usual.
+        let is_in_incident = pool_with_ids.is_some_and(|(pool, slow_ns)| {
+            entry.recent.count(buckets, slow_ns, unix_ms).is_in_trouble_with(pool, policy.tail)
+        });
+        entry.count(if is_in_incident { &[] } else { buckets }, unix_ms, policy);
+        // A pool that health checks had filled would take a later route with IDs in its names for an incident. A pool
+        // that such names have filled stands for the next ones.
+        let leaves = entry.usual.slow_ns().is_some() && pool_with_ids.is_none();
+        let leaving = leaves.then(|| entry.usual.durations().total());
+        if let Some((_, pool)) = self.operations.entry(service, OperationKey::OTHERS) {
+            pool.count(buckets, unix_ms, policy);
+            leaving.into_iter().for_each(|requests| pool.usual.withdraw(requests, policy));
+        }
     }
 
     fn threshold(&self, service: &Text, operation: OperationKey) -> Option<Threshold> {

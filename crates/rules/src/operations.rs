@@ -41,6 +41,10 @@ impl<T: Default> Operations<T> {
         self.services.get(service)?.get(&operation)
     }
 
+    pub fn len_of(&self, service: &str) -> usize {
+        self.services.get(service).map_or(0, Map::len)
+    }
+
     pub fn get_mut(&mut self, service: &str, operation: OperationKey) -> Option<&mut T> {
         self.services.get_mut(service)?.get_mut(&operation)
     }

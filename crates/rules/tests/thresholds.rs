@@ -397,3 +397,33 @@ fn operations_that_have_their_own_thresholds_no_longer_set_their_services() {
     }
     assert!(flagged <= 220, "{flagged} of 6,000 usual requests are flagged");
 }
+
+/// Twenty clients each poll a name twice a second, and take a new name after `polls`. Returns the share that is flagged.
+fn poll(fleet: &mut Fleet, rng: &mut SmallRng, polls: u64, seconds: u64, factor: u64) -> f64 {
+    let mut flagged = 0;
+    for _ in 0..seconds {
+        for client in (0..20).chain(0..20) {
+            let name = format!("GET /jobs/{client}-{}", (fleet.now_ms / 500 + client * polls / 20) / polls);
+            flagged += usize::from(fleet.is_flagged(0, &span(&name, factor * steady(rng))));
+        }
+        flagged += fleet.next_second();
+    }
+    flagged as f64 / (40 * seconds) as f64
+}
+
+#[test]
+fn names_with_ids_learn_nothing_from_an_incident_and_a_new_operation_among_them_is_no_incident() {
+    for polls in [30, 250] {
+        let (mut fleet, mut rng) = warm_fleet(1, 0, 0);
+        poll(&mut fleet, &mut rng, polls, 1800, 1);
+        let mut flagged = 0;
+        for _ in 0..300 {
+            flagged += usize::from(fleet.is_flagged(0, &span("report", 900 * MS)));
+            poll(&mut fleet, &mut rng, polls, 1, 1);
+        }
+        assert!(flagged <= 10, "{flagged}");
+        assert!(poll(&mut fleet, &mut rng, polls, 1800, 40) > 0.99);
+        poll(&mut fleet, &mut rng, polls, 2100, 40);
+        assert!(poll(&mut fleet, &mut rng, polls, 300, 40) < 0.03, "a lasting change did not become the usual");
+    }
+}
