@@ -90,7 +90,7 @@ def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> 
         case "unreachable":
             return _is_cause(facts, case, body, reason, host) and _was_waited_for(facts, case, body, host)
         case "running":
-            return _may_have_run_on(facts, case, body, host)
+            return _may_have_run_on(facts, case, _first_with_evidence_of(case, body), host)
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
     return False
@@ -125,6 +125,18 @@ def _seeming_start(facts: Facts, case: Case, body: Body) -> float:
         return case.began - UNKNOWN_AGE_SECONDS
     faults = (facts.timeline.of(who, case.fired, body.stored_at) for who in ("coordinator", *case.hosts))
     return case.began - (body.stored_at - case.fired if facts.setup.overloads or any(faults) else 0)
+
+
+def _first_with_evidence_of(case: Case, body: Body) -> Body:
+    """A revision that changes only `unverified` gaps, and states the same watch, holds as of the one before it."""
+
+    def evidence(of: Body) -> tuple[object, ...]:
+        return of.watched_until, of.spans, of.triggers, [gap for gap in of.gaps if gap.reason != "unverified"]
+
+    for earlier in reversed(case.revisions):
+        if earlier.revision == body.revision - 1 and evidence(earlier) == evidence(body):
+            body = earlier
+    return body
 
 
 def _may_have_run_on(facts: Facts, case: Case, body: Body, host: str) -> bool:

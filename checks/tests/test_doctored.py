@@ -27,7 +27,7 @@ from checks.events import (
     Visit,
 )
 from checks.profiles import PROFILES
-from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, UNFLAGGED, VISITS, Sample, counts
+from checks.tests.sample import BODY, END, FIRED, FLAGGED, SPANS, STORED, UNFLAGGED, VISITS, Sample, counts
 
 LEFT_OUT = ("live host's spans left out", "surviving spans never stored")
 MISCOUNTED = "stored traces miscounted"
@@ -241,6 +241,23 @@ class Doctored(unittest.TestCase):
         upgraded.add(Trigger(FLAGGED, "host-1", "slow", FIRED, FIRED, False))
         self.shows(upgraded, "higher class never stored")
         self.shows(upgraded.revised(SPANS))
+
+    def test_a_revision_that_changes_only_doubts_has_the_date_of_its_evidence(self) -> None:
+        running, doubt = Gap("host-2", "running", ""), Gap("host-9", "unverified", "", "crashed")
+
+        def is_untrue(first_stored_at: float = STORED, **fields: object) -> bool:
+            sample = Sample().add(Fault("host-9", "wipe", 104, 104.1))
+            sample.add(Trigger(FLAGGED, "host-0", "slow", 100.55, 100.55, False)).revised(SPANS, 106)
+            sample.change(Body, gaps=[running], complete=False, verdict="partial", watched_until=160.5)
+            sample.change(Body, lambda body: body.revision == 1, stored_at=first_stored_at)
+            sample.change(Body, lambda body: body.revision == 2, gaps=[running, doubt], **fields)
+            return "untrue gap: running" in sample.findings()
+
+        self.assertFalse(is_untrue())
+        self.assertTrue(is_untrue(first_stored_at=103))
+        self.assertTrue(is_untrue(watched_until=165))
+        self.assertTrue(is_untrue(spans=[*SPANS, SPANS[0]]))
+        self.assertTrue(is_untrue(triggers=[]))
 
     def test_not_found_is_true_only_if_no_host_had_the_trace(self) -> None:
         def refused(*faults: Fault, evicts: bool = False) -> Sample:
