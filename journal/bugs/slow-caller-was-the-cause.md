@@ -10,7 +10,10 @@ and unlike the later spans it survives a reduction. An error whose name reports 
 
 **Rejected.** Always following a failed call: a cache's failure that was caught 900 ms before a `KeyError` would be the cause again.
 
-**Left.** Spans do not say what was caught. A caller that rolls back in a span of its own for most of its time, and then raises an error with a name of its own, is still named.
+A rollback of 40 ms in its own span still counted as going on, so a caller that then raised `BookingFailed` was named. The longest later child with
+`rollback` in its name is now taken off that time, and a reduction keeps the three longest such spans.
+
+**Left.** Spans do not say what was caught. A caller that cleans up in a span of another name for most of its time, and then raises an error with a name of its own, is still named.
 Causes that were stored before the fix stay as they are.
 
-**Test.** `a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause`.
+**Test.** `a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause`, `a_caller_that_rolls_back_before_it_passes_a_failure_on_is_not_the_cause`.

@@ -216,6 +216,11 @@ impl Node {
     pub fn has_fired(&self, trigger: &TriggerNote) -> bool {
         self.service == trigger.cause.service && self.name == trigger.cause.operation
     }
+
+    /// Whether it undoes a transaction, which is part of passing a failure on.
+    pub fn is_rollback(&self) -> bool {
+        !self.is(role::TOP) && mentions(&self.name, "rollback")
+    }
 }
 
 impl Failure {
@@ -225,10 +230,12 @@ impl Failure {
     }
 
     fn reports_a_call(&self) -> bool {
-        let has =
-            |word: &str| self.label.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
-        WORDS_OF_CALLS.into_iter().any(has)
+        WORDS_OF_CALLS.into_iter().any(|word| mentions(&self.label, word))
     }
+}
+
+fn mentions(text: &str, word: &str) -> bool {
+    text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// The child whose failure became its parent's. A consumer's failure never does.
@@ -247,14 +254,16 @@ fn is_in_time(child: &Node, parent: &Node) -> bool {
 
 /// Whether a failed span may owe its failure to this one below it. It does not if it names another error, and went on
 /// for over half of its time after the child, and the work that ran beside the child, had ended. Most of that time
-/// must have gone into other spans, or else it must be too long for unwinding.
+/// must have gone into other spans, or else it must be too long for unwinding. Time in a rollback does not count.
 pub fn passes_up(nodes: &[Node], child: &Node, parent: &Node) -> bool {
     let (Some(thrown), Some(own)) = (&child.failure, &parent.failure) else { return false };
     let may_have_caught =
         !own.is_bare() && own.label != thrown.label && !parent.is(role::CLIENT) && child.shares_process_with(parent);
     let went_on = || {
         let ended_unix_ns = outlasting_sibling(nodes, child).unwrap_or(child).end_unix_ns();
-        let after_ns = parent.end_unix_ns().saturating_sub(ended_unix_ns);
+        let later = nodes[node::children(nodes, parent.id)].iter().filter(|it| it.end_unix_ns() > ended_unix_ns);
+        let rollback_ns = later.filter(|it| it.is_rollback()).map(|it| it.duration_ns).max().unwrap_or(0);
+        let after_ns = parent.end_unix_ns().saturating_sub(ended_unix_ns).saturating_sub(rollback_ns);
         // The parent's own time outlives the children that a reduction drops. Some of it may lie before the child.
         let idle_ns = parent.own_ns;
         let longest_unwinding_ns = if idle_ns < after_ns / 2 { UNWINDING_NS } else { IDLE_UNWINDING_NS };

@@ -48,7 +48,7 @@ impl Budget {
 const _: () = {
     let Budget { width, callers, failures, covers, .. } = Budget::WIDE;
     assert!(
-        3 + FRAMEWORK_SPANS + GIVEN_UP_CALLS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3
+        3 + FRAMEWORK_SPANS + GIVEN_UP_CALLS + ROLLBACKS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3
             && covers < MAX_NODES * 2 / 3
     );
 };
@@ -58,6 +58,9 @@ const FRAMEWORK_SPANS: usize = 3;
 
 /// So many of the longest calls with no reply are kept.
 const GIVEN_UP_CALLS: usize = 3;
+
+/// So many of the longest rollbacks are kept.
+const ROLLBACKS: usize = 3;
 
 /// A digest of no more nodes than this keeps them all, unless it is of a whole visit.
 const FEW_NODES: usize = 16;
@@ -160,7 +163,12 @@ impl Digest {
         });
         // A call that was given up has not failed, and still shows what a timeout waited for.
         choice.keep(GIVEN_UP_CALLS, |node| (!self.is_answered(node)).then_some(Reverse(node.duration_ns)));
-        if self.nodes.iter().all(|node| node.failure.is_none()) {
+        let has_failure = self.nodes.iter().any(|node| node.failure.is_some());
+        // A rollback shows that its parent was still passing a failure on. That failure may be in another piece.
+        if has_failure || !is_whole {
+            choice.keep(ROLLBACKS, |node| node.is_rollback().then_some(Reverse(node.duration_ns)));
+        }
+        if !has_failure {
             return Vec::new();
         }
         let chains = chains::choose(&self.nodes, width, failures);

@@ -416,6 +416,23 @@ fn a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause() {
 }
 
 #[test]
+fn a_caller_that_rolls_back_before_it_passes_a_failure_on_is_not_the_cause() {
+    let book = |to_ms, later: Vec<Tree>| {
+        let rates = call(server("rates", "lookup", 62, 66).failed("ValueError")).http_500();
+        // One earlier query outlasts the rollback, so a reduction has no other reason to keep that.
+        let earlier = [inner("SELECT", 1, 60)].into_iter().chain((0..40).map(|_| inner("decode", 2, 59)));
+        let handler = inner("book", 60, to_ms).failed("BookingFailed").over([rates]).over(later);
+        let tree = server("gateway", "book", 0, to_ms + 1).http_500().over(earlier).over([handler]);
+        kept(Class::Error, "gateway", "book", tree)
+    };
+    for name in ["ROLLBACK", "pg.query:ROLLBACK freight", "sql.tx.rollback"] {
+        book(110, vec![inner(name, 68, 108)]).blames(Basis::Failure, "rates lookup: ValueError");
+    }
+    book(200, vec![inner("ROLLBACK", 68, 70), inner("SELECT", 70, 198)])
+        .blames(Basis::Failure, "gateway book: BookingFailed");
+}
+
+#[test]
 fn a_callee_whose_clock_is_behind_does_not_name_the_trace() {
     let work = (0..40).map(|at| inner("render", 100 + 40 * at, 130 + 40 * at));
     let auth = call(server("auth", "check", 2, 12));
