@@ -183,6 +183,16 @@ fn any_filter_is_refused_or_accepts_its_own_terms() {
 }
 
 #[test]
+fn a_key_that_ends_in_a_sign_is_found_with_a_space_before_the_operator() {
+    for key in ["save!", "x^", "List<T>", "a<", "home~", "count*", "price$"] {
+        let comparisons = [format!("{key} = true").parse(), format!("{key} ==true").parse()];
+        for comparison in comparisons.map(Result::<Comparison, _>::unwrap) {
+            assert_eq!(comparison.judge(Term::Attribute(key.as_bytes(), b"true")), Some(true), "{key}");
+        }
+    }
+}
+
+#[test]
 fn large_whole_numbers_are_compared_exactly() {
     let over: Comparison = "id>9007199254740992".parse().unwrap();
     assert_eq!([0, 1].map(|more| over.judge(Term::Integer(b"id", (1 << 53) + more))), [Some(false), Some(true)]);
