@@ -113,6 +113,21 @@ fn a_host_that_goes_on_calling_was_only_cut_off_and_its_later_death_still_fires(
     assert_eq!(fired_soon(&mut rig), [6]);
 }
 
+/// The entry sent its second call before it died, and that call waited 3 s to be accepted.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a call from a backlog")]
+fn known_issue_a_lost_entrys_requests_fire_on_a_callee_with_a_backlog() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[visit(1, &[ENTRY])]);
+    rig.wait(1_500);
+    let heard_ms = rig.now.ms;
+    rig.wait(3_000);
+    rig.record(&[visit(2, &[ENTRY])]);
+    rig.wait(1_000);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[1]);
+    assert_eq!(fired_soon(&mut rig), [1, 2], "KNOWN ISSUE: a call from a backlog passes for a sign of life");
+}
+
 #[test]
 fn a_loss_needs_most_of_the_coordinators_that_could_have_heard_the_host() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
