@@ -21,6 +21,13 @@ Each change closes one way in.
 - **Mending the callee's `running` in the coordinator** was tried first: a host that has answered and lacks the visit became `unanswered`. Two tests failed, and rightly. A plug-in that has never exported, or whose export is held up, leaves the same facts.
   Only the callee knows that the signature was wrong.
 
+## gRPC, aiohttp and plain WSGI
+
+The plug-ins' servers of these kinds sent no reply trails, and their gRPC clients read none, so a cut trace was still `complete` there. They now write and read the stray reply, and only that one, so other calls are as they were.
+
+Python's gRPC sends initial metadata once. Sending ours as a call begins would have made a handler's own fail, so it goes with the handler's, or just before the first message or the status. Trailers would have been simpler, but the Rust client reads only a response's head.
+A first version put the reply on the client's span as an attribute, as HTTP's instrumentation does. A span at its limit of attributes dropped it, so it is kept beside the span.
+
 ## What is left
 
 If `tracestate` or the reply's header does not survive, or the callee sends no reply trails, the call leaves the same records as one to an outside API. The promises say so. A message needs no reply: it has always had a gap until some host receives it.

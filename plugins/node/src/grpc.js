@@ -1,15 +1,17 @@
 "use strict";
 // What the stock instrumentation of gRPC servers misses: a handler that throws, the start of a stream, a client that
-// leaves, and a response that cannot be encoded.
+// leaves, and a response that cannot be encoded. It also neither writes nor reads the reply to a stray trail.
 
 const { errorMonitor } = require("node:events");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const { onLoad } = require("./modules.js");
+const trail = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/api").Span} Span */
 
 // The instrumentation may be an ES module, which cannot be changed. So these hooks lie between it and the handler.
 const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
+const CLIENT_FILE = /\/@grpc\/grpc-js\/.*\/resolving-call\.js$/;
 const [CANCELLED, UNKNOWN, INTERNAL] = [1, 2, 13];
 // A handler whose client has left gets this long to answer, and is then taken to have stopped.
 const ANSWER_WAIT_MS = 5000;
@@ -23,14 +25,18 @@ const leftUnanswered = new WeakSet();
 /** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted before their first message, and whether a reset followed. */
 const abortedUnanswered = new WeakMap();
 
-/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number}}} Transport The call beneath a handler's, or an interceptor's. */
-/** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport}} Call */
+/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number, respond(headers: object, options?: object): void}}} Transport The call beneath a handler's, or an interceptor's. */
+/** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport, metadata?: Metadata}} Call */
+/** @typedef {{get(key: string): unknown[]}} Metadata */
+/** @typedef {{onReceiveMetadata(metadata: Metadata): void, onReceiveMessage(message: unknown): void, onReceiveStatus(status: {metadata?: Metadata}): void}} Listener */
 /** @typedef {(...answer: unknown[]) => unknown} Answer */
 
 /**
  * @typedef {object} Hooks
  * @property {(span: Span, respond: () => import("./streams.js").Response) => void} onStream
  * @property {(span: Span, code: number, type: string) => void} onLateFailure For a span that has ended.
+ * @property {(span: Span, tracestate: string) => string | undefined} strayReply
+ * @property {(tracestate: string, header: string) => void} onStrayReply For a client's call.
  */
 
 /** @type {(call: Call) => Transport | undefined} The one beneath all interceptors. */
@@ -141,13 +147,50 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
   return [answer && watchedAnswer, fail];
 }
 
+/**
+ * Every response begins through its stream, one with only trailers too.
+ * @param {Call} call
+ * @param {string | undefined} reply
+ */
+function addReply(call, reply) {
+  const stream = reply && baseOf(call)?.stream;
+  if (!stream) return;
+  const stockRespond = stream.respond.bind(stream);
+  stream.respond = (headers, options) => stockRespond({ ...headers, [trail.REPLY_HEADER]: reply }, options);
+}
+
+/** @param {Hooks} hooks */
+function watchStrayReplies({ onStrayReply }) {
+  onLoad(CLIENT_FILE, ({ ResolvingCall }) => {
+    const stockStart = ResolvingCall?.prototype.start;
+    /** @type {(this: unknown, request: Metadata, listener: Listener) => void} */
+    const start = function (request, listener) {
+      /** @type {(response?: Metadata) => void} */
+      const read = (response) => {
+        const reply = String(response?.get(trail.REPLY_HEADER)[0]);
+        if (reply.startsWith(trail.UNKNOWN_CRUMB, 1)) onStrayReply(request.get("tracestate").join(), reply);
+      };
+      /** @type {Listener} */
+      const watched = {
+        onReceiveMetadata: (metadata) => (read(metadata), listener.onReceiveMetadata(metadata)),
+        onReceiveMessage: (message) => listener.onReceiveMessage(message),
+        onReceiveStatus: (status) => (read(status.metadata), listener.onReceiveStatus(status)),
+      };
+      stockStart.call(this, request, watched);
+    };
+    if (stockStart) ResolvingCall.prototype.start = start;
+  });
+}
+
 /** @param {Hooks} hooks */
 function watchGrpcHandlers(hooks) {
+  watchStrayReplies(hooks);
   /** @type {(handler: Answer) => (this: unknown, call: Call, answer?: Answer) => unknown} */
   const watched = (handler) =>
     function (call, answer) {
       const span = trace.getActiveSpan();
       if (!(span?.isRecording() && isStockServerSpan(/** @type {object} */ (span)))) return Reflect.apply(handler, this, arguments);
+      addReply(call, hooks.strayReply(span, call.metadata?.get("tracestate").join() ?? ""));
       const [watchedAnswer, fail] = watchCall(span, call, answer, hooks);
       try {
         return watchedAnswer ? handler.call(this, call, watchedAnswer) : handler.call(this, call);

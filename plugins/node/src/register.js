@@ -15,7 +15,7 @@ const otlp = require("./otlp.js");
 const { Processor } = require("./processor.js");
 const { Propagators } = require("./propagators.js");
 const { Streams } = require("./streams.js");
-const { SPAN_ID_MARK, TRACE_ID_MARK } = require("./trail.js");
+const { SPAN_ID_MARK, TRACE_ID_MARK, strayReply } = require("./trail.js");
 const { watchUndici } = require("./undici.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
@@ -185,6 +185,8 @@ if (Reflect.get(globalThis, API_GLOBALS)?.trace) {
   watchGrpcHandlers({
     onStream: guarded((span, respond) => void (installed?.processor.isEntry(span) && installed.streams.watch(span, respond())), countLoss),
     onLateFailure: guarded((span, code, type) => installed?.processor.failLate(span, code, type), countLoss),
+    strayReply: guarded((span, tracestate) => (installed?.processor.isEntry(span) ? strayReply(tracestate, span.spanContext().traceId) : undefined), countLoss),
+    onStrayReply: guarded((tracestate, header) => installed?.processor.reply(tracestate, header, true), countLoss),
   });
   watchGlobals(
     (provider) => (installed = install(/** @type {Provider} */ (provider), () => propagators.seesCalls())),

@@ -482,13 +482,14 @@ test("a call from a server's or consumer's span does not name that span's own ad
 });
 
 /** The code with which a gRPC handler answers a caller that is not traced. */
-async function callGrpc(handler, responseStream, leaving) {
+async function callGrpc(handler, responseStream, leaving, { headers, onResponse = () => {} } = {}) {
   const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
   const own = new grpc.Server();
   own.addService({ one: { path: "/S/one", responseStream, requestDeserialize: same, responseSerialize: same } }, { one: handler });
   const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
   const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
-  const request = session.request({ ":method": "POST", ":path": "/S/one", "content-type": "application/grpc", te: "trailers" });
+  const request = session.request({ ":method": "POST", ":path": "/S/one", "content-type": "application/grpc", te: "trailers", ...headers });
+  request.on("response", onResponse);
   const code = await new Promise((resolve) => {
     const note = (headers) => "grpc-status" in headers && resolve(Number(headers["grpc-status"]));
     leaving?.then(() => resolve(1));
@@ -549,6 +550,38 @@ for (const [kind, fail] of [
     assert.deepEqual(outlines().at(-1), ["cancelled", "end 1"]);
     fail(...given);
     assert.deepEqual([outlines().at(-1), spooled().at(-1).status?.code], [["entry", "end 1"], 2]);
+  });
+}
+
+for (const [name, error] of [["an answer", null], ["an error", { code: 5 }]]) {
+  test(`a gRPC server answers a stray trail with ${name}`, async () => {
+    const replies = [];
+    for (const { traceparent, tracestate } of ["restarted", "untouched"].map((hop) => VECTORS.hops.find((it) => it.name === hop))) {
+      const onResponse = (headers) => replies.push(headers["backtrail-trail"]);
+      await callGrpc((_, answer) => answer(error, Buffer.alloc(0)), false, undefined, { headers: { traceparent, tracestate }, onResponse });
+    }
+    assert.deepEqual(replies, ["1AAAAAAAAAAAA0ba902b7.0af7651916cd43dd8448eb211c80319c", undefined]);
+  });
+}
+
+for (const [name, code] of [["its headers", 0], ["its only trailers", 5]]) {
+  test(`a gRPC client records a stray reply from ${name}`, async () => {
+    const [grpc, same, callee] = [require("@grpc/grpc-js"), (bytes) => bytes, require("node:http2").createServer()];
+    callee.on("stream", (stream, { traceparent }) => {
+      const reply = `1AAAAAAAAAAAA${traceparent.split("-")[2].slice(8)}.${"cd".repeat(16)}`;
+      const head = { "content-type": "application/grpc", "backtrail-trail": reply };
+      if (code) return stream.resume().respond({ ...head, "grpc-status": code }, { endStream: true });
+      stream.resume().respond(head, { waitForTrailers: true });
+      stream.on("wantTrailers", () => stream.sendTrailers({ "grpc-status": 0 })).end(Buffer.alloc(5));
+    });
+    await new Promise((resolve) => callee.listen(0, "127.0.0.1", resolve));
+    const Client = grpc.makeGenericClientConstructor({ one: { path: "/S/one", requestSerialize: same, responseDeserialize: same } }, "S");
+    const client = new Client(`127.0.0.1:${callee.address().port}`, grpc.credentials.createInsecure(), { "grpc.enable_http_proxy": 0 });
+    const status = await new Promise((resolve) => client.one(Buffer.alloc(0), () => {}).on("status", resolve));
+    client.close();
+    callee.close();
+    assert.equal(status.code, code);
+    assert.match(stamps().join("\n"), /reply indirect 1 1AAAAAAAAAAAA/);
   });
 }
 

@@ -74,6 +74,8 @@ class Place:
     older_error: BaseException | None
     #: The number and address of its last call, which is the one that a response answers.
     call: tuple[int, str] | None = None
+    #: That response's trail, where no instrumentation captures it.
+    reply: str = ""
     #: What ended a request whose span has no status.
     interruption: BaseException | None = None
     #: The agent has been told of a failure that the span does not show.
@@ -91,6 +93,12 @@ class Place:
 def place_of(context: SpanContext | None) -> Place | None:
     """A place is kept on the span's context, which a span shares with the wrappers that stand in for it."""
     return getattr(context, _PLACE, None)
+
+
+def stray_reply_of(span: AnySpan) -> str:
+    """The trail that its request's response must have, if that request came with a stray one."""
+    place = place_of(span.get_span_context())
+    return place.visit.begin.stray_reply if place and place.visit else ""
 
 
 def set_place(context: SpanContext, place: Place) -> None:
@@ -244,7 +252,7 @@ class Processor(SpanProcessor):
             place.interruption = outcome.interruption(span, error, is_request)
         if place.call and outcome.is_answered(span, error):
             number, dialled = place.call
-            text = str(header[0]) if isinstance(header, tuple) and header else ""
+            text = str(header[0]) if isinstance(header, tuple) and header else place.reply
             place.visit.reply(own.span_id, number, text, "" if proxied else dialled)
         attributes[otlp.ATTRIBUTE] = _COPY
 

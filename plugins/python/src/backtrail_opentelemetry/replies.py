@@ -16,7 +16,7 @@ from opentelemetry.trace import get_current_span, set_span_in_context
 from . import trail
 from .guard import guarded
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, Processor, place_of
+from .processor import LAST_REQUEST, Processor, place_of, stray_reply_of
 from .streams import Streams
 
 _REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
@@ -107,12 +107,13 @@ def _filter_wsgi_headers(wsgi: ModuleType) -> None:
     """The plain WSGI instrumentation offers no response to a propagator."""
     stock_wrap = wsgi.OpenTelemetryMiddleware._create_start_response
 
-    def wrap(*args: Any, **kwargs: Any) -> Callable[..., object]:
-        stock_start = stock_wrap(*args, **kwargs)
+    def wrap(span: Any, *args: Any, **kwargs: Any) -> Callable[..., object]:
+        stock_start = stock_wrap(span, *args, **kwargs)
+        ours = [(trail.REPLY_HEADER, reply)] if (reply := stray_reply_of(span)) else []
 
         @functools.wraps(stock_start)
         def start(status: str, response_headers: Iterable[Any], *args: Any, **kwargs: Any) -> object:
-            return stock_start(status, _without_trail(response_headers), *args, **kwargs)
+            return stock_start(status, _without_trail(response_headers) + ours, *args, **kwargs)
 
         return start
 
@@ -144,6 +145,8 @@ def _filter_aiohttp_headers(streams: Streams, web_response: ModuleType) -> None:
         response.headers.popall(trail.REPLY_HEADER, None)
         if span := LAST_REQUEST.get():
             streams.sending.add(span)
+            if reply := stray_reply_of(span):
+                response.headers[trail.REPLY_HEADER] = reply
         return await stock_prepare(response, *args, **kwargs)
 
     web_response.StreamResponse.prepare = prepare

@@ -15,7 +15,7 @@ from opentelemetry.propagators.textmap import Getter
 from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span, Tracer, get_current_span
 
-from . import bodies, clients, hangups, replies, rpc, websockets
+from . import bodies, clients, hangups, replies, rpc, rpc_trails, websockets
 from .patches import STOCK, on_import
 from .processor import Processor, place_of
 
@@ -27,6 +27,7 @@ def install(processor: Processor) -> None:
     bodies.install(processor)
     clients.install()
     rpc.install(processor)
+    rpc_trails.install()
     websockets.install(processor, tornado_contexts)
     hangups.install(processor, tornado_contexts)
     _read_every_requests_headers()
