@@ -16,6 +16,8 @@
 A plain `debug_span!` would have fixed little: the usual subscriber has a global filter at INFO, which disables it. So the span is made whatever the filters say. They are still asked first, so that a filter on the log's
 layer hides it there. If that hides it from our own layer too, it is made again unasked. The test's five subscribers also showed that `all_roots` gave such a task a trace of its own, and that a recorded outer span would have adopted it.
 
+A reload layer does not let a subscriber be asked for the layer inside it, so there the span was never made and the task was lost as before. Making a `TracingLayer` now also leaves a note on its recorder.
+
 **Cost.** An empty request through the server layer took 1,430 ns with the span and 650 to 690 ns without it, in the test profile, as the best of 300 batches. Where no `TracingLayer` is installed, no difference showed. A release build was not measured.
 
 Forwarding `record` calls to the outer span was weighed. It needs a copy of each outer span's metadata, and a log would print the fields twice.

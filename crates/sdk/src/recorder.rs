@@ -41,6 +41,8 @@ pub(crate) struct Shared {
 
 struct Owner {
     shared: Arc<Shared>,
+    #[cfg(feature = "tracing")]
+    has_tracing_layer: std::sync::atomic::AtomicBool,
     source: Source,
 }
 
@@ -120,6 +122,12 @@ impl Recorder {
     /// The records that found the ring full.
     pub fn dropped_records(&self) -> u64 {
         self.writer().map_or(0, Writer::dropped_records)
+    }
+
+    /// Set once a [`TracingLayer`](crate::TracingLayer) has been made for this recorder.
+    #[cfg(feature = "tracing")]
+    pub(crate) fn has_tracing_layer(&self) -> Option<&std::sync::atomic::AtomicBool> {
+        self.0.as_ref().map(|owner| &owner.has_tracing_layer)
     }
 
     pub(crate) fn writer(&self) -> Option<&Writer> {
@@ -226,7 +234,12 @@ impl Builder {
             clock: &CLOCK,
             automatic: self.automatic,
         });
-        let owner = Arc::new(Owner { shared, source });
+        let owner = Arc::new(Owner {
+            shared,
+            source,
+            #[cfg(feature = "tracing")]
+            has_tracing_layer: false.into(),
+        });
         upkeep::look_after(&owner.shared)?;
         Ok(Recorder(Some(owner)))
     }

@@ -1,12 +1,13 @@
 //! The `tracing` span that stands for a request of the server layer, so that `in_current_span()` leads back to it.
 
 use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tracing::{Dispatch, Level, Metadata, Span};
 use tracing_core::callsite::DefaultCallsite;
 use tracing_core::metadata::Kind;
 
-use crate::TracingLayer;
+use crate::{Recorder, TracingLayer};
 
 static CALLSITE: DefaultCallsite = DefaultCallsite::new(&METADATA);
 static METADATA: Metadata<'static> = tracing_core::metadata! {
@@ -22,6 +23,11 @@ pub fn is_request(metadata: &Metadata<'_>) -> bool {
     std::ptr::eq(metadata, &METADATA)
 }
 
+/// A subscriber does not show a layer that is inside a reload layer, so its recorder keeps a note of it.
+pub fn note_layer(recorder: &Recorder) {
+    recorder.has_tracing_layer().inspect(|flag| flag.store(true, Relaxed));
+}
+
 pub fn note_seen() {
     WAS_SEEN.set(true);
 }
@@ -31,10 +37,11 @@ pub fn note_seen() {
 /// A filter on another layer hides the span from that layer. No filter can hide it from ours, since tasks would then
 /// leave their traces unnoticed.
 #[cfg_attr(not(feature = "tower"), allow(dead_code))]
-pub fn begin() -> Span {
+pub fn begin(recorder: &Recorder) -> Span {
+    let has_layer = recorder.has_tracing_layer().is_some_and(|flag| flag.load(Relaxed));
     let new = |dispatch: &Dispatch| Span::new_with(&METADATA, &METADATA.fields().value_set(&[]), dispatch);
     tracing::dispatcher::get_default(|dispatch| {
-        if !dispatch.is::<TracingLayer>() {
+        if !has_layer && !dispatch.is::<TracingLayer>() {
             return Span::none();
         }
         WAS_SEEN.set(false);

@@ -34,6 +34,7 @@ pub struct TracingLayer {
 
 impl TracingLayer {
     pub fn new(recorder: Recorder) -> Self {
+        request_span::note_layer(&recorder);
         Self { recorder, max_level: Level::INFO, all_roots: false }
     }
 

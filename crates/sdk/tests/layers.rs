@@ -385,12 +385,13 @@ async fn a_task_in_a_span_that_is_not_recorded_keeps_its_spans() {
 
 #[tokio::test]
 async fn a_task_in_tracings_current_span_directly_under_the_server_layer_is_in_its_trace() {
-    let subscribers: [fn(TracingLayer) -> tracing::Dispatch; 5] = [
+    let subscribers: [fn(TracingLayer) -> tracing::Dispatch; 6] = [
         |layer| registry().with(layer).into(),
         |layer| registry().with(layer).with(LevelFilter::INFO).into(),
         |layer| registry().with(layer.with_filter(LevelFilter::INFO)).into(),
         |layer| registry().with(layer.max_level(tracing::Level::DEBUG)).into(),
         |layer| registry().with(layer.all_roots()).into(),
+        |layer| registry().with(tracing_subscriber::reload::Layer::new(layer).0).into(),
     ];
     for (place, subscriber) in subscribers.into_iter().enumerate() {
         let mut host = Host::new("host-0");

@@ -82,7 +82,7 @@ impl Settings {
     fn tracing_span(&self) -> tracing::Span {
         match self.has_tracing_span {
             #[cfg(feature = "tracing")]
-            true => crate::request_span::begin(),
+            true => crate::request_span::begin(&self.recorder),
             _ => tracing::Span::none(),
         }
     }
