@@ -22,4 +22,5 @@ An unconfirmed roster is one more expected host, with a name that no inventory m
 - **A goodbye from a host that is still named.** An orchestrator drops a machine up to minutes after it has shut down, so doubting it at once would undo every clean departure. Believing it for good would miss a machine that
   has rebooted without its agent. It is believed for five minutes.
 - **The roster's version after a restore.** The version goes back with the backup, and the doubt raises it by one. If one host had joined since, a running coordinator would hold that very number and not read the roster. The doubt therefore raises the version to the time of day.
+- **A goodbye in a backup.** Its host may have returned since and be down now. The first inventory after a restore would have confirmed the roster and believed that goodbye for up to five minutes, so it expects every named host that is not in the fleet.
 - **Many drops at once** are checked in the API, against a current read, and not in the log. Two inventories that race can each pass by the same roster; each is still within the limit.

@@ -73,7 +73,9 @@ impl Fleet {
     }
 
     fn take_inventory(&mut self, names: BTreeSet<Text>, unix_ms: u64) {
-        let former = self.inventory.named.take().unwrap_or_default();
+        // A host that a restored roster has as departed may have returned since the backup, so each name is news.
+        let is_restored = self.inventory.is_expected(HostId::of(RosterEntry::UNCONFIRMED));
+        let former = self.inventory.named.take().filter(|_| !is_restored).unwrap_or_default();
         let has_joined = |name: &&Text| self.hosts.get(&HostId::of(name)).is_some_and(|host| !host.deregistered);
         for name in names.difference(&former).filter(|name| !has_joined(name)) {
             self.roster_changes += u64::from(self.inventory.expect(name));
@@ -265,6 +267,17 @@ mod tests {
             assert_eq!(roster(fleet), [format!("{} left", RosterEntry::UNCONFIRMED), "a".into()]);
             assert!(!fleet.view(0).is_unconfirmed);
         }
+    }
+
+    #[test]
+    fn a_goodbye_from_before_a_backup_does_not_stand_once_the_store_is_restored() {
+        let fleet = &mut Fleet::default();
+        run(fleet, 1, &["a"]);
+        name(fleet, &["a"]);
+        fleet.sync(&Sync { departed: vec![HostId::of("a")], ..Sync::default() }, fleet.synced_unix_ms);
+        fleet.declare(Declaration::RosterInDoubt, 0);
+        name(fleet, &["a"]);
+        assert_eq!(roster(fleet), [format!("{} left", RosterEntry::UNCONFIRMED), "a in doubt".into()]);
     }
 
     #[test]
