@@ -147,6 +147,8 @@ pub struct Goodbye {
     pub sent_at_ms: u64,
     /// Of its last status.
     pub status_sequence: u64,
+    /// Its machine is shutting down, and nobody has said that its stock SDKs have exited.
+    pub is_powering_off: bool,
 }
 
 impl Goodbye {

@@ -138,7 +138,7 @@ impl Agent {
     }
 
     /// Sends a last status and deregisters the host. Call it only if [`Self::may_say_goodbye`].
-    pub fn goodbye(&mut self, now: Now) {
+    pub fn goodbye(&mut self, now: Now, is_powering_off: bool) {
         self.now = now;
         if let Some(link) = self.status_link() {
             self.send_status(link);
@@ -150,6 +150,7 @@ impl Agent {
             has_kept_watches: self.has_kept_watches(),
             sent_at_ms: now.ms,
             status_sequence: self.totals.status_sequence,
+            is_powering_off,
         }));
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();

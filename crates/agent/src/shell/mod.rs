@@ -328,7 +328,7 @@ impl Turns<'_> {
         if !host.agent.may_say_goodbye() {
             return tracing::warn!("triggers or late work have yet to be stored, so the host stays registered");
         }
-        host.agent.goodbye(now());
+        host.agent.goodbye(now(), stop == Stop::PowerOff);
         host.send(now());
         tracing::info!("the host has left the fleet");
     }

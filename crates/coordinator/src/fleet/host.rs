@@ -13,6 +13,10 @@ use super::looks::Watching;
 use crate::ids::LinkId;
 use crate::time::{DEADLINE, DELIVERY, LONG_AGO, NEVER, STALL, Time, millis};
 
+/// How long a stock SDK stays in doubt after a shutdown's goodbye. Nothing shows that it has exited, and an idle one may serve
+/// until its machine is off. That takes up to two minutes, and a trigger may come a [`HORIZON`](crate::time::HORIZON) later.
+const AFTER_GOODBYE: Time = millis(180_000);
+
 const LOST_EPOCHS_KEPT: usize = 8;
 /// A boot clock may stand still for this long, as in a live migration. Restoring a snapshot takes longer.
 const LONGEST_STANDSTILL: Time = millis(2000);
@@ -326,14 +330,16 @@ impl Host {
     }
 
     /// The witness that stands in for a host that has left. What a stock SDK had yet to export went with it.
-    pub(super) fn answer_in_absence(&self, departure: &Departure) -> Answer {
+    pub(super) fn answer_in_absence(&self, departure: &Departure, asked_at: Time) -> Answer {
+        // The roster does not say why a host said goodbye.
+        let is_powering_off = departure.farewell.as_ref().map_or(departure.is_orderly, |it| it.is_powering_off);
         match &departure.farewell {
             Some(goodbye) if !self.info.uncounted => self.answer(goodbye.losses, departure.at),
             _ => Answer {
                 pool_lost_at: None,
                 first_pool_at: None,
                 vanished_at: Some(departure.at),
-                has_stock_sdk: false,
+                has_stock_sdk: self.info.uncounted && is_powering_off && asked_at < departure.at + AFTER_GOODBYE,
                 ..self.answer(Losses::default(), departure.at)
             },
         }

@@ -346,7 +346,7 @@ impl Rounds {
                 let epoch_tag = host.info.epoch.tag();
                 self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));
             }
-            tally.hear(host.id, host.answer_in_absence(departure));
+            tally.hear(host.id, host.answer_in_absence(departure, tally.asked_at()));
         }
     }
 

@@ -99,6 +99,34 @@ fn a_host_that_left_is_listed_only_for_the_traces_that_it_held() {
 }
 
 #[test]
+fn a_stock_sdk_may_serve_for_a_while_after_its_hosts_goodbye() {
+    let doubted = "2 spans, host-2 unverified";
+    for (is_powering_off, wait_ms, is_heir, verdict) in [
+        (true, 30_000, false, doubted),
+        (true, 30_000, true, doubted),
+        (true, 190_000, false, "2 spans"),
+        (true, 190_000, true, "2 spans"),
+        (false, 30_000, false, "2 spans"),
+    ] {
+        let mut rig = Rig::new(4);
+        rig.describe(2, |info| info.uncounted = true);
+        rig.run(1000);
+        rig.hosts[2].is_powering_off = is_powering_off;
+        rig.say_goodbye(2, Vec::new(), Losses::default());
+        rig.kill(2);
+        rig.run(1000);
+        if is_heir {
+            let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap();
+            (entry.departed, entry.has_said_goodbye) = (true, true);
+            rig.replace_coordinator();
+        }
+        rig.run(wait_ms);
+        rig.pair(Via::Proxy);
+        assert_eq!(rig.collect(0, 7100), [verdict], "after {wait_ms} ms");
+    }
+}
+
+#[test]
 fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
     for (wait_ms, rounds) in [(45_000, 1), (65_000, 0)] {
         let mut rig = Rig::new(4);

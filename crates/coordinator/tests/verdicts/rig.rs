@@ -77,6 +77,7 @@ pub struct Host {
     pub has_shed_repeats: bool,
     /// The visits that its agent knows to be a queue's deliveries.
     pub deliveries: Vec<u64>,
+    pub is_powering_off: bool,
     pub rolls_heard: usize,
     /// The time from which the last of those asked.
     pub since_heard_ms: Option<u64>,
@@ -227,7 +228,9 @@ impl Rig {
     pub fn say_goodbye(&mut self, host: usize, fingerprints: Vec<u8>, losses: Losses) {
         let (fingerprints, has_kept_watches) = (fingerprints.into(), !self.hosts[host].has_full_watch_table);
         let sent_at_ms = self.now_ms - self.hosts[host].pong_age_ms;
-        let goodbye = Goodbye { fingerprints, losses, has_kept_watches, sent_at_ms, status_sequence: 0 };
+        let is_powering_off = self.hosts[host].is_powering_off;
+        let goodbye =
+            Goodbye { fingerprints, losses, has_kept_watches, sent_at_ms, status_sequence: 0, is_powering_off };
         self.send(host, ToCoordinator::Goodbye(Box::new(goodbye)));
     }
 

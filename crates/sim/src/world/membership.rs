@@ -24,7 +24,7 @@ impl World<'_> {
         }
         // With a trigger or late work pending the host stays in the roster, as one that has died.
         if let Some(agent) = agent.filter(|agent| agent.may_say_goodbye()) {
-            agent.goodbye(clocks(&self.applications.hosts[host], now));
+            agent.goodbye(clocks(&self.applications.hosts[host], now), false);
             self.advance_agent(host);
             self.truth.hosts[host].left.get_or_insert(now);
         }

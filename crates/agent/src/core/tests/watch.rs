@@ -109,7 +109,7 @@ fn a_goodbye_leaves_out_the_traces_whose_records_are_all_stored() {
     let mut rig = Rig::new(1 << 20);
     rig.record(&[span(1, 0, 50), span(2, 0, 50)]);
     rig.store(1, Class::Error, None);
-    rig.agent.goodbye(rig.now);
+    rig.agent.goodbye(rig.now, false);
     rig.advance();
     let held = |_, sent: &_| match sent {
         ToCoordinator::Goodbye(goodbye) => Some(goodbye.fingerprints.to_vec()),
