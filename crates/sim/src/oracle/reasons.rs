@@ -190,7 +190,8 @@ impl Case<'_> {
         }
         match doubt {
             Doubt::Unreachable => history.was_cut_from(*sealer, *as_of, *sealed),
-            Doubt::Crashed | Doubt::Joined => {
+            Doubt::Joined => false,
+            Doubt::Crashed => {
                 history.poolless.touch(since, *sealed) || self.trace.visits_on(host).any(|visit| visit.died <= *sealed)
             }
             Doubt::Evicted => history.drops_noticed.touch(since, *sealed) || history.has_evicted(since, *sealed),
