@@ -213,7 +213,7 @@ impl<'a> Standing<'a> {
         let changes: Vec<Change> = hits.iter().filter(is_news).map(|hit| hit.change.clone()).collect();
         let is_cleared = |it: Cohort| it.lacks_nothing_else && it.silent == HostSum::of(self.lifted.iter().copied());
         let complete = self.added.is_empty() && latest.filing.cohort.is_some_and(is_cleared);
-        (!changes.is_empty()).then_some(Ruled { position, committed_unix_us, complete, changes })
+        (!changes.is_empty()).then_some(Ruled { position, committed_unix_us, complete, changes, follows_loss: false })
     }
 }
 

@@ -203,10 +203,10 @@ impl Reader {
 
     /// Opens one of a stored trace's revisions, or says that there is no such one.
     pub async fn choose(&self, trace: TraceId, mut all: Vec<Revision>, wanted: Wanted) -> Result<Opened, Failure> {
-        if matches!(wanted, Wanted::Number(number) if number > Revision::count(&all)) {
+        if matches!(wanted, Wanted::Number(number) if number > Revision::count_numbered(&all)) {
             all = self.store.current_revisions(trace.shard(self.store.shards()), &[trace]).await?.remove(0);
         }
-        let count = Revision::count(&all);
+        let (count, latest) = (Revision::count_numbered(&all), Revision::count(&all));
         let wants_later = !matches!(wanted, Wanted::Number(number) if number <= count);
         if wants_later && all.iter().any(|revision| revision.is_unconfirmed) {
             return Err(Unavailable(format!("a lost log entry may have held its revision {}", count + 1)).into());
@@ -221,13 +221,13 @@ impl Reader {
                 Err(Failure::absent(trace, "no_such_revision", &why, json!({"latest_revision": count})))
             }
             Wanted::Number(number) => Ok(self.open(trace, all, number).await?),
-            Wanted::Latest => Ok(self.open(trace, all, count).await?),
+            Wanted::Latest => Ok(self.open(trace, all, latest).await?),
         }
     }
 
     /// Opens revision `number`, from 1, which must be among `all`.
     pub async fn open(&self, trace: TraceId, mut all: Vec<Revision>, number: usize) -> Result<Opened, Unavailable> {
-        let readable_revisions = Revision::count(&all);
+        let readable_revisions = Revision::count_numbered(&all);
         let may_have_lost_revisions = all.last().is_some_and(|last| last.may_have_lost_next);
         let is_confirmed = !may_have_lost_revisions && all.iter().all(|revision| !revision.is_unconfirmed);
         let latest_revision = is_confirmed.then_some(readable_revisions);

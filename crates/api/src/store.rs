@@ -53,12 +53,20 @@ pub struct Ruled {
     pub committed_unix_us: u64,
     pub complete: bool,
     pub changes: Vec<Change>,
+    /// A lost log entry before it may have been a revision of its trace, so its number is not known.
+    pub follows_loss: bool,
 }
 
 impl Revision {
     /// The number that readers know the last of these by, with all its rulings.
     pub fn count(revisions: &[Self]) -> usize {
         revisions.iter().map(|revision| 1 + revision.rulings.len()).sum()
+    }
+
+    /// How many of them can be read by number.
+    pub(crate) fn count_numbered(revisions: &[Self]) -> usize {
+        let rulings = revisions.iter().flat_map(|revision| &revision.rulings);
+        Self::count(revisions) - rulings.filter(|ruled| ruled.follows_loss).count()
     }
 
     /// Keeps what readers know as the revisions up to this number.

@@ -49,6 +49,10 @@ impl Command {
         self.note == crate::encode(&Note::Lost)
     }
 
+    pub fn is_decree(&self) -> bool {
+        self.pack.is_empty() && self.note.first() == crate::encode(&Note::Decree(Box::default(), 0)).first()
+    }
+
     pub fn of(entry: &Entry) -> Option<&Self> {
         if let EntryPayload::Normal(command) = &entry.payload { Some(command) } else { None }
     }

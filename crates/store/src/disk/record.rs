@@ -36,6 +36,8 @@ const KEPT_BYTES: usize = 4 << 20;
 const BLANK: u8 = 0;
 const COMMAND: u8 = 1;
 const MEMBERSHIP: u8 = 2;
+/// A command whose loss must be declared, though it has no pack.
+const DECREE: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
@@ -70,6 +72,10 @@ impl Header {
 
     pub fn has_pack(&self) -> bool {
         self.pack_len > 0
+    }
+
+    pub fn may_hold_revisions(&self) -> bool {
+        self.has_pack() || self.kind == DECREE
     }
 
     pub fn is_membership(&self) -> bool {
@@ -137,7 +143,7 @@ impl Records {
     pub fn push(&mut self, entry: &Entry) -> usize {
         let (kind, command) = match &entry.payload {
             EntryPayload::Blank => (BLANK, Command::default()),
-            EntryPayload::Normal(command) => (COMMAND, command.clone()),
+            EntryPayload::Normal(command) => (if command.is_decree() { DECREE } else { COMMAND }, command.clone()),
             EntryPayload::Membership(nodes) => {
                 (MEMBERSHIP, Command { note: crate::encode(nodes).into(), ..<_>::default() })
             }

@@ -75,7 +75,7 @@ impl Log {
         let header = Header::parse(&record).filter(|header| header.id == id);
         let payload = match header.and_then(|_| record::decode_despite_blocks(&record)) {
             Some(entry) => entry.payload,
-            None if header.is_some_and(|header| !header.has_pack()) => EntryPayload::Blank,
+            None if header.is_some_and(|header| !header.may_hold_revisions()) => EntryPayload::Blank,
             None => {
                 let unix_us = header.map(|header| header.unix_us).or(self.newest_unix_us()).unwrap_or(0);
                 EntryPayload::Normal(Command::new(&Note::Lost, Bytes::new(), unix_us))

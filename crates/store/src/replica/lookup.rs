@@ -59,6 +59,14 @@ impl Replica {
         {
             revisions[place].is_unconfirmed = revisions[place].seal.position < lost;
             revisions[place].may_have_lost_next = self.may_have_lost_next(index, trace, revisions)?;
+            let last = &mut revisions[place];
+            if !last.rulings.is_empty()
+                && (last.is_unconfirmed
+                    || index.has_voided(Key::Revision(trace, place as u32 + 2), last.seal.position)?)
+                && let Some(&first) = index.void_after(last.seal.position).first()
+            {
+                last.rulings.iter_mut().for_each(|ruled| ruled.follows_loss = ruled.position > first);
+            }
             return Ok(history);
         }
         if lost <= horizon.position {

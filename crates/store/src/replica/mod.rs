@@ -232,7 +232,10 @@ impl Replica {
             }
             Note::Decree(decree, after) => self.apply_decree(*decree, after, command, position)?,
             Note::Void(head) => self.index.iter().for_each(|index| index.make_void(head)),
-            Note::Lost => self.lost.store(position, Relaxed),
+            Note::Lost => {
+                self.index.iter().for_each(|index| index.make_void(position));
+                self.lost.store(position, Relaxed)
+            }
             Note::Body => self.expiring.may_hold_body(position),
             Note::Forwarded(position) => self.note_forwarded(position),
             Note::Expire(horizon) => self.expiring.advance(horizon),

@@ -211,7 +211,7 @@ fn open_index(context: &Context, group: Group, log: &Log) -> io::Result<(Index, 
     open()
 }
 
-/// Whether the log has the last entry that the index has, and has not got back a pack that the index lacks. An index that
+/// Whether the log has the last entry that the index has, and has not got back a pack or a decree that the index lacks. An index that
 /// is ahead, as after a restore, would point at positions that the log is going to use for other traces.
 fn fits(progress: Progress, log: &Log) -> bool {
     let is_in_log = |last: u64| {
@@ -219,7 +219,8 @@ fn fits(progress: Progress, log: &Log) -> bool {
             || log.log_id(last).is_some_and(|id| progress.last.is_none_or(|indexed| indexed == id))
     };
     let lost = log.read(progress.lost..progress.lost + 1).unwrap_or_default();
-    let has_returned = progress.lost > 0 && lost.iter().filter_map(Command::of).any(|it| !it.pack.is_empty());
+    let has_revisions = |command: &Command| !command.pack.is_empty() || command.is_decree();
+    let has_returned = progress.lost > 0 && lost.iter().filter_map(Command::of).any(has_revisions);
     progress.next.checked_sub(1).is_none_or(is_in_log) && !has_returned
 }
 

@@ -31,7 +31,7 @@ async fn six_packs(nodes: usize) -> (Cluster, Writer) {
 }
 
 /// The file and offset of the first record that has these bytes in its first page.
-fn record_with(cluster: &Cluster, node: usize, group: u32, wanted: &[u8]) -> Option<(PathBuf, u64)> {
+pub fn record_with(cluster: &Cluster, node: usize, group: u32, wanted: &[u8]) -> Option<(PathBuf, u64)> {
     let mut logs = cluster.logs(node, group);
     logs.sort();
     logs.into_iter().find_map(|log| {
@@ -40,7 +40,7 @@ fn record_with(cluster: &Cluster, node: usize, group: u32, wanted: &[u8]) -> Opt
     })
 }
 
-fn zero(file: &Path, offset: u64, len: usize) {
+pub fn zero(file: &Path, offset: u64, len: usize) {
     std::fs::File::options().write(true).open(file).unwrap().write_all_at(&vec![0; len], offset).unwrap();
 }
 

@@ -5,6 +5,7 @@ use backtrail_model::{Doubt, Seal, Ticket, TraceId};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use serde_json::Value;
 
+use crate::damage::{record_with, zero};
 use crate::harness::{Cluster, until};
 use crate::writer::Writer;
 
@@ -74,5 +75,50 @@ async fn ruled_revisions_keep_their_numbers_through_a_restart_a_lost_index_and_a
         cluster.crash_together(&others).await;
         expect(&cluster, alone, &traces, &["", "a", "ab", "a", "ac"]).await;
         others.into_iter().for_each(|node| cluster.run(node));
+    }
+}
+
+/// A lone node, with one trace whose revisions are a seal, a ruling, a second seal and two more rulings.
+async fn twice_sealed() -> (Cluster, TraceId) {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    let first = filed(writer.seal());
+    let trace = first.trace;
+    writer.commit(first).await;
+    doubt(&mut writer, 1, "first-host", Doubt::Crashed).await;
+    let second = Seal { trace, base: 1, ..writer.seal() };
+    assert_eq!(writer.commit(second).await, SealResult::Committed);
+    doubt(&mut writer, 2, "second-host", Doubt::Crashed).await;
+    doubt(&mut writer, 3, "third-host", Doubt::Crashed).await;
+    (cluster, trace)
+}
+
+#[tokio::test]
+async fn no_ruling_takes_the_number_of_a_seal_or_a_decree_that_is_damaged_everywhere() {
+    // The second seal's record takes the one page before the second decree's. The decree keeps its header.
+    for (offset, len, left) in [(-4096, 512, 2), (128, 16, 3)] {
+        let (mut cluster, trace) = twice_sealed().await;
+        let path = |revision: &str| format!("/api/v1/traces/{trace}?revision={revision}");
+        let read = async |cluster: &Cluster, revision: &str| {
+            let (status, mut body) = cluster.answer(0, &path(revision)).await;
+            (status, body["span_count"].take(), body["gaps"].take())
+        };
+        let mut expected = Vec::new();
+        for number in 1..=left {
+            expected.push(read(&cluster, &number.to_string()).await);
+        }
+        cluster.stop(0).await;
+        let (log, decree) = record_with(&cluster, 0, 0, b"second-host").unwrap();
+        zero(&log, decree.strict_add_signed(offset), len);
+        std::fs::remove_dir_all(cluster.data(0).join("group-0/index")).unwrap();
+        cluster.run(0);
+        cluster.settle().await;
+        for (number, expected) in (1..).zip(expected) {
+            assert_eq!((expected.0, read(&cluster, &format!("{number}")).await), (200, expected));
+        }
+        for revision in [&(left + 1).to_string(), "latest"] {
+            assert_eq!(cluster.get(0, &path(revision)).await.0, 503, "revision {revision}, with {left} left");
+        }
     }
 }
