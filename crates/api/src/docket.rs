@@ -2,17 +2,18 @@
 //!
 //! Every replica holds the same rulings at the same positions, and so numbers a trace's revisions alike.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+mod files;
 
-use backtrail_model::ruling::{Change, Cohort, Decree, HostSum, Ruling};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use backtrail_model::ruling::{Change, Cohort, Decree, HostSum};
 use backtrail_model::{Doubt, HostId, TraceId};
 use serde::{Deserialize, Serialize};
 
+use self::files::File;
+pub use self::files::{Archive, Docket, Filed, Run};
 use crate::{Revision, Ruled};
-
-/// Rulings are filed under each run of this many batches that they touch.
-const BATCHES_TOGETHER: u64 = 256;
 
 /// A decree in a shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,157 +25,97 @@ pub struct Entered {
     pub decree: Decree,
 }
 
-/// The decrees of one shard that have not expired. Clones share them.
-#[derive(Clone, Debug, Default)]
-pub struct Docket(Arc<RwLock<State>>);
-
-#[derive(Debug, Default)]
-struct State {
-    by_position: BTreeMap<u64, Arc<Entered>>,
-    /// By sealer and run of batches, in order of position.
-    by_batch: BTreeMap<(u64, u64), Vec<Filed>>,
-    /// The author and serial number of each.
-    names: BTreeSet<(u64, u64)>,
-}
-
-/// A ruling, by its decree and its place in that.
-type Filed = (Arc<Entered>, usize);
-
 /// A ruling that names one of a trace's seals.
 struct Hit<'a> {
-    entered: &'a Entered,
-    change: &'a Change,
+    filed: &'a Filed,
     /// The position of that seal.
     seal: u64,
 }
 
-fn runs(ruling: &Ruling) -> impl Iterator<Item = (u64, u64)> {
-    (ruling.batches.start() / BATCHES_TOGETHER..=ruling.batches.end() / BATCHES_TOGETHER)
-        .map(|run| (ruling.sealer, run))
+/// The rulings that may name one seal.
+pub struct Case {
+    file: File,
+    trace: TraceId,
+    sealer: u64,
+    cohort: Cohort,
+    position: u64,
 }
 
-impl State {
+impl Case {
     /// In order of position.
-    fn hits(&self, trace: TraceId, sealer: u64, cohort: Cohort, seal: u64) -> impl Iterator<Item = Hit<'_>> {
-        let filed = self.by_batch.get(&(sealer, cohort.batch / BATCHES_TOGETHER)).map_or(&[][..], Vec::as_slice);
-        let later = &filed[filed.partition_point(|(entered, _)| entered.position < seal)..];
-        later.iter().filter_map(move |(entered, place)| {
-            let ruling = &entered.decree.rulings[*place];
-            ruling.names(trace, sealer, cohort).then_some(Hit { entered, change: &ruling.change, seal })
-        })
-    }
-}
-
-impl Docket {
-    fn read(&self) -> RwLockReadGuard<'_, State> {
-        self.0.read().expect("no holder panics")
+    fn hits(&self) -> impl Iterator<Item = Hit<'_>> {
+        let later = self.file.after(self.position);
+        let named = later.filter(|filed| filed.ruling.names(self.trace, self.sealer, self.cohort));
+        named.map(|filed| Hit { filed, seal: self.position })
     }
 
-    /// Decrees come in order of position, and a replay may bring some again.
-    pub fn enter(&self, entered: Arc<Entered>) {
-        let state = &mut *self.0.write().expect("no holder panics");
-        if state.by_position.insert(entered.position, entered.clone()).is_some() {
-            return;
-        }
-        state.names.insert((entered.decree.author, entered.decree.serial));
-        for (place, ruling) in entered.decree.rulings.iter().enumerate() {
-            runs(ruling).for_each(|run| state.by_batch.entry(run).or_default().push((entered.clone(), place)));
-        }
+    fn changes(&self) -> impl Iterator<Item = &Change> {
+        self.hits().map(|hit| &hit.filed.ruling.change)
     }
 
-    /// Drops the decrees up to this position. Every trace that they name has expired.
-    pub fn forget_through(&self, position: u64) {
-        let state = &mut *self.0.write().expect("no holder panics");
-        let mut touched = BTreeSet::new();
-        for (_, entered) in state.by_position.extract_if(..=position, |_, _| true) {
-            state.names.remove(&(entered.decree.author, entered.decree.serial));
-            touched.extend(entered.decree.rulings.iter().flat_map(runs));
-        }
-        for run in touched {
-            let filed = state.by_batch.entry(run).or_default();
-            filed.retain(|(entered, _)| entered.position > position);
-            if filed.is_empty() {
-                state.by_batch.remove(&run);
-            }
-        }
+    /// Whether a ruling before `until` gave the seal a doubt that never ends, so that no later one changes its verdict.
+    pub(crate) fn is_doubted_for_good(&self, until: u64) -> bool {
+        let mut earlier = self.hits().take_while(|hit| hit.filed.position < until);
+        earlier.any(|hit| hit.filed.ruling.change.added().is_some_and(|(_, cause)| cause != Doubt::Unreachable))
     }
 
-    /// The position of the newest decree, or zero if there is none.
-    pub fn last_position(&self) -> u64 {
-        self.read().by_position.last_key_value().map_or(0, |(&position, _)| position)
-    }
-
-    pub fn has(&self, decree: &Decree) -> bool {
-        self.read().names.contains(&(decree.author, decree.serial))
-    }
-
-    /// The decrees from this position on.
-    pub fn since(&self, position: u64) -> Vec<Arc<Entered>> {
-        self.read().by_position.range(position..).map(|(_, entered)| entered.clone()).collect()
-    }
-
-    /// Adds to a trace's seals what the rulings make of them.
-    ///
-    /// The log may grow while the seals are looked up. So `known` must be [`Self::last_position`] from before that, and
-    /// a later ruling counts only if a seal follows it. Otherwise it could take the number of a seal that was missed.
-    pub fn rule(&self, trace: TraceId, revisions: &mut [Revision], known: u64) {
-        let through = revisions.last().map_or(0, |last| last.seal.position).max(known);
-        let state = self.read();
-        let hits =
-            revisions.iter().filter_map(|it| Some(state.hits(trace, it.sealer, it.filing.cohort?, it.seal.position)));
-        let mut hits: Vec<Hit<'_>> = hits.flatten().filter(|hit| hit.entered.position <= through).collect();
-        if hits.is_empty() {
-            return;
-        }
-        hits.sort_by_key(|hit| hit.entered.position);
-        let (mut rest, mut standing) = (&hits[..], Standing::default());
-        for place in 0..revisions.len() {
-            let next_seal = revisions.get(place + 1).map_or(u64::MAX, |next| next.seal.position);
-            let (own, revision);
-            (own, rest) = rest.split_at(rest.partition_point(|hit| hit.entered.position < next_seal));
-            revision = &mut revisions[place];
-            standing.carry_into(revision);
-            for together in own.chunk_by(|one, other| one.entered.position == other.entered.position) {
-                let ruled = standing.take(together, revision);
-                revision.rulings.extend(ruled);
-            }
-        }
-    }
-
-    /// Whether a ruling before `until` gave one seal a doubt that never ends, so that no later one changes its verdict.
-    pub(crate) fn is_doubted_for_good(
-        &self,
-        trace: TraceId,
-        sealer: u64,
-        cohort: Cohort,
-        position: u64,
-        until: u64,
-    ) -> bool {
-        let state = self.read();
-        let mut earlier = state.hits(trace, sealer, cohort, position).take_while(|hit| hit.entered.position < until);
-        earlier.any(|hit| hit.change.added().is_some_and(|(_, cause)| cause != Doubt::Unreachable))
-    }
-
-    /// The hosts whose silence rulings have added to one seal.
-    pub fn gone(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> Box<[HostId]> {
-        let state = self.read();
-        let added = state.hits(trace, sealer, cohort, position).filter_map(|hit| hit.change.added());
+    /// The hosts whose silence rulings have added to the seal.
+    pub fn gone(&self) -> Box<[HostId]> {
+        let added = self.changes().filter_map(Change::added);
         let hosts = added.filter(|&(_, cause)| cause == Doubt::Unreachable).map(|(host, _)| host);
         BTreeSet::from_iter(hosts).into_iter().collect()
     }
 
-    /// Whether rulings have lifted every gap of its own from one seal.
-    pub fn is_cleared(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> bool {
-        let state = self.read();
-        let lifted = |hit: Hit<'_>| if let Change::Lift(host) = hit.change { Some(*host) } else { None };
-        let hosts: BTreeSet<HostId> = state.hits(trace, sealer, cohort, position).filter_map(lifted).collect();
-        cohort.lacks_nothing_else && HostSum::of(hosts) == cohort.silent
+    /// Whether rulings have lifted every gap of its own from the seal.
+    pub fn is_cleared(&self) -> bool {
+        let lifted = |change: &Change| if let Change::Lift(host) = change { Some(*host) } else { None };
+        let hosts: BTreeSet<HostId> = self.changes().filter_map(lifted).collect();
+        self.cohort.lacks_nothing_else && HostSum::of(hosts) == self.cohort.silent
     }
 
-    /// Whether a trace with this one seal is complete after every ruling. It is cheaper than [`Self::rule`].
-    pub(crate) fn is_complete(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> bool {
-        let is_doubted = self.read().hits(trace, sealer, cohort, position).any(|hit| hit.change.added().is_some());
-        !is_doubted && self.is_cleared(trace, sealer, cohort, position)
+    /// Whether a trace with this one seal is complete after every ruling. It is cheaper than [`Docket::rule`].
+    pub(crate) fn is_complete(&self) -> bool {
+        !self.changes().any(|change| change.added().is_some()) && self.is_cleared()
+    }
+}
+
+impl Docket {
+    /// For the seal at a position. It may wait for the disk.
+    pub fn case(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> io::Result<Case> {
+        Ok(Case { file: self.file(Run::of(sealer, cohort.batch))?, trace, sealer, cohort, position })
+    }
+
+    /// The same, with only the rulings that are in memory.
+    pub(crate) fn case_in_memory(&self, trace: TraceId, sealer: u64, cohort: Cohort, position: u64) -> Case {
+        Case { file: self.file_in_memory(Run::of(sealer, cohort.batch)), trace, sealer, cohort, position }
+    }
+
+    /// Adds to a trace's seals what the rulings make of them. It may wait for the disk.
+    ///
+    /// The log may grow while the seals are looked up. So `known` must be [`Self::last_position`] from before that, and
+    /// a later ruling counts only if a seal follows it. Otherwise it could take the number of a seal that was missed.
+    pub fn rule(&self, trace: TraceId, revisions: &mut [Revision], known: u64) -> io::Result<()> {
+        let through = revisions.last().map_or(0, |last| last.seal.position).max(known);
+        let case = |it: &Revision| Some(self.case(trace, it.sealer, it.filing.cohort?, it.seal.position));
+        let cases: Vec<Case> = revisions.iter().filter_map(case).collect::<io::Result<_>>()?;
+        let mut hits: Vec<_> = cases.iter().flat_map(Case::hits).filter(|hit| hit.filed.position <= through).collect();
+        if hits.is_empty() {
+            return Ok(());
+        }
+        hits.sort_by_key(|hit| hit.filed.position);
+        let (mut rest, mut standing) = (&hits[..], Standing::default());
+        for place in 0..revisions.len() {
+            let next_seal = revisions.get(place + 1).map_or(u64::MAX, |next| next.seal.position);
+            let (own, revision);
+            (own, rest) = rest.split_at(rest.partition_point(|hit| hit.filed.position < next_seal));
+            revision = &mut revisions[place];
+            standing.carry_into(revision);
+            for together in own.chunk_by(|one, other| one.filed.position == other.filed.position) {
+                let ruled = standing.take(together, revision);
+                revision.rulings.extend(ruled);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -197,10 +138,10 @@ impl<'a> Standing<'a> {
 
     /// The revision that one decree makes, if it changes anything.
     fn take(&mut self, hits: &[Hit<'a>], latest: &Revision) -> Option<Ruled> {
-        let Entered { position, committed_unix_us, .. } = *hits.first()?.entered;
-        let is_news = |hit: &&Hit<'a>| match *hit.change {
+        let Filed { position, committed_unix_us, .. } = *hits.first()?.filed;
+        let is_news = |hit: &&Hit<'a>| match hit.filed.ruling.change {
             Change::Add { ref host, cause, .. } => {
-                let (key, change) = ((HostId::of(host), cause), hit.change);
+                let (key, change) = ((HostId::of(host), cause), &hit.filed.ruling.change);
                 let first = self.added.get(&key).map(|&(first, _)| first);
                 self.added.insert(key, (first.unwrap_or(change), position)).is_none()
             }
@@ -210,7 +151,7 @@ impl<'a> Standing<'a> {
                     && self.lifted.insert(host)
             }
         };
-        let changes: Vec<Change> = hits.iter().filter(is_news).map(|hit| hit.change.clone()).collect();
+        let changes: Vec<Change> = hits.iter().filter(is_news).map(|hit| hit.filed.ruling.change.clone()).collect();
         let is_cleared = |it: Cohort| it.lacks_nothing_else && it.silent == HostSum::of(self.lifted.iter().copied());
         let complete = self.added.is_empty() && latest.filing.cohort.is_some_and(is_cleared);
         (!changes.is_empty()).then_some(Ruled { position, committed_unix_us, complete, changes, follows_loss: false })

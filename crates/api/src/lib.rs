@@ -2,7 +2,7 @@
 
 mod bulk;
 mod compat;
-mod docket;
+pub mod docket;
 mod error;
 mod fleet;
 mod forward;

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agenda::{MS, Time};
 
+const IN_MEMORY: &str = "a docket with no archive reads no disk";
+
 /// Each span's ID, and the hash of its host and bytes.
 pub type Spans = BTreeSet<(u64, u64)>;
 
@@ -84,7 +86,7 @@ impl Store {
 
     fn last_seal(&self, trace: TraceId) -> Option<Revision> {
         let Ok(history) = shard::ruled_history(&self.catalog, &self.docket, trace, Horizon::default());
-        history.revisions().pop()
+        history.expect(IN_MEMORY).revisions().pop()
     }
 
     fn prior(&self, trace: TraceId, now: Time) -> Option<Prior> {
@@ -115,12 +117,12 @@ impl Store {
     }
 
     fn rule(&mut self, decree: &Decree, now: Time) -> Vec<Ruled> {
-        if self.docket.has(decree) {
+        if self.docket.has(decree).expect(IN_MEMORY) {
             return Vec::new();
         }
         self.position += 1;
         let position = self.position;
-        self.docket.enter(Entered { position, committed_unix_us: now, after: 0, decree: decree.clone() }.into());
+        self.docket.enter(&Entered { position, committed_unix_us: now, after: 0, decree: decree.clone() });
         let ruled = |&trace: &TraceId| {
             let last = self.last_seal(trace)?.rulings.pop().filter(|last| last.position == position)?;
             Some(Ruled { trace, gaps: self.prior(trace, now)?.gaps, is_called_complete: last.complete })
@@ -171,8 +173,9 @@ impl Store {
             }
             StoreRequest::Watched { live, during_unix_us } => {
                 let recent = self.watched.iter().filter(|(at, ..)| during_unix_us.contains(&(crate::UNIX_US + at)));
-                let seals =
-                    recent.map(|(_, position, entry, watch)| shard::watched(&self.docket, entry, *watch, *position));
+                let seals = recent.map(|(_, position, entry, watch)| {
+                    shard::watched(&self.docket, entry, *watch, *position).expect(IN_MEMORY)
+                });
                 StoreReply::Watched(seals.filter(|seal| !live.contains(&seal.sealer)).collect())
             }
             StoreRequest::Pending { .. } => return (None, None),

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 
+use backtrail_api::docket::Case;
 use backtrail_api::{Docket, Revision, Stored};
 use backtrail_model::ruling::Filing;
 use backtrail_model::{Attempt, Awaits, Class, RefusalReason, TraceId, Watch};
@@ -106,19 +108,17 @@ impl History {
     }
 }
 
-/// The trace's seals, with the revisions that rulings have made of them.
+/// The trace's seals, with the revisions that rulings have made of them. The inner error is the docket's.
 pub fn ruled_history<C: Catalog>(
     catalog: &C,
     docket: &Docket,
     trace: TraceId,
     horizon: Horizon,
-) -> Result<History, C::Error> {
+) -> Result<io::Result<History>, C::Error> {
     let known = docket.last_position();
     let mut history = history(catalog, trace, horizon)?;
-    if let History::Revisions(revisions) = &mut history {
-        docket.rule(trace, revisions, known);
-    }
-    Ok(history)
+    let History::Revisions(revisions) = &mut history else { return Ok(Ok(history)) };
+    Ok(docket.rule(trace, revisions, known).map(|()| history))
 }
 
 /// Applies to a prior the rulings on its seal.
@@ -130,13 +130,14 @@ pub fn with_rulings(mut prior: Prior, latest: &Revision) -> Prior {
 }
 
 /// What an heir needs of the seal at a position, after the rulings on it.
-pub fn watched(docket: &Docket, entry: &Entry, mut watch: Watch, position: u64) -> Watched {
+pub fn watched(docket: &Docket, entry: &Entry, mut watch: Watch, position: u64) -> io::Result<Watched> {
     let (Entry { trace, class, .. }, sealer, cohort) = (*entry, entry.attempt.sealer, entry.filing.cohort);
-    if watch.awaits == Awaits::Host && cohort.is_some_and(|it| docket.is_cleared(trace, sealer, it, position)) {
+    let case = cohort.map(|cohort| docket.case(trace, sealer, cohort, position)).transpose()?;
+    if watch.awaits == Awaits::Host && case.as_ref().is_some_and(Case::is_cleared) {
         watch.awaits = Awaits::Nothing;
     }
-    let gone = cohort.map(|cohort| docket.gone(trace, sealer, cohort, position)).unwrap_or_default();
-    Watched { trace, class, sealer, watch, batch: cohort.map(|cohort| cohort.batch), gone }
+    let gone = case.as_ref().map(Case::gone).unwrap_or_default();
+    Ok(Watched { trace, class, sealer, watch, batch: cohort.map(|cohort| cohort.batch), gone })
 }
 
 /// The trace's seals alone.

@@ -1,4 +1,4 @@
-use backtrail_model::ruling::Filing;
+use backtrail_model::ruling::{Filing, Ruling};
 
 use super::*;
 use crate::Stored;
@@ -27,7 +27,7 @@ fn docket(positions: &[u64]) -> Docket {
         let change = Change::Add { host: position.to_string().into(), cause: Doubt::Crashed, detail: "".into() };
         let rulings = vec![Ruling { sealer: 1, batches: 0..=1000, silent: None, except: Vec::new(), change }];
         let decree = Decree { serial: position, rulings, ..Decree::default() };
-        docket.enter(Entered { position, committed_unix_us: 0, after: 0, decree }.into());
+        docket.enter(&Entered { position, committed_unix_us: 0, after: 0, decree });
     }
     docket
 }
@@ -35,7 +35,7 @@ fn docket(positions: &[u64]) -> Docket {
 /// The position of each revision.
 fn numbered(docket: &Docket, seals: &[u64], known: u64) -> Vec<u64> {
     let mut revisions: Vec<Revision> = seals.iter().copied().map(seal).collect();
-    docket.rule(TRACE, &mut revisions, known);
+    docket.rule(TRACE, &mut revisions, known).unwrap();
     let ruled = |it: Revision| [it.seal.position].into_iter().chain(it.rulings.into_iter().map(|it| it.position));
     revisions.into_iter().flat_map(ruled).collect()
 }
@@ -47,14 +47,4 @@ fn a_read_that_races_the_log_gives_a_prefix_of_the_final_revisions() {
     // The read began when the log ended at 1, and missed the second seal or did not.
     assert_eq!(numbered(&docket, &[1], 0), [1]);
     assert_eq!(numbered(&docket, &[1, 3], 0), [1, 2, 3]);
-}
-
-#[test]
-fn expired_decrees_leave_nothing_in_memory() {
-    let docket = docket(&[2, 4]);
-    docket.forget_through(2);
-    assert_eq!(numbered(&docket, &[3], 4), [3, 4]);
-    docket.forget_through(4);
-    let State { by_position, by_batch, names } = &*docket.read();
-    assert!(by_position.is_empty() && by_batch.is_empty() && names.is_empty());
 }

@@ -81,7 +81,8 @@ fn named_in(commit: &Commit, entered: &Entered, docket: &Docket) -> Result<impl 
     Ok(commit.seals()?.into_iter().filter_map(|(entry, _)| {
         let (trace, sealer, cohort) = (entry.trace, entry.attempt.sealer, entry.filing.cohort?);
         let is_named = entered.decree.rulings.iter().any(|ruling| ruling.names(trace, sealer, cohort));
-        let is_settled = || docket.is_doubted_for_good(trace, sealer, cohort, commit.position, entered.position);
+        let is_settled =
+            || docket.case_in_memory(trace, sealer, cohort, commit.position).is_doubted_for_good(entered.position);
         (is_named && !is_settled()).then_some(trace)
     }))
 }

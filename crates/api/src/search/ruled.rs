@@ -36,9 +36,10 @@ impl View {
         }
         match row.cohort {
             _ if row.revision > 1 => Admitted::Perhaps,
-            Some(cohort) => {
-                sure(docket.is_complete(row.trace, row.sealer, cohort, row.position) == (wanted == Verdict::Complete))
-            }
+            // If the rulings cannot be read, the trace's read says why.
+            Some(cohort) => docket
+                .case(row.trace, row.sealer, cohort, row.position)
+                .map_or(Admitted::Perhaps, |case| sure(case.is_complete() == (wanted == Verdict::Complete))),
             None => sure(row.outline.verdict == wanted),
         }
     }

@@ -85,7 +85,7 @@ impl Memory {
             state.position += 1;
             let (position, decree) = (state.position, decree.for_shard(shard, SHARDS));
             let entered = Arc::new(Entered { position, committed_unix_us: 1_800_000_100_000_000, after: 0, decree });
-            state.dockets[shard as usize].enter(entered.clone());
+            state.dockets[shard as usize].enter(&entered);
             state.packs.insert((shard, position), entered.into());
         }
     }
@@ -164,7 +164,7 @@ impl Store for Memory {
         let ruled = |&trace: &TraceId| {
             let state = self.reach(shard)?;
             let mut revisions = state.revisions.get(&trace).cloned().unwrap_or_default();
-            state.dockets[shard as usize].rule(trace, &mut revisions, state.position);
+            state.dockets[shard as usize].rule(trace, &mut revisions, state.position).unwrap();
             Ok(revisions)
         };
         traces.iter().map(ruled).collect()

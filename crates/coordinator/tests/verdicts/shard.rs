@@ -39,7 +39,7 @@ impl Rig {
         let seals = own.chain(self.other_seals.iter().map(|other| (0, other)));
         let watched = |(position, (at_ms, seal)): (u64, &(u64, Seal))| {
             let watch = seal.watch().filter(|_| during_unix_us.contains(&(at_ms * 1000)))?;
-            Some(shard::watched(&self.shard.docket, &Item::Seal(seal).entry(<_>::default()), watch, position))
+            Some(shard::watched(&self.shard.docket, &Item::Seal(seal).entry(<_>::default()), watch, position).unwrap())
         };
         seals.filter_map(watched).collect()
     }
@@ -52,7 +52,7 @@ impl Rig {
         });
         let catalog: MemoryCatalog = placed.collect();
         let Ok(history) = shard::ruled_history(&catalog, &self.shard.docket, trace, Horizon::default());
-        history.revisions().pop()
+        history.unwrap().revisions().pop()
     }
 
     pub fn prior(&self) -> Option<Prior> {
@@ -78,12 +78,12 @@ impl Rig {
     }
 
     pub fn rule(&mut self, decree: &Decree) {
-        if self.shard.docket.has(decree) {
+        if self.shard.docket.has(decree).unwrap() {
             return;
         }
         self.shard.decrees.push(decree.clone());
         let position = position(self.revisions.len()) - position(0) + self.shard.decrees.len() as u64;
-        self.shard.docket.enter(Entered { position, committed_unix_us: 0, after: 0, decree: decree.clone() }.into());
+        self.shard.docket.enter(&Entered { position, committed_unix_us: 0, after: 0, decree: decree.clone() });
         if self.last_seal().is_some_and(|seal| seal.rulings.last().is_some_and(|last| last.position == position)) {
             self.shard.ruled.insert(self.revisions.len());
             self.revisions.push((self.now_ms, self.revisions[self.revisions.len() - 1].1.clone()));

@@ -1,5 +1,5 @@
 //! A shard's index: from a revision or a chunk to its place in the log, and from a trace to its refusals. It
-//! also keeps the shard's decrees, which are all held in memory.
+//! also keeps the shard's [decrees].
 //!
 //! It is an LSM tree with no journal of its own. The log is its journal, and an index that is damaged is deleted and
 //! built again from the log.
@@ -9,7 +9,6 @@ use std::hash::Hash;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use backtrail_api::{Docket, Entered};
 use backtrail_model::TraceId;
@@ -22,12 +21,13 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::decrees::{self, Decrees};
 use crate::fleet::Filed;
 use crate::raft::LogId;
 use crate::shard::{Catalog, Horizon, Key, Placed};
 
-/// Longer than every trace's key, and after them all. Only decrees follow: the key of each is this and its position.
-const PROGRESS_KEY: &[u8] = &[0xff; 37];
+/// Longer than every trace's key, and after them all. Only the keys of decrees follow, which begin with it.
+pub(super) const PROGRESS_KEY: &[u8] = &[0xff; 37];
 
 /// What the tree holds for certain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +64,8 @@ pub struct Index {
     refusals: Unsaved<TraceId, (u64, Filed)>,
     decrees: Unsaved<u64, Arc<Entered>>,
     pub docket: Docket,
-    /// The horizon at the last save. A read that is under way may not have seen a later one, so the docket lags by a save.
-    forgettable: AtomicU64,
+    /// The docket reads from it for as long as the index is open.
+    _archive: Arc<Decrees>,
     /// The positions of the packs that count as never written. They are saved after the [`Progress`].
     void: RwLock<BTreeSet<u64>>,
 }
@@ -128,10 +128,8 @@ impl Index {
         let config = config.filter_block_partitioning_policy(paged()).index_block_partitioning_policy(paged());
         let tree = config.open().map_err(damage)?;
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        let docket = Docket::default();
-        for item in tree.range([PROGRESS_KEY, &[0]].concat().., SeqNo::MAX, None) {
-            decode(item.value().map(Some))?.into_iter().for_each(|entered| docket.enter(entered));
-        }
+        let archive = Arc::new(Decrees(tree.clone()));
+        let docket = Docket::on(Arc::<Decrees>::downgrade(&archive), archive.last_position()?);
         let (progress, void): (_, BTreeSet<u64>) =
             decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
@@ -144,7 +142,7 @@ impl Index {
                 refusals: Unsaved::new(),
                 decrees: Unsaved::new(),
                 docket,
-                forgettable: 0.into(),
+                _archive: archive,
                 void: void.into(),
             },
             progress,
@@ -160,8 +158,8 @@ impl Index {
     }
 
     pub fn insert_decree(&self, entered: Arc<Entered>) {
-        self.decrees.insert([(entered.position, entered.clone())]);
-        self.docket.enter(entered);
+        self.docket.enter(&entered);
+        self.decrees.insert([(entered.position, entered)]);
     }
 
     pub fn make_void(&self, position: u64) {
@@ -207,7 +205,7 @@ impl Index {
                 found.extend(if let Key::Revision(trace, 1) = key { Some((*trace, *placed)) } else { None });
             }
         }
-        for (item, count) in self.tree.range(from.unwrap_or_default().0.., SeqNo::MAX, None).zip(0..) {
+        for (item, count) in self.tree.range(&from.unwrap_or_default().0[..]..PROGRESS_KEY, SeqNo::MAX, None).zip(0..) {
             let (key, value) = item.into_inner().map_err(damage)?;
             let Some(trace) = key.first_chunk().copied().map(TraceId) else { continue };
             if count >= keys && Some(trace) != from {
@@ -253,15 +251,13 @@ impl Index {
     }
 
     fn write(&self, Saving { placed, refusals, decrees, void }: Saving, progress: Progress) -> io::Result<()> {
-        *self.forget.0.lock().expect("no holder panics") = progress.horizon;
+        self.forget.advance(progress.horizon);
         let mut value = [0; 144];
         let placed = placed.iter().map(|(key, placed)| {
             (encode_key(*key), Slice::from(&*postcard::to_slice(placed, &mut value).expect("the longest value fits")))
         });
         let refusals = refusals.iter().map(|(trace, filed)| (trace.0[..].into(), crate::encode(filed).into()));
-        let decrees = decrees.iter().map(|(position, entered)| {
-            ([PROGRESS_KEY, &position.to_be_bytes()].concat().into(), crate::encode(entered).into())
-        });
+        let (last_decree, decrees) = (decrees.keys().max(), decrees::items(decrees.values().map(Arc::as_ref)));
         let last = (PROGRESS_KEY.into(), crate::encode(&(progress, void)).into());
         let mut sorted: Vec<(Slice, Slice)> = placed.chain(refusals).chain([last]).chain(decrees).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
@@ -273,7 +269,7 @@ impl Index {
         self.placed.end_save();
         self.refusals.end_save();
         self.decrees.end_save();
-        self.docket.forget_through(self.forgettable.swap(progress.horizon.position, Relaxed));
+        last_decree.into_iter().for_each(|&position| self.docket.note_archived(position));
 
         let strategy = Arc::new(Leveled::default().with_l0_threshold(8).with_table_target_size(8 << 20));
         loop {
@@ -322,7 +318,7 @@ fn padded(value: Slice) -> Slice {
     [&value[..], &[0; 6]].concat().into()
 }
 
-fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
+pub(super) fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
     found.map_err(damage)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(io::Error::other)
 }
 
@@ -351,7 +347,21 @@ fn check_manifest(dir: &Path) -> io::Result<()> {
 
 /// Drops the keys that a horizon forgets.
 #[derive(Clone, Default)]
-struct Forget(Arc<std::sync::Mutex<Horizon>>);
+struct Forget(Arc<std::sync::Mutex<Horizons>>);
+
+#[derive(Clone, Copy, Default)]
+struct Horizons {
+    latest: Horizon,
+    /// That of the save before. Decrees go by it, since a read that is under way may not have seen the latest.
+    former: Horizon,
+}
+
+impl Forget {
+    fn advance(&self, latest: Horizon) {
+        let mut horizons = self.0.lock().expect("no holder panics");
+        *horizons = Horizons { latest, former: horizons.latest };
+    }
+}
 
 impl Factory for Forget {
     fn name(&self) -> &str {
@@ -365,9 +375,11 @@ impl Factory for Forget {
 
 impl CompactionFilter for Forget {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let (horizon, value) = (*self.0.lock().expect("no holder panics"), item.value()?);
+        let (Horizons { latest, former }, value) = (*self.0.lock().expect("no holder panics"), item.value()?);
+        let is_decree = item.key().len() > PROGRESS_KEY.len();
+        let horizon = if is_decree { former } else { latest };
         // The value of a refusal or a decree begins with its position.
-        let is_old = if item.key().len() == size_of::<TraceId>() || item.key().len() > PROGRESS_KEY.len() {
+        let is_old = if item.key().len() == size_of::<TraceId>() || is_decree {
             postcard::take_from_bytes::<u64>(&value).is_ok_and(|(position, _)| position <= horizon.position)
         } else {
             item.key() != &PROGRESS_KEY
@@ -379,6 +391,8 @@ impl CompactionFilter for Forget {
 
 #[cfg(test)]
 mod tests {
+    use backtrail_model::Doubt;
+    use backtrail_model::ruling::{Change, Cohort, Decree, Ruling};
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -454,6 +468,41 @@ mod tests {
         let has =
             |trace: u128, position| index.refusals(trace.into(), Horizon { position, ..horizon }).unwrap().is_some();
         assert_eq!([has(4, 0), has(5, 4), has(5, 5)], [false, true, false]);
+    }
+
+    /// It doubts a host of its own in two runs, the second of which is the next decree's first.
+    fn decree(position: u64) -> Entered {
+        let change = Change::Add { host: position.to_string().into(), cause: Doubt::Unreachable, detail: "".into() };
+        let batches = position * 256..=position * 256 + 256;
+        let rulings = vec![Ruling { sealer: 1, batches, silent: None, except: Vec::new(), change }];
+        let decree = Decree { serial: position, rulings, ..Decree::default() };
+        Entered { position, committed_unix_us: 0, after: 0, decree }
+    }
+
+    #[test]
+    fn saved_decrees_leave_memory_and_are_read_back_until_they_expire() {
+        let (dir, horizon) = (tempfile::tempdir().unwrap(), Horizon { position: 4, forget_before_us: 0 });
+        let dir = dir.path().join("index");
+        let doubts = |index: &Index, run: u64| {
+            index.docket.case(TraceId::default(), 1, Cohort::of(run * 256, &[]), 0).unwrap().gone().len()
+        };
+        let (index, _) = open(&dir).unwrap();
+        for position in 1..30 {
+            index.insert_decree(decree(position).into());
+            assert_eq!(index.docket.rulings_held(), 2);
+            index.save(index.begin_save(), Progress { horizon, ..Progress::default() }).unwrap();
+        }
+        assert_eq!(doubts(&index, 30), 1);
+        index.insert_decree(decree(30).into());
+        assert_eq!(doubts(&index, 30), 2, "one is saved, and one is not");
+        index.save(index.begin_save(), Progress { horizon, ..Progress::default() }).unwrap();
+        assert_eq!(doubts(&index, 30), 2);
+        drop(index);
+
+        let (index, _) = open(&dir).unwrap();
+        assert_eq!((index.docket.rulings_held(), index.docket.last_position()), (0, 30));
+        assert_eq!([4, 5, 6, 30, 31, 32].map(|run| doubts(&index, run)), [0, 1, 2, 2, 1, 0]);
+        assert_eq!([5, 31].map(|position| index.docket.has(&decree(position).decree).unwrap()), [true, false]);
     }
 
     #[test]

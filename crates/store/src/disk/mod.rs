@@ -2,6 +2,7 @@
 
 mod chain;
 mod dates;
+mod decrees;
 mod direct;
 pub mod index;
 pub mod log;

@@ -9,7 +9,7 @@ use openraft::LogIdOptionExt;
 
 use super::Context;
 use crate::raft::Group;
-use crate::{blocking, shard, unavailable};
+use crate::{blocking, unavailable};
 
 /// The log entries that one answer covers, which is several seconds of a storm.
 const MOST_ENTRIES: u64 = 512;
@@ -36,7 +36,7 @@ impl Context {
             (positions.map(|position| (position, reader.directory(position))).collect(), next)
         };
         let (directories, next): (Vec<_>, _) = blocking(read).await;
-        let (mut watched, docket) = (Vec::new(), replica.docket()?);
+        let mut seals = Vec::new();
         let is_wanted = |entry: &Entry, watch: &Option<_>| watch.is_some() && !live.contains(&entry.attempt.sealer);
         for (position, directory) in directories {
             // Without a directory the entry has no pack, is not on the disk yet, or is damaged. The replica tells these apart.
@@ -50,11 +50,11 @@ impl Context {
             let Directory { entries, watches, .. } = Directory::parse(&commit.head).map_err(unavailable)?;
             let won =
                 commit.sealed.iter().filter_map(|&place| entries.get(place as usize).zip(watches.get(place as usize)));
-            watched.extend(
+            seals.extend(
                 won.filter(|(entry, watch)| is_wanted(entry, watch))
-                    .filter_map(|(entry, &watch)| Some(shard::watched(docket, entry, watch?, position))),
+                    .filter_map(|(&entry, &watch)| Some((entry, watch?, position))),
             );
         }
-        Ok((watched, next))
+        Ok((replica.watched(seals).await?, next))
     }
 }

@@ -53,7 +53,7 @@ impl Replica {
     /// later revision of any trace from before it.
     fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
         let (mut history, lost) =
-            (shard::ruled_history(index, &index.docket, trace, horizon)?, self.lost.load(Relaxed));
+            (shard::ruled_history(index, &index.docket, trace, horizon)??, self.lost.load(Relaxed));
         if let History::Revisions(revisions) = &mut history
             && let Some(place) = revisions.len().checked_sub(1)
         {

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use backtrail_api::{Docket, Unavailable};
+use backtrail_model::Watch;
 use backtrail_model::ruling::{Decree, Ruling};
+use backtrail_pack::Entry;
+use backtrail_wire::store::Watched;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 
 use super::{Replica, heads};
-use crate::blocking;
 use crate::raft::{Command, Note};
+use crate::{blocking, shard};
 
 impl Replica {
     pub fn docket(&self) -> Result<&Docket, Unavailable> {
@@ -26,12 +29,24 @@ impl Replica {
         let leader = self.leadership()?;
         // This fails while the shard has one copy. A full disk is no reason to leave a verdict wrong.
         self.admits_seals(0)?;
-        if self.docket()?.has(&decree) {
+        let name = Decree { rulings: Vec::new(), ..*decree };
+        if self.with_index(move |index, _| index.docket.has(&name)).await? {
             return Ok(());
         }
         let (replica, since_unix_us) = (self.clone(), decree.since_unix_us);
         let after = blocking(move || replica.last_position_before(since_unix_us)).await;
         self.propose_as(leader, self.command(&Note::Decree(decree, after), Bytes::new())?).await.map(drop)
+    }
+
+    /// What an heir needs of these seals, each with its position.
+    pub async fn watched(self: &Arc<Self>, seals: Vec<(Entry, Watch, u64)>) -> Result<Vec<Watched>, Unavailable> {
+        self.with_index(move |index, _| {
+            seals
+                .iter()
+                .map(|&(entry, watch, position)| shard::watched(&index.docket, &entry, watch, position))
+                .collect()
+        })
+        .await
     }
 
     /// The position of the last entry that was committed before then. It may wait for the disk.
