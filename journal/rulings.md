@@ -88,3 +88,19 @@ The simulator fails as often as before, and in the same ways: needless gaps and 
 | 600 `--slow` | 3 | 3 |
 
 A lift with no exceptions gave a false `complete` in 4 of 2,500 seeds. That is too rare for a planted bug, so a scripted test stands for it.
+
+## Found after it landed
+
+**Decrees in memory.** The first docket held every decree until it expired, on each replica of each shard, and read them all at a start.
+One host that keeps dropping records has each coordinator write a decree every 300 ms. With six coordinators that is 5 million in 72 hours, or
+over 2 GB a shard at about 450 bytes each (computed, not measured). Merging old rulings would have changed revision numbers. So the index now files
+each ruling under its sealer's runs of 256 rounds, and the docket holds only what is unsaved, and a cache of runs. The cache's key includes the last saved
+position, so a save needs no invalidation and cannot race a load.
+
+**A lost entry moved revision numbers.** Seals are numbered by their key, but rulings by counting. So when a seal or a decree was damaged on every replica
+and the index was rebuilt, the next ruling took its number, with other spans or gaps. A damaged decree was even replayed as a blank, which could bring back
+`complete`. A decree's record now has a kind of its own, and is declared lost as a pack is. The rulings after a lost entry cannot be read by number.
+Hiding them altogether was rejected, since search and polls would then have shown the verdict from before them.
+
+**The history check** dated a ruling's `running` gap by when the ruling was stored, and called it untrue while the visit's end waited for its own seal.
+A ruling holds as of its seal. Judging the trace again at each ruling would have undone the saving, so the check now uses that date.
