@@ -29,6 +29,12 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     let before = stored_trace();
     stores("backup").unwrap();
     let after = stored_trace();
+    // A coordinator that has not heard of the commit would store the trace again. It releases the pins once it has.
+    let agents: Vec<&Value> = up.processes().filter(|node| text(&node["name"]).starts_with("host-")).collect();
+    assert!(!agents.is_empty());
+    for agent in agents {
+        eventually(|| get(&format!("{}/api/v1/pins/{after}", text(&agent["http"])), 404));
+    }
 
     nodes.iter().for_each(|node| end(node, Signal::KILL));
     let _emptied = nodes.map(|node| {
