@@ -19,6 +19,12 @@ The rolled-back folder and the honest one are the same bytes, so only something 
 A coordinator vouches if it has seen the fleet's group with a leader and knows no newer layout. Having the same layout is not enough: a new coordinator takes it from the
 rolled-back node, and would vouch at that node's second start.
 
+Two mistakes showed only with real callers:
+
+- **A command vouched too.** A `stores backup` saw the rolled-back node lead, and cleared its doubt before any coordinator had named the other nodes. Now only a coordinator counts.
+- **A lone node waited for itself.** A new coordinator with two names for it calls each silent in its first poll of the other. The node then hung up on itself at that name, and stalled until an abandon.
+  Letting the node follow the name fails where only the coordinator can reach it, as with a mapped port. So the coordinator now says which names have turned out to be the node's own.
+
 If the operator abandons the awaited nodes, or a copy grows again before anyone has confirmed it, the groups are founded anew. Two tests had expected `unknown` there, for traces that had been acknowledged.
 
 ## The simulation

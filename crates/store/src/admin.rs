@@ -13,7 +13,7 @@ use crate::layout::{Layout, REPLICAS};
 use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::node_id;
 use crate::rpc::{Dialer, Message};
-use crate::view::{Live, View};
+use crate::view::{Live, View, Viewer};
 use crate::{DEFAULT_SHARDS, Zones, backup};
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -76,7 +76,7 @@ pub enum Action {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
-    let view = View::start(Dialer::new(security, command.cluster_key), None, &command.stores);
+    let view = View::start(Dialer::new(security, command.cluster_key), Viewer::Command, &command.stores);
     view.until_all_tried().await;
     ensure!(!view.live().is_empty(), "no store node answers: check --stores, --cluster-key and --tls-dir");
     let outcome = match command.action {

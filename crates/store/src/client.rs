@@ -28,7 +28,7 @@ use crate::placement::choose_shard;
 use crate::protocol::Request;
 use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
-use crate::view::{Peer, View};
+use crate::view::{Peer, View, Viewer};
 
 /// A larger seal or chunk is refused as too large.
 const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
@@ -82,7 +82,7 @@ impl StoreClient {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let chunk_packers = cores.div_ceil(2).min(PACKS_IN_FLIGHT);
         let shared = Arc::new(Shared {
-            view: View::start(Dialer::new(node.security.clone(), node.cluster_key), None, stores),
+            view: View::start(Dialer::new(node.security.clone(), node.cluster_key), Viewer::Coordinator, stores),
             inbox: Mutex::default(),
             wake: Notify::new(),
             replies,

@@ -61,8 +61,10 @@ pub struct Hearsay {
     pub members: Vec<String>,
     /// The silent nodes in a coordinator's settings, if the store may be of one node.
     pub named: Vec<String>,
-    /// The caller is a coordinator or a command, and no store node.
-    pub is_client: bool,
+    /// The addresses in those settings that have turned out to be other names of the called node.
+    pub aliases: Vec<String>,
+    /// The caller is no store node, and no command. A command has seen too little of the store to vouch for it.
+    pub is_coordinator: bool,
     /// The caller has seen this cluster's fleet group with a leader.
     pub has_seen_leader: bool,
 }
@@ -92,7 +94,7 @@ pub struct Member {
     is_copy: bool,
     /// The folder says that the node was always alone, and no coordinator has confirmed that yet.
     is_unconfirmed: bool,
-    /// A client has polled this process. A coordinator's other calls can come before its first poll.
+    /// A coordinator has polled this process. Its other calls can come before its first poll.
     was_called: bool,
     /// The nodes that the folder calls abandoned, and that may have joined again since it was written.
     doubted: BTreeSet<String>,
@@ -100,6 +102,8 @@ pub struct Member {
     newer: (u64, Vec<String>),
     /// The nodes that coordinators' settings name.
     named_by_coordinators: BTreeSet<String>,
+    /// Those of them that are other names of this node.
+    aliases: BTreeSet<String>,
     /// The nodes that an operator has abandoned since this process began.
     dismissed: BTreeSet<String>,
     /// The groups that are about to go on from this folder, although other nodes may hold later entries.
@@ -187,7 +191,8 @@ impl Member {
         // A node that it has polled is awaited for a minute, so it polls none while a peer may yet tell it more.
         let heeds_names = self.doubts_being_alone(layout) && !self.has_peer_that_may_know_more(layout, peers);
         let members = self.newer.1.iter().filter(|_| self.newer.0 > layout.version);
-        let named = self.named_by_coordinators.iter().filter(|it| heeds_names && peers.contact(it) == Contact::Never);
+        let named = self.named_by_coordinators.difference(&self.aliases);
+        let named = named.filter(|it| heeds_names && peers.contact(it) == Contact::Never);
         members.chain(named).filter(|node| **node != self.address && !self.dismissed.contains(*node)).cloned().collect()
     }
 
@@ -221,8 +226,9 @@ impl Member {
     }
 
     pub fn take_hearsay(&mut self, layout: &Layout, hearsay: Hearsay) {
-        self.was_called |= hearsay.is_client;
-        if hearsay.is_client && hearsay.has_seen_leader && hearsay.layout_version <= layout.version && !self.was_copy {
+        self.was_called |= hearsay.is_coordinator;
+        let vouches = hearsay.is_coordinator && hearsay.has_seen_leader && hearsay.layout_version <= layout.version;
+        if vouches && !self.was_copy {
             self.is_unconfirmed = false;
             self.doubted.clear();
         }
@@ -230,6 +236,7 @@ impl Member {
             let named = hearsay.named.into_iter().filter(|node| !self.declared.contains_key(node));
             self.named_by_coordinators.extend(named);
         }
+        self.aliases.extend(hearsay.aliases.into_iter().filter(|alias| self.named_by_coordinators.contains(alias)));
         if !hearsay.members.is_empty() && layout.version < hearsay.layout_version && is_alone(layout) {
             self.newer = (hearsay.layout_version, hearsay.members);
         }
@@ -301,6 +308,7 @@ impl Member {
         // A sole voter's layout may be from before a removed node joined again, and no other voter can tell it so.
         let is_sole_voter = heard[&me].membership.voter_ids().eq([me]);
         let known = polled.into_iter().filter(|address| is_sole_voter || !layout.has_dismissed(address));
+        let known = known.filter(|address| !self.aliases.contains(address) || layout.members.contains_key(address));
         let known = known.chain(self.rumoured(layout, peers)).map(|address| (node_id(&address), address)).collect();
         // An abandon from before the group's logs went missing does not give them up.
         let counts = is_given_up || heard.values().any(|one| one.last.is_some());

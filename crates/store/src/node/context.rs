@@ -30,7 +30,7 @@ use crate::receipts::Receipts;
 use crate::replica::Replica;
 use crate::rpc::Dialer;
 use crate::space::Disk;
-use crate::view::View;
+use crate::view::{View, Viewer};
 use crate::{Config, unavailable};
 
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
@@ -91,7 +91,7 @@ impl Context {
         Arc::new(Self {
             name: node.name.clone(),
             id: node_id(&address),
-            view: View::start(dialer, Some((address.clone(), readers.clone())), &config.peers),
+            view: View::start(dialer, Viewer::Node(address.clone(), readers.clone()), &config.peers),
             receipts: Receipts::open(&config.run_dir, &address, config.wall_clock.clone()).into(),
             address,
             zone: node.zone.clone(),

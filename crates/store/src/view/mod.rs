@@ -52,11 +52,20 @@ const MAX_PEERS: usize = 1024;
 /// A node that answers, and its last status.
 pub type Live = (Arc<Peer>, Arc<Status>);
 
+/// The kind of process that has a view.
+pub enum Viewer {
+    /// A store node, with its advertised address and its readers' threads.
+    Node(String, Handle),
+    Coordinator,
+    Command,
+}
+
 pub struct View {
     dialer: Dialer,
     readers_dialer: Dialer,
     /// This process's advertised address, if it is a store node.
     own: Option<String>,
+    is_coordinator: bool,
     seeds: Vec<String>,
     peers: Mutex<BTreeMap<String, Arc<Peer>>>,
     layout: watch::Sender<Option<Arc<Layout>>>,
@@ -75,14 +84,19 @@ pub struct View {
 }
 
 impl View {
-    /// Polls until the view is stopped or dropped. A store node gives its address, and its readers' threads.
-    pub fn start(dialer: Dialer, own: Option<(String, Handle)>, seeds: &[String]) -> Arc<Self> {
-        let (own, readers) = own.unzip();
+    /// Polls until the view is stopped or dropped.
+    pub fn start(dialer: Dialer, viewer: Viewer, seeds: &[String]) -> Arc<Self> {
+        let is_coordinator = matches!(viewer, Viewer::Coordinator);
+        let (own, readers) = match viewer {
+            Viewer::Node(address, readers) => (Some(address), readers),
+            Viewer::Coordinator | Viewer::Command => (None, Handle::current()),
+        };
         let view = Arc::new_cyclic(|this| Self {
-            readers_dialer: dialer.for_readers(readers.unwrap_or_else(Handle::current)),
+            readers_dialer: dialer.for_readers(readers),
             dialer,
             seeds: seeds.iter().chain(&own).cloned().collect(),
             own,
+            is_coordinator,
             peers: Mutex::default(),
             layout: watch::Sender::default(),
             pledged: Mutex::default(),
@@ -355,18 +369,30 @@ impl View {
         if is_fleet { "the fleet's group".into() } else { format!("shard {group}") }
     }
 
-    /// Asks for one status, and says whether to go on.
-    async fn poll_once(&self, peer: &Peer) -> bool {
+    /// What this process tells the node of the members.
+    fn hearsay(&self, peer: &Peer) -> Hearsay {
         let layout = self.layout().filter(|_| self.layout_to_replace().is_none());
         let layout_version = layout.as_ref().map_or(0, |layout| layout.version);
         let may_be_behind = peer.fresh().is_none_or(|status| status.layout_version < layout_version);
         let members = layout.iter().filter(|_| may_be_behind).flat_map(|layout| layout.active().cloned()).collect();
         let may_be_alone = self.own.is_none() && layout.is_none_or(|layout| layout.was_always_alone());
-        let silent = self.seeds().filter(|seed| may_be_alone && seed.address != peer.address && seed.fresh().is_none());
-        let named = silent.map(|seed| seed.address.clone()).collect();
-        let (is_client, has_seen_leader) = (self.own.is_none(), self.led_generation.lock().is_some());
-        let hearsay = Hearsay { layout_version, members, named, is_client, has_seen_leader };
-        let request = Message::new(&Request::Status { from: self.own.clone(), hearsay }, []);
+        let (mut named, mut aliases) = (Vec::new(), Vec::new());
+        for seed in self.seeds().filter(|_| may_be_alone) {
+            match seed.fresh() {
+                None if seed.address != peer.address => named.push(seed.address.clone()),
+                Some(status) if status.address != seed.address && status.address == peer.advertised() => {
+                    aliases.push(seed.address.clone());
+                }
+                _ => {}
+            }
+        }
+        let (is_coordinator, has_seen_leader) = (self.is_coordinator, self.led_generation.lock().is_some());
+        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader }
+    }
+
+    /// Asks for one status, and says whether to go on.
+    async fn poll_once(&self, peer: &Peer) -> bool {
+        let request = Message::new(&Request::Status { from: self.own.clone(), hearsay: self.hearsay(peer) }, []);
         let asked = Instant::now();
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {
@@ -483,7 +509,8 @@ mod tests {
         tokio::spawn(backtrail_store::run(Flags::parse_from(flags).config, <_>::default()));
 
         let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
-        let (view, patience) = (View::start(Dialer::new(security, <_>::default()), None, &addresses), BEAT * 240);
+        let (view, patience) =
+            (View::start(Dialer::new(security, <_>::default()), Viewer::Coordinator, &addresses), BEAT * 240);
         let (prior, fleet) = (Request::Priors(0, vec![1.into()]), Request::from(crate::protocol::Inner::Fleet));
         assert_eq!(view.call_leader::<Priors>(0, &prior, None, patience).await, Ok(vec![Ok(None)]));
         while view.relay(0).is_none() {

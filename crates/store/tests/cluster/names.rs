@@ -7,6 +7,7 @@ use tokio::time::timeout;
 
 use crate::harness::{Cluster, until};
 use crate::relay::relay;
+use crate::writer::Writer;
 
 #[tokio::test]
 async fn a_node_that_answers_at_a_stopped_peers_address_does_not_count_as_two() {
@@ -48,4 +49,15 @@ async fn nodes_that_restart_on_each_others_addresses_wait_and_go_on_once_the_nam
     cluster.settle().await;
     writer.store(10).await;
     cluster.check_at_once(&cluster.up(), &writer.stored).await;
+}
+
+/// Until a coordinator has reached both addresses, it takes each for a node that may hold later traces.
+#[tokio::test]
+async fn a_lone_node_that_restarts_does_not_wait_for_another_name_of_its_own() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    cluster.stop(0).await;
+    let mut writer = Writer::new(&[cluster.address(0), cluster.stores[0].config.listen.to_string()]);
+    cluster.run(0);
+    writer.store(5).await;
+    assert_eq!(cluster.read(0, 999.into(), "1").await, Err((404, "unknown".into())));
 }

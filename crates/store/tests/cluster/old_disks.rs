@@ -220,6 +220,24 @@ async fn a_volume_that_is_rolled_back_to_before_the_store_grew_denies_no_later_t
     assert_eq!(read.map_err(|(status, _)| status), Err(503));
 }
 
+/// A command that has seen the folder lead knows nothing of the time before.
+#[tokio::test]
+async fn a_backup_of_a_rolled_back_volume_does_not_vouch_for_it() {
+    let (mut cluster, writer) = restored_with_its_old_settings(roll_back).await;
+    let trace = *writer.stored.last_key_value().unwrap().0;
+    drop(writer);
+    cluster.run(0);
+    cluster.settle().await;
+    // A command polls four times a second, and a backup may take less.
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 1 {
+        std::fs::remove_dir_all(cluster.back_up().await).unwrap();
+    }
+    let _writer = cluster.writer();
+    until("it is called", async || cluster.get(0, "/api/v1/cluster").await.1["coordinators"][1].is_object()).await;
+    assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
+}
+
 #[tokio::test]
 async fn a_cluster_of_one_takes_in_no_node_that_a_copy_of_its_disk_would_not_wait_for() {
     let mut cluster = Cluster::start(1, |_| {}).await;

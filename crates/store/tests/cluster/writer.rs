@@ -19,15 +19,22 @@ use crate::harness::{Cluster, PATIENCE, sum_of_series};
 
 impl Cluster {
     pub fn writer(&self) -> Writer {
+        Writer::new(&self.addresses())
+    }
+}
+
+impl Writer {
+    /// `stores` are its settings.
+    pub fn new(stores: &[String]) -> Self {
         let nodes = [(); 2].map(|()| Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
         let ((sender, replies), collecting) = (mpsc::unbounded_channel(), watch::Sender::new(Some(false)));
         let [(client, listener), (rival, rival_listener)] = nodes.each_ref().map(|node| {
-            let (client, replies) = StoreClient::start(&self.addresses(), node);
+            let (client, replies) = StoreClient::start(stores, node);
             let listening = listen(client.clone(), replies, sender.clone(), collecting.subscribe());
             (client, AbortOnDropHandle::new(tokio::spawn(listening)))
         });
         let ([node, _], _listeners) = (nodes, [listener, rival_listener]);
-        Writer { node, client, replies, rival, collecting, _listeners, next: 1, stored: BTreeMap::new() }
+        Self { node, client, replies, rival, collecting, _listeners, next: 1, stored: BTreeMap::new() }
     }
 }
 

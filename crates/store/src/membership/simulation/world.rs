@@ -99,7 +99,7 @@ impl World {
         let named = (0..stores.len()).filter(|node| may_be_alone && is_silent(node)).map(address).collect();
         self.tell(
             to,
-            Hearsay { named, is_client: true, has_seen_leader: *has_seen_leader, ..hearsay(layout.as_ref()) },
+            Hearsay { named, is_coordinator: true, has_seen_leader: *has_seen_leader, ..hearsay(layout.as_ref()) },
         );
         let (node, coordinator) = (&mut self.nodes[to], &mut self.coordinator);
         node.view.has_coordinator = true;
