@@ -31,6 +31,10 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
 - **It begins no generation.** A disk that is known to be current has no other history, and a new generation would depose a healthy leader.
 - **It is valid for a minute of the boot clock.** A node can move to another machine, run there, and be started again on the first from its old folder. The receipt there
   would match that folder. All of that would have to happen within a minute, with the other holder of its newest entries silent. No other replica can rule it out, since each may have been cut off.
+- **The minute must also hold by the other nodes' clocks.** The boot clock alone was a mistake. An operator who stops the node, snapshots its machine with its memory, and goes back to that
+  days later brings back the receipt, the boot ID and the boot clock together. In a test, the node then voted and acknowledged traces read `unknown`. Version 0.5.0 was safe there. A clock that is over a minute off now costs only the wait.
+- **It names a vote before the vote is synced.** A silent leader causes elections, so a kill during a vote's sync is likely just when the receipt is needed. The disk then had a vote that the receipt lacked, and the replica waited for good.
+  Taking any higher vote would be simpler, but a higher vote is also the sign of a disk that has run elsewhere.
 
 ## What remains
 

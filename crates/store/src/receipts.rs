@@ -22,13 +22,16 @@ use crate::raft::{Group, Leader, LogId, node_id};
 
 /// Each group has this much of the file.
 const SLOT_BYTES: usize = 256;
-/// An older receipt proves nothing: the node may have run on another machine since.
+/// An older receipt proves nothing: the node may have run on another machine since, or its machine may have gone back to
+/// a snapshot of its memory.
 const VALID_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     /// Whom the replica's synced vote is for.
     pub vote: Option<Leader>,
+    /// The same, or the vote that is being synced. The disk may have either.
+    pub next_vote: Option<Leader>,
     /// The last synced entry.
     pub last: Option<LogId>,
     /// A replica that is still catching up backs no log that ends before this.
@@ -36,8 +39,8 @@ pub struct Receipt {
     pub generation: Generation,
 }
 
-/// A receipt, with the boot and the moment in it at which it was written.
-type Slot = (String, i64, Receipt);
+/// A receipt, with the boot in which it was written, and the boot clock and the wall clock at that moment.
+type Slot = (String, i64, u64, Receipt);
 
 pub struct Receipts {
     file: Option<File>,
@@ -58,12 +61,14 @@ impl Receipts {
         Self { file: file.ok(), boot_id: boot_id(), clock, issued: <_>::default() }
     }
 
-    /// The group's last receipt, if it was still valid this long ago.
-    pub fn read(&self, group: Group, ago: Duration) -> Option<Receipt> {
+    /// The group's last receipt, if it was still valid this long ago. A boot clock goes back with a snapshot, so the age must
+    /// also hold by `unix_us`, the time on other machines.
+    pub fn read(&self, group: Group, ago: Duration, unix_us: u64) -> Option<Receipt> {
         let mut bytes = [0; SLOT_BYTES];
         self.file.as_ref()?.read_exact_at(&mut bytes, offset(group)).ok()?;
-        let (boot_id, written_us, receipt): Slot = postcard::from_bytes(&bytes).ok()?;
-        let age = Duration::from_micros((self.clock.steady_us() - written_us).try_into().ok()?);
+        let (boot_id, written_us, written_unix_us, receipt): Slot = postcard::from_bytes(&bytes).ok()?;
+        let steady_age_us: u64 = (self.clock.steady_us() - written_us).try_into().ok()?;
+        let age = Duration::from_micros(steady_age_us.max(unix_us.saturating_sub(written_unix_us)));
         (!boot_id.is_empty() && boot_id == self.boot_id && age < VALID_FOR + ago).then_some(receipt)
     }
 
@@ -78,7 +83,7 @@ impl Receipts {
         let Some((receipt, file)) = issued.get_mut(&group).zip(self.file.as_ref()) else { return };
         change(receipt);
         let mut bytes = [0; SLOT_BYTES];
-        postcard::to_slice(&(&self.boot_id, self.clock.steady_us(), *receipt), &mut bytes)
+        postcard::to_slice(&(&self.boot_id, self.clock.steady_us(), self.clock.unix_us(), *receipt), &mut bytes)
             .expect("a receipt fits its slot");
         if let Err(error) = file.write_all_at(&bytes, offset(group)) {
             // The former receipt would vouch for a disk that lacks what is about to be acknowledged.
@@ -112,13 +117,14 @@ mod tests {
         let open = |address| Receipts::open(dir.path(), address, clock.clone());
         let longest = Some(log_id(u64::MAX, u64::MAX, u64::MAX));
         let (vote, generation) = (longest.map(|id| id.leader_id), Generation::of(u64::MAX));
-        let receipt = Receipt { vote, last: longest, floor: longest, generation };
+        let receipt = Receipt { vote, next_vote: vote, last: longest, floor: longest, generation };
         open("a:1").begin(3, receipt);
-        assert_eq!([2, 3, 4].map(|group| open("a:1").read(group, Duration::ZERO)), [None, Some(receipt), None]);
-        assert_eq!(open("b:1").read(3, Duration::ZERO), None);
-        assert_eq!(Receipts { boot_id: "another".into(), ..open("a:1") }.read(3, Duration::ZERO), None);
+        assert_eq!([2, 3, 4].map(|group| open("a:1").read(group, Duration::ZERO, 0)), [None, Some(receipt), None]);
+        assert_eq!(open("b:1").read(3, Duration::ZERO, 0), None);
+        assert_eq!(Receipts { boot_id: "another".into(), ..open("a:1") }.read(3, Duration::ZERO, 0), None);
+        assert_eq!(open("a:1").read(3, Duration::ZERO, clock.unix_us() + 61_000_000), None);
         clock.set_skipped(61);
-        assert_eq!([0, 61].map(|ago| open("a:1").read(3, Duration::from_secs(ago))), [None, Some(receipt)]);
+        assert_eq!([0, 61].map(|ago| open("a:1").read(3, Duration::from_secs(ago), 0)), [None, Some(receipt)]);
     }
 
     #[test]

@@ -13,13 +13,15 @@ use crate::receipts::Receipt;
 impl Replica {
     /// The receipt that this replica had when it was `opened`, if its disk has all of it and going on would be of use.
     pub(super) fn honoured_receipt(&self, opened: Instant) -> Option<Receipt> {
-        let receipt = self.context.receipts.read(self.group, opened.elapsed())?;
+        self.has_quorum_in_reach().then_some(())?;
+        let latest_clock_us = self.context.view.live().iter().map(|(_, status)| status.unix_us).max()?;
+        let receipt = self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us)?;
         let is_purged = receipt.last.index() <= self.log.purged().index();
         let has_last = is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last));
-        let is_whole = has_last && self.log.vote().map(|vote| vote.leader_id) == receipt.vote;
+        let has_vote = [receipt.vote, receipt.next_vote].contains(&self.log.vote().map(|vote| vote.leader_id));
         let is_outdated = self.best_log().is_some_and(|(latest, _)| latest > receipt.generation);
         let is_copy = self.context.is_restored();
-        (is_whole && !is_outdated && !is_copy && self.has_quorum_in_reach()).then_some(receipt)
+        (has_last && has_vote && !is_outdated && !is_copy).then_some(receipt)
     }
 
     /// Whether this replica and other live voters with logs are a majority.
@@ -50,7 +52,8 @@ impl Replica {
     pub(super) fn begin_receipt(&self) {
         let (floor, generation) = (*self.floor.lock(), *self.joined.generation.lock());
         let vote = self.log.vote().map(|vote| vote.leader_id);
-        self.context.receipts.begin(self.group, Receipt { vote, last: self.log.last(), floor, generation });
+        let receipt = Receipt { vote, next_vote: vote, last: self.log.last(), floor, generation };
+        self.context.receipts.begin(self.group, receipt);
     }
 
     /// Keeps the receipt valid while nothing is written.

@@ -84,6 +84,7 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.0.context.receipts.update(self.0.group, |receipt| receipt.next_vote = Some(vote.leader_id));
         self.0.log.save_vote(*vote).await?;
         self.0.context.receipts.update(self.0.group, |receipt| receipt.vote = Some(vote.leader_id));
         Ok(())
@@ -102,6 +103,8 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        // A replica that is killed meanwhile may have either log. An append that is under way can raise the receipt again.
+        self.0.context.receipts.update(self.0.group, |receipt| receipt.last = receipt.last.min(last));
         self.0.log.truncate(last.next_index()).await?;
         self.0.context.receipts.update(self.0.group, |receipt| receipt.last = last);
         Ok(())

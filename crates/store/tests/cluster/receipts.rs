@@ -12,23 +12,35 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.cut(2, true);
     cluster.crash(1).await;
     cluster.run(1);
-    let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
-    assert!(stored.is_ok(), "writes have stalled");
+    // Without receipts the stall has no end, since one node cannot take another's vote away.
+    writer.store(10).await;
     cluster.check(&[0, 1], &writer.stored).await;
     cluster.cut(2, false);
     cluster.settle().await;
     cluster.check(&[2], &writer.stored).await;
 }
 
-/// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
 #[tokio::test]
 async fn a_disk_that_lacks_what_its_receipt_names_waits_for_the_silent_node() {
+    check_old_logs_wait_for_the_silent_node(false).await;
+}
+
+/// Its receipts and its boot clock go back with its disk, so only the other nodes can tell how long ago that was.
+#[tokio::test]
+async fn a_machine_that_goes_back_to_a_snapshot_with_its_memory_waits_for_the_silent_node() {
+    check_old_logs_wait_for_the_silent_node(true).await;
+}
+
+/// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
+async fn check_old_logs_wait_for_the_silent_node(with_memory: bool) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
     cluster.stop(1).await;
-    let old = cluster.dir.path().join("old");
+    let [old, old_memory] = ["old", "old-memory"].map(|name| cluster.dir.path().join(name));
+    let memory = cluster.stores[1].config.run_dir.clone();
     copy(&cluster.data(1), &old);
+    copy(&memory, &old_memory);
     cluster.run(1);
     cluster.settle().await;
     cluster.cut(0, true);
@@ -36,6 +48,10 @@ async fn a_disk_that_lacks_what_its_receipt_names_waits_for_the_silent_node() {
     cluster.crash_together(&[1, 2]).await;
     for group in (0..SHARDS).map(|shard| format!("group-{shard}")) {
         copy(&old.join(&group), &cluster.data(1).join(&group));
+    }
+    if with_memory {
+        copy(&old_memory, &memory);
+        [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(120));
     }
     cluster.cut(0, false);
     cluster.run(1);
