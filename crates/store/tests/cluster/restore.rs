@@ -133,6 +133,28 @@ async fn a_node_that_was_added_after_the_backup_takes_nothing_from_the_restored_
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a history that is dated ahead wins")]
+async fn known_issue_a_missed_node_from_when_the_clocks_were_ahead_takes_nothing_from_copies_that_were_put_back() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    (0..3).for_each(|node| copy(&cluster.data(node), &backup(&cluster, node)));
+    let added = cluster.add();
+    cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(86_400));
+    (0..4).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.crash_together(&[0, 1, 2, added]).await;
+    cluster.stores.iter().for_each(|store| store.config.wall_clock.set_error(0));
+    cluster.set_clocks(10);
+    (0..3).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.writer().store(20).await;
+    cluster.run(added);
+    until("a node exits", async || (0..4).any(|node| cluster.has_ended(node))).await;
+    assert!(!(0..3).any(|node| cluster.has_ended(node)), "KNOWN ISSUE: a history that is dated ahead wins");
+}
+
+#[tokio::test]
 async fn a_missed_node_from_when_the_clocks_were_ahead_takes_nothing_from_the_restored_store() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.crash_together(&[0, 1, 2]).await;
