@@ -38,6 +38,7 @@ mod steering;
 mod view;
 mod zones;
 
+pub use backup::open_backup;
 pub use client::StoreClient;
 pub use config::{Config, DEFAULT_SHARDS};
 pub use node::{WallClock, bootstrap, bootstrap_in_zones, run};

@@ -12,6 +12,7 @@ mod save;
 mod source;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +42,11 @@ struct Manifest {
     past: Past,
     /// The last entry of each group's log.
     ends: Vec<Option<LogId>>,
+}
+
+/// Opens a backup as a restore does, and gives its number of shards.
+pub fn open_backup(dir: &Path) -> anyhow::Result<u32> {
+    Ok(source::Source::open(&[dir.into()], false)?.shards())
 }
 
 /// The next part of a log that is being copied.

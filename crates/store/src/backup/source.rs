@@ -1,5 +1,6 @@
 //! What a restore reads: one backup, or copies of store nodes' data folders. It changes neither.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -11,6 +12,7 @@ use crate::disk::small;
 use crate::node::{Owner, TimeMemory, group_dir};
 use crate::raft::{Entry, Group, LogId};
 
+const BAD_MANIFEST: &str = "its manifest is damaged: use a good copy";
 const DAMAGE_ADVICE: &str = "use a good copy, or give --despite-damage to restore the rest";
 
 pub struct Source {
@@ -68,7 +70,11 @@ impl Source {
 
 /// A data folder has no manifest, so this makes one that takes its logs as they are.
 fn read_manifest(dir: &Path, sources: usize) -> anyhow::Result<Manifest> {
-    if let Some(manifest) = small::load::<Manifest>(&dir.join(MANIFEST_FILE))? {
+    let manifest = small::load::<Manifest>(&dir.join(MANIFEST_FILE));
+    // The file's own error is a data folder's, and advises removing the folder.
+    ensure!(!manifest.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData), BAD_MANIFEST);
+    if let Some(manifest) = manifest? {
+        ensure!(manifest.ends.len() > 1, BAD_MANIFEST);
         ensure!(sources == 1, "a backup has the whole store, so name no other folder");
         return Ok(manifest);
     }
@@ -87,4 +93,17 @@ fn open_copies(dirs: &[PathBuf], group: Group) -> anyhow::Result<Vec<Log>> {
     let has_log = copies.first().is_some_and(|log| log.last().is_some());
     ensure!(has_log, "no folder has a log in group-{group}: name a whole backup, or every node's data folder");
     Ok(copies)
+}
+
+#[test]
+fn no_manifest_makes_a_backup_without_logs_open_or_panic() {
+    use rand::{Rng, SeedableRng};
+
+    let (dir, mut random) = (tempfile::tempdir().unwrap(), rand::rngs::StdRng::seed_from_u64(1));
+    for _ in 0..500 {
+        let value = [(); 24].map(|()| random.random_range(0..2_u8));
+        std::fs::write(dir.path().join(MANIFEST_FILE), small::encode(&value)).unwrap();
+        let error = format!("{:#}", super::open_backup(dir.path()).unwrap_err());
+        assert!(error.ends_with(BAD_MANIFEST) || error.contains("no folder has a log"), "{error}");
+    }
 }

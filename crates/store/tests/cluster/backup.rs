@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_model::TraceId;
 use backtrail_store::admin::Action;
 
-use crate::harness::{Cluster, copy, files, until};
+use crate::harness::{Cluster, SHARDS, copy, files, until};
 use crate::relay::has_pack;
 
 impl Cluster {
@@ -25,7 +26,11 @@ impl Cluster {
             self.stores[node].config.peers = nodes.iter().map(|&peer| self.address(peer)).collect();
             self.run(node);
         }
-        for &node in nodes {
+        self.until_empty_nodes_listen().await;
+    }
+
+    async fn until_empty_nodes_listen(&self) {
+        for node in self.up() {
             until("it listens", async || self.get(node, "/api/v1/cluster").await.0 == 503).await;
         }
     }
@@ -95,6 +100,39 @@ async fn a_backup_made_under_load_is_restored_on_other_nodes_and_later_traces_re
     nodes.into_iter().for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_backup_is_tried_beside_the_live_cluster_and_again_after_a_restore_that_was_cut_short() {
+    let live = Cluster::start(3, |_| {}).await;
+    let mut writer = live.writer();
+    writer.store(20).await;
+    let (backup, before) = ([live.back_up().await], writer.stored.clone());
+    let (mut trial, nodes) = (Cluster::plan(2, |_| {}), [0, 1]);
+    trial.empty(&nodes).await;
+    trial.restore(&backup).await;
+    let first_id = trial.id().await;
+
+    // The second node takes no packs, so the restore cannot end before its command and the first node do.
+    trial.empty(&nodes).await;
+    trial.stores[1].faults.holds_packs.store(true, Relaxed);
+    let has_packs = |file: &PathBuf| std::fs::read(file).is_ok_and(|bytes| has_pack(&bytes));
+    let staged = |shard| trial.data(0).join(format!("restoring/group-{shard}")).read_dir().into_iter().flatten();
+    let is_under_way = async || (0..SHARDS).flat_map(staged).flatten().any(|file| has_packs(&file.path()));
+    tokio::select! {
+        ended = trial.try_restore(&backup, false) => panic!("{ended:?}"),
+        () = until("the restore is under way", is_under_way) => {}
+    }
+    trial.crash_together(&nodes).await;
+    trial.stores[1].faults.holds_packs.store(false, Relaxed);
+    nodes.into_iter().for_each(|node| trial.run(node));
+    trial.until_empty_nodes_listen().await;
+    trial.restore(&backup).await;
+    assert_ne!(trial.id().await, first_id);
+    trial.check(&nodes, &before).await;
+
+    writer.store(5).await;
+    live.check(&[0, 1, 2], &writer.stored).await;
 }
 
 #[tokio::test]

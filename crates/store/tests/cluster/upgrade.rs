@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::time::Duration;
 
+use backtrail_store::Config;
 use serde_json::Value;
 
 use crate::harness::{Cluster, until};
@@ -53,18 +54,27 @@ async fn check_answer(cluster: &Cluster, node: usize, path: &str, old: &Value) {
     .await;
 }
 
-async fn opens_whole(name: &str) {
-    let version = name.split('-').next().unwrap();
-    // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
-    let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
-    turn.lock().unwrap();
-    let mut cluster = Cluster::plan(3, |config| config.retention = Some(Duration::from_secs(100 * 365 * 86_400)));
+fn keep_for_ever(config: &mut Config) {
+    config.retention = Some(Duration::from_secs(100 * 365 * 86_400));
+}
+
+/// Gives the planned nodes that version's folders. Returns its answers, each with its path.
+fn unpack(cluster: &Cluster, name: &str) -> Vec<(Value, String)> {
     let archive = File::open(format!("{}/tests/stored/{name}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(cluster.dir.path()).unwrap();
     let answers = std::fs::read(cluster.dir.path().join("answers.json")).unwrap();
     let answers: BTreeMap<String, Value> = serde_json::from_slice(&answers).unwrap();
     assert!(answers.keys().any(|path| path.ends_with("revision=2")) && answers.len() > 30);
-    let answers: Vec<_> = answers.into_iter().map(|(path, old)| (lasting(&path, old), path)).collect();
+    answers.into_iter().map(|(path, old)| (lasting(&path, old), path)).collect()
+}
+
+async fn opens_whole(name: &str) {
+    let version = name.split('-').next().unwrap();
+    // The nodes' addresses are part of the stored data, so test runs on one machine take turns.
+    let turn = File::create(std::env::temp_dir().join(format!("backtrail-upgrade-{version}.lock"))).unwrap();
+    turn.lock().unwrap();
+    let mut cluster = Cluster::plan(3, keep_for_ever);
+    let answers = unpack(&cluster, name);
     for (store, port) in cluster.stores.iter_mut().zip(7430..) {
         (store.config.advertise, store.config.peers) = (Some(format!("127.{version}:{port}")), Vec::new());
     }
@@ -90,6 +100,24 @@ async fn opens_whole(name: &str) {
     for (old, path) in answers.iter().filter(|(_, path)| path.starts_with("traces/")) {
         check_answer(&cluster, 0, path, old).await;
     }
+}
+
+async fn is_restored_whole(name: &str) {
+    let mut cluster = Cluster::plan(3, keep_for_ever);
+    let answers = unpack(&cluster, name);
+    let copies: Vec<_> = (0..3).map(|node| cluster.dir.path().join(format!("copy-{node}"))).collect();
+    (0..3).for_each(|node| std::fs::rename(cluster.data(node), &copies[node]).unwrap());
+    cluster.empty(&[0, 1]).await;
+    cluster.restore(&copies).await;
+    for (old, path) in answers.iter().filter(|(old, _)| old["resourceSpans"].is_array()) {
+        let new = cluster.answer(0, &format!("/api/v1/{path}")).await.1;
+        assert!(covers(&new["resourceSpans"], &old["resourceSpans"]), "{path}: {new}");
+    }
+}
+
+#[tokio::test]
+async fn the_folders_of_the_first_and_the_last_release_are_restored_whole() {
+    tokio::join!(is_restored_whole("0.2.0"), is_restored_whole("0.5.0"));
 }
 
 #[tokio::test]
