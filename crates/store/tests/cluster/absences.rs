@@ -233,6 +233,8 @@ async fn a_replica_that_was_away_does_not_bring_back_what_has_expired() {
     // The entry that says so has reached node 0 too, whichever node leads.
     cluster.settle_replicas().await;
     cluster.crash(1).await;
+    // With its receipts it would wait for only half a second.
+    cluster.lose_receipts(2);
     cluster.run(2);
     until("it has its replicas", async || cluster.describe(2).await["waiting"] == SHARDS + 1).await;
     let reads = old.iter().flat_map(|&trace| [0, 2].map(|node| cluster.try_read(node, trace)));

@@ -190,6 +190,11 @@ impl Cluster {
         std::fs::remove_dir_all(self.data(node)).unwrap();
     }
 
+    /// As a reboot does, for a node that is not running.
+    pub fn lose_receipts(&mut self, node: usize) {
+        self.stores[node].config.run_dir = tempfile::tempdir_in(&self.run_dir).unwrap().keep();
+    }
+
     /// Abandons a node as soon as the others have noticed that it is gone.
     pub async fn abandon(&self, node: usize) {
         let abandon = || admin::Action::Abandon { address: self.address(node) };
