@@ -274,6 +274,7 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damag
     cluster.settle().await;
     until("only the base has the host", is_in_base).await;
     cluster.crash_together(&[0, 1, 2]).await;
+    (0..3).for_each(|node| cluster.lose_receipts(node));
     std::fs::write(folder.join("base"), [0; 512]).unwrap();
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
@@ -285,6 +286,7 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_whose_base_is_damag
 async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_file() {
     let (mut cluster, mut writer) = six_packs(3).await;
     cluster.crash_together(&[0, 1, 2]).await;
+    (0..3).for_each(|node| cluster.lose_receipts(node));
     ruin(&cluster, 0);
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;

@@ -244,6 +244,7 @@ async fn a_node_that_is_stopped_beside_a_silent_one_comes_back_without_it() {
     writer.store(10).await;
     until("its silence is noticed", async || cluster.describe(2).await["up"] == false).await;
     cluster.stop(1).await;
+    cluster.lose_receipts(1);
     cluster.run(1);
     writer.store(10).await;
 }

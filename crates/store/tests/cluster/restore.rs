@@ -149,6 +149,7 @@ async fn known_issue_a_missed_node_from_when_the_clocks_were_ahead_takes_nothing
     (0..3).for_each(|node| cluster.run(node));
     cluster.settle().await;
     cluster.writer().store(20).await;
+    cluster.lose_receipts(added);
     cluster.run(added);
     until("a node exits", async || (0..4).any(|node| cluster.has_ended(node))).await;
     assert!(!(0..3).any(|node| cluster.has_ended(node)), "KNOWN ISSUE: a history that is dated ahead wins");
