@@ -23,5 +23,25 @@ The fastest runs were 315 ns before and 320 after on one thread, and 313 and 316
 
 **What the count must not do** is call a clean exit a loss. It is lowered by every dropped record, an End is credited to the process that began the visit (a replaced ring has a new number), a repeated Begin counts once, and an older copy of the pool drops its counts.
 
-**What is left.** A plug-in's list is lost with the folder, and is emptied when its spool drops lines. An application on the 0.5.0 Rust SDK has no list. Their visits fire only if they have recorded a span since.
+## The plug-ins list their own visits too
+
+The agent's list of a plug-in's visits is lost with the folder, and is emptied when the spool drops lines. Real Python and Node processes showed both: a quiet job's trace was still 404 a minute after its process was killed.
+
+| Design | Verdict |
+| --- | --- |
+| Repeat the Begin lines in a new spool, and once a full one has room | The first guess, rejected on paper. It misses a death while the spool is full. The agent counts drops after the lines that it reads with them, so it would empty its list just after the repeat. A stream whose marker was lost would get a Begin, and fire `still_open`. |
+| A line that lists the open visits, with the count of drops at that time | It mends the order and the streams, but needs room in a full spool, and a 0.5.0 agent would count it as a loss. |
+| A slot written at every Begin and End | Node has no shared mapping, so every request would pay two more system calls. |
+| **A table in the spool, written at the plug-in's tick, and at once in a new or full spool** | Chosen. A visit that ends between two ticks costs no write. Any other costs two, and only one is on its request. |
+
+The table adds no record to the pool, so it cannot make a trace `complete`, and a loss casts the same doubt as before. A slot is cleared before the End is written, so a kill between the two leaves no ended visit listed.
+In Python the collector can end a visit in the middle of its listing, so the plug-in looks again after the write.
+
+The table takes the last quarter of the sources' MiB. A 0.5.0 agent stops at the sources' first zero, and a newer one ignores the table if a 0.5.0 plug-in's sources reach it. So the spool's version stays.
+
+COST
+
+## What is left
+
+A plug-in that dies before it has made its spool again leaves no file at all, if the pool was lost too. An application on the 0.5.0 Rust SDK has no list, and a 0.5.0 plug-in has only the agent's. Their other visits fire only if they have recorded a span since.
 A visit with no Begin still fires no `still_open`: the span that marks a stream would be lost with it, and every WebSocket would look hung. It fires `slow` when it ends.

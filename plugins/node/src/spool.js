@@ -5,6 +5,7 @@
 const { randomBytes } = require("node:crypto");
 const { createServer } = require("node:net");
 const { basename, dirname, join } = require("node:path");
+const { OpenVisits, TABLE_BYTES } = require("./open-visits.js");
 // Copied before the SDK can patch the module, so that these calls are not traced.
 const fs = { ...require("node:fs") };
 
@@ -13,6 +14,7 @@ const DROPPED_AT = 8;
 const READ_OFFSET_AT = 16;
 const SOURCES_AT = 128;
 const LINES_AT = 1 << 20;
+const TABLE_AT = LINES_AT - TABLE_BYTES;
 const MAX_UNREAD_BYTES = 32 << 20;
 // The room beyond an outlet's bound that only the spans of failed requests may take.
 const FAILURES_BYTES = 4 << 20;
@@ -22,6 +24,8 @@ const SET_GROUP_ID = 0o2000;
 
 /** One spool file. */
 class File {
+  /** A line has been dropped since the spool was last maintained. */
+  isDropping = false;
   /** @type {Map<string, number>} */
   #sources = new Map();
   #sourcesEnd = SOURCES_AT;
@@ -44,6 +48,8 @@ class File {
       for (const source of old ? old.#sources.keys() : []) {
         if (this.#addSource(source) === undefined) throw new Error(`cannot write to ${unfinished}`);
       }
+      // The first page of slots then works on a full file system too.
+      this.writeSlot(Buffer.alloc(1), 0);
       if (hasRemoved) this.countDrop();
       if (old) old.#handOver(this);
       shareWithAgent(unfinished);
@@ -78,7 +84,7 @@ class File {
    */
   #addSource(source) {
     const length = Buffer.byteLength(source) + 1;
-    if (this.#sourcesEnd + length >= LINES_AT || this.#write(`${source}\n`, this.#sourcesEnd) < length) return undefined;
+    if (this.#sourcesEnd + length >= TABLE_AT || this.#write(`${source}\n`, this.#sourcesEnd) < length) return undefined;
     this.#sourcesEnd += length;
     return this.#sources.set(source, this.#sources.size).get(source);
   }
@@ -98,7 +104,17 @@ class File {
     }
   }
 
+  /**
+   * A full file system may refuse a visit's slot, but not the zeros that later clear it.
+   * @param {Buffer} slot
+   * @param {number} offset
+   */
+  writeSlot(slot, offset) {
+    this.#write(slot, TABLE_AT + offset);
+  }
+
   countDrop(isFailure = false) {
+    this.isDropping = true;
     this.#dropped[0]++;
     if (isFailure) this.#dropped[1]++;
     // The page has been written before, so this works on a full file system too.
@@ -157,6 +173,7 @@ class Spool {
   #stem;
   #file;
   #listener;
+  #visits = new OpenVisits((slot, offset) => this.#file.writeSlot(slot, offset));
 
   /** @param {string} folder */
   constructor(folder) {
@@ -181,13 +198,33 @@ class Spool {
     this.#file.append(source, span, isFailure);
   }
 
+  /**
+   * Call it after writing the visit's first line. If that may have been dropped, the visit is listed at once.
+   * @param {string} visit
+   * @param {string} traceId
+   */
+  beginVisit(visit, traceId) {
+    this.#visits.add(visit, traceId);
+    if (this.#file.isDropping) this.#visits.writeUnlisted();
+  }
+
+  /**
+   * Call it before writing the visit's last line, so that no ended visit is ever listed.
+   * @param {string} visit
+   */
+  endVisit(visit) {
+    this.#visits.remove(visit);
+  }
+
   countLoss() {
     this.#file.countDrop();
   }
 
-  /** Replaces what was removed or ruined, and reports what was unread as lost. */
+  /** Replaces what was removed or ruined, and reports what was unread as lost. Lists the open visits. */
   maintain() {
     const [old, lifeline] = [this.#file, `${this.#stem}.sock`];
+    old.isDropping = false;
+    this.#visits.writeUnlisted();
     if (!fs.existsSync(lifeline)) {
       fs.mkdirSync(dirname(lifeline), { mode: 0o700, recursive: true });
       // The old listener goes first, since closing it removes its path. Its connections stay open.
@@ -196,6 +233,7 @@ class Spool {
     }
     if (old.isSound()) return;
     this.#file = new File(this.#stem, old);
+    this.#visits.writeAgain();
     old.close();
   }
 }

@@ -37,7 +37,13 @@ function bootMs() {
  * @property {string} operation
  */
 
-/** @typedef {{delayMs: number, write(source: string, span: string, isFailure?: boolean, visit?: string): void}} Outlet */
+/**
+ * @typedef {object} Outlet
+ * @property {number} delayMs
+ * @property {(source: string, span: string, isFailure?: boolean, visit?: string) => void} write
+ * @property {(visit: string, traceId: string) => void} [beginVisit]
+ * @property {(visit: string) => void} [endVisit]
+ */
 
 /**
  * Open from its first span's start until its last span's end.
@@ -68,6 +74,7 @@ class Visit {
     this.#outlet = outlet;
     this.#pending = `begin ${entry ? "entry" : "inner"} ${times} ${parentId ?? 0} ${inbound} ${name}\n`;
     this.#note();
+    outlet.beginVisit?.(this.id, begin.traceId);
   }
 
   /**
@@ -124,6 +131,7 @@ class Visit {
     this.#records++;
     if (--this.#open > 0) return;
     this.#pending += `end ${this.#records}\n`;
+    this.#outlet.endVisit?.(this.id);
   }
 
   #note() {

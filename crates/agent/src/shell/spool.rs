@@ -6,6 +6,7 @@
 //! 16     reader: the offset of the first unread line, and the drops that it has counted, u64 each
 //! 32     reader: a pool's epoch and a drain's sequence number, and those two figures once that drain is committed
 //! 128    sources: a line of OTLP/JSON `ResourceSpans` for each, then zeros
+//! ¾ MiB  open visits: 8,192 slots of 32 bytes, each with a trace ID and a visit's ID, or zeros
 //! 1 MiB  lines: a source's number, a space, and a stamped OTLP/JSON `Span`
 //! ```
 //!
@@ -14,6 +15,9 @@
 //! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file. One that
 //! may have its descriptors closed also holds an exclusive `flock` on the file.
 //! A writer replaces a file that is removed or ruined by one with the same name and the same sources.
+//!
+//! A writer lists its open visits five times a second, and at once in a new file or while it drops lines. It clears a slot
+//! before it writes that visit's End. The reader looks at the slots only when the writer has died.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read};
@@ -22,7 +26,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
-use backtrail_model::{Epoch, Source};
+use backtrail_model::record::{LOOSE_VISIT, take};
+use backtrail_model::{Epoch, Source, TraceId};
 use backtrail_otlp::spooled;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
@@ -38,6 +43,8 @@ pub const SOCKET_EXTENSION: &str = "sock";
 const MAGIC: u64 = u64::from_le_bytes(*b"BTSPOOL1");
 const PLACE_AT: u64 = 16;
 const SOURCES_AT: u64 = 128;
+const OPEN_VISITS_AT: u64 = 768 << 10;
+const SLOT_BYTES: usize = 32;
 const LINES_AT: u64 = 1 << 20;
 /// A writer drops lines rather than have more than this unread, and 4 MiB of failed requests.
 const MAX_UNREAD_BYTES: u64 = 32 << 20;
@@ -159,6 +166,21 @@ impl Reader {
             self.sources_end += line.len() as u64;
         }
         Ok(())
+    }
+
+    /// The visits that a dead writer has left open. It reads the sources too, since no line may have named one.
+    pub fn open_visits(&mut self) -> io::Result<Vec<(TraceId, u64)>> {
+        let mut table = vec![0; 1 + (LINES_AT - OPEN_VISITS_AT) as usize];
+        self.file.read_exact_at(&mut table, OPEN_VISITS_AT - 1)?;
+        // A 0.5.0 writer lists nothing, and its sources may reach this far.
+        let [0, slots @ ..] = &table[..] else { return Ok(Vec::new()) };
+        let decode = |mut slot: &[u8]| Some((TraceId(take(&mut slot)?), u64::from_le_bytes(take(&mut slot)?)));
+        let visits = slots.chunks(SLOT_BYTES).filter_map(decode);
+        let visits = Vec::from_iter(visits.filter(|&(trace, visit)| !trace.is_zero() && visit != LOOSE_VISIT));
+        if !visits.is_empty() {
+            self.read_sources()?;
+        }
+        Ok(visits)
     }
 
     /// Notes in the file how far the drain `sequence` has read, without freeing anything.

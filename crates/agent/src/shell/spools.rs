@@ -37,6 +37,17 @@ impl Spool {
         Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, process, slice, agent, now))
     }
 
+    /// Tells the agent that the process has died, or that its file cannot be read, or both.
+    fn report_end(&mut self, process: u64, closed: bool, agent: &mut Agent, now: Now) {
+        let listed = self.reader.as_mut().and_then(|reader| reader.open_visits().ok());
+        let corrupt = listed.is_none();
+        let open_visits = &listed.map_or_else(Vec::new, |listed| [listed, self.open_visits.list()].concat());
+        let sources = self.reader.as_ref().map_or(&[][..], |reader| &reader.sources);
+        agent.ingest(now, &Batch { corrupt, closed, open_visits, sources, ..Batch::new(Feed::Process(process)) });
+        agent.commit();
+        self.open_visits.forget();
+    }
+
     fn is_replaced(&self) -> bool {
         fs::symlink_metadata(self.lifeline.path.with_extension(EXTENSION)).is_ok_and(|file| file.ino() != self.inode)
     }
@@ -90,12 +101,7 @@ impl Spools {
                 None => {}
             }
             if closed || spool.reader.is_none() {
-                let corrupt = spool.reader.is_none();
-                let open_visits = &if corrupt { Vec::new() } else { spool.open_visits.list() };
-                let batch = Batch { corrupt, closed, open_visits, ..Batch::new(Feed::Process(process)) };
-                agent.ingest(now, &batch);
-                agent.commit();
-                spool.open_visits.forget();
+                spool.report_end(process, closed, agent, now);
             }
             if closed {
                 spool.lifeline.remove_files();

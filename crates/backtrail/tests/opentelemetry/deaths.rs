@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::Command;
 
 use axum::body::Bytes;
 use axum::routing::{get, post};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::cluster::support::{self, Process, eventually, holds};
@@ -117,6 +118,50 @@ async fn a_worker_that_lives_and_dies_while_its_agent_is_down_is_reported_when_t
         assert_eq!((gaps(&trace), rules(&trace)), (vec!["crashed host-0".into()], ["crash host-0".into()].into()));
         assert_spans_are_logged(&trace, "host-0", &service, 1);
     }
+}
+
+/// Has each worker end its second job and die. Once an agent is back, only its first job has crashed.
+async fn assert_quiet_jobs_crash(cluster: &Cluster, mut workers: [Service; 2]) {
+    for worker in &mut workers {
+        kill_process(Pid::from_child(&worker.process), Signal::USR2).unwrap();
+        worker.process.wait().unwrap();
+    }
+    let node = cluster.up.named("host-0").clone();
+    let _agent = tokio::task::spawn_blocking(move || Process::restart(&node)).await.unwrap();
+    let path = |worker, job| format!("/api/v1/traces/{}", logged_trace(worker, job));
+    for worker in &workers {
+        let trace = cluster.wait_for(&path(worker, 0), |_| true).await;
+        assert_eq!((&trace["complete"], rules(&trace)), (&false.into(), ["crash host-0".into()].into()));
+        assert!(gaps(&trace).contains(&"crashed host-0".into()), "{}", trace["gaps"]);
+        assert_eq!(trace["triggers"][0]["service"], "rates");
+    }
+    for worker in &workers {
+        assert_eq!(cluster.get("store-0", &path(worker, 1)).await.status(), 404);
+    }
+}
+
+#[tokio::test]
+async fn a_death_fires_for_a_quiet_visit_though_the_agents_folder_was_emptied() {
+    let cluster = Cluster::up(&[]);
+    let workers = PAIRS.map(|(language, _)| replica(&cluster, language, "host-0", "idle"));
+    support::end(cluster.up.named("host-0"), Signal::KILL);
+    let data_dir = PathBuf::from(cluster.field("host-0", "data_dir"));
+    std::fs::remove_file(data_dir.join("pool")).unwrap();
+    let files = || std::fs::read_dir(data_dir.join("rings")).unwrap().map(|entry| entry.unwrap().path());
+    Vec::from_iter(files()).into_iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    let spools = || files().filter(|path| path.extension().is_some_and(|extension| extension == "spool")).count();
+    eventually(|| holds(spools() == workers.len(), "the workers have not made their spools again"));
+    assert_quiet_jobs_crash(&cluster, workers).await;
+}
+
+#[tokio::test]
+async fn a_death_fires_for_a_quiet_visit_that_began_and_died_in_a_full_spool() {
+    let cluster = Cluster::up(&[]);
+    support::end(cluster.up.named("host-0"), Signal::KILL);
+    let (endpoint, data_dir) = (cluster.field("host-0", "otlp_http"), cluster.field("host-0", "data_dir"));
+    let settings = [("THEN", "flood"), ("BACKTRAIL_DATA_DIR", &data_dir)];
+    let workers = PAIRS.map(|(language, _)| Service::replica(language, Sdk::WithPlugin, &endpoint, &settings));
+    assert_quiet_jobs_crash(&cluster, workers).await;
 }
 
 #[tokio::test]

@@ -15,12 +15,14 @@ from pathlib import Path
 
 from .descriptor import Descriptor
 from .guard import suppress
+from .open_visits import TABLE_BYTES, OpenVisits
 
 _MAGIC = b"BTSPOOL1"
 _DROPPED_AT = 8
 _READ_OFFSET_AT = 16
 _SOURCES_AT = 128
 _LINES_AT = 1 << 20
+_TABLE_AT = _LINES_AT - TABLE_BYTES
 _MAX_UNREAD_BYTES = 32 << 20
 #: The room beyond an outlet's bound that only the spans of failed requests may take.
 FAILURES_BYTES = 4 << 20
@@ -33,6 +35,7 @@ _write.argtypes, _write.restype = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_
 _seek.argtypes, _seek.restype = (ctypes.c_int, ctypes.c_long, ctypes.c_int), ctypes.c_long
 
 _libc = ctypes.PyDLL(None)
+_libc.pwrite.argtypes = (ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long)
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
 _libc.mmap.restype = ctypes.c_void_p
 
@@ -65,6 +68,8 @@ class _File:
         self._sources_end = _SOURCES_AT + len(table)
         self._end = self._read_offset = _LINES_AT
         self._dropped_lines = self._dropped_failures = 0
+        #: A line has been dropped since the spool was last maintained.
+        self.is_dropping = False
         unfinished = path.with_suffix(".draft")
         with contextlib.ExitStack() as on_error:
             on_error.callback(unfinished.unlink, missing_ok=True)
@@ -75,6 +80,8 @@ class _File:
             on_error.callback(self._flock.release)
             os.ftruncate(self._fd, _LINES_AT)
             os.write(self._fd, _MAGIC.ljust(_SOURCES_AT, b"\0") + table)
+            # The first page of slots then works on a full file system too.
+            self.write_slot(b"\0", 0)
             os.lseek(self._fd, _LINES_AT, os.SEEK_SET)
             _share_with_agent(unfinished)
             # The agent never sees a spool that is half made.
@@ -121,12 +128,17 @@ class _File:
     def _add_source(self, source: str) -> int | None:
         line = f"{source}\n".encode()
         with suppress(OSError):
-            if self._sources_end + len(line) < _LINES_AT and os.pwrite(self._fd, line, self._sources_end) == len(line):
+            if self._sources_end + len(line) < _TABLE_AT and os.pwrite(self._fd, line, self._sources_end) == len(line):
                 self._sources_end += len(line)
                 return self.sources.setdefault(source, len(self.sources))
         return None
 
+    def write_slot(self, slot: bytes, offset: int) -> None:
+        """A full file system may refuse a visit's slot, but not the zeros that later clear it."""
+        _libc.pwrite(self._fd, slot, len(slot), _TABLE_AT + offset)
+
     def count_drop(self, is_failure: bool = False) -> None:
+        self.is_dropping = True
         self._dropped_lines = (self._dropped_lines + 1) % 2**32
         self._dropped_failures = (self._dropped_failures + is_failure) % 2**32
         # The page has been written before, so this works on a full file system too.
@@ -162,6 +174,7 @@ class Spool:
     def __init__(self, folder: Path, lock: "threading.RLock | None" = None) -> None:
         self.folder = folder
         self._lock = lock or threading.RLock()
+        self._visits = OpenVisits(self._write_slot)
         self._open()
 
     def _open(self) -> None:
@@ -181,7 +194,24 @@ class Spool:
             self._file.close()
             self._listener.close()
             self._open()
+            self._visits.start_over()
         return self._file
+
+    def _write_slot(self, slot: bytes, offset: int) -> None:
+        with suppress(OSError):
+            self._held_file().write_slot(slot, offset)
+
+    def begin_visit(self, visit: int, trace_id: int) -> None:
+        """Call it after writing the visit's first line. If that may have been dropped, the visit is listed at once."""
+        with self._lock:
+            self._visits.add(visit, trace_id)
+            if self._file.is_dropping:
+                self._visits.write_unlisted()
+
+    def end_visit(self, visit: int) -> None:
+        """Call it before writing the visit's last line, so that no ended visit is ever listed."""
+        with self._lock:
+            self._visits.remove(visit)
 
     def write(self, source: str, span: str, is_failure: bool = False, visit: int = 0) -> None:
         """`is_failure` says that the span fires a trigger. Only an outlet that holds lines back needs their `visit`."""
@@ -193,9 +223,11 @@ class Spool:
             self._held_file().count_drop()
 
     def maintain(self) -> None:
-        """Replaces what was removed, ruined or closed, and reports what was unread as lost."""
+        """Replaces what was removed, ruined or closed, and reports what was unread as lost. Lists the open visits."""
         with self._lock:
             old, lifeline = self._held_file(), self._path.with_suffix(".sock")
+            old.is_dropping = False
+            self._visits.write_unlisted()
         if not (self._listener.is_ours() and lifeline.exists()):
             self.folder.mkdir(0o700, parents=True, exist_ok=True)
             lifeline.unlink(missing_ok=True)
@@ -204,6 +236,8 @@ class Spool:
         if not old.is_sound():
             with self._lock:
                 self._file = _make_file(self._path, dict(old.sources))
+                self._visits.start_over()
+                self._visits.write_unlisted()
                 old.hand_over(self._file)
             old.close()
 

@@ -63,6 +63,8 @@ class Visit:
         role, operation = "entry" if begin.entry else "inner", str(begin.operation)[:255].replace("\n", " ")
         self._pending = f"begin {role} {start} {begin.parent_id:x} {begin.down.text} {operation}\n"
         self._note()
+        if isinstance(outlet, Spool):
+            outlet.begin_visit(self.id, begin.trace_id)
 
     @classmethod
     def elsewhere(cls, visit_id: int, begin: Begin) -> "Visit":
@@ -118,6 +120,8 @@ class Visit:
         self._open -= 1
         if not self._open:
             self._pending += f"end {self._records}\n"
+            if isinstance(self._outlet, Spool):
+                self._outlet.end_visit(self.id)
 
     def _note(self) -> None:
         self._write("note", self.begin.source, otlp.note(self.begin.trace_id))

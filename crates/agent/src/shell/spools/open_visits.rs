@@ -1,5 +1,6 @@
 //! A spool's open visits, in a file beside it. It does for a plug-in what a ring's table does for the Rust SDK: a death
 //! fires for a visit whose Begin went to a pool that is lost. Here the agent keeps the list, from the lines that it reads.
+//! The writer's own list in the spool survives more, but lacks the visits of its last 0.2 s, and a 0.5.0 writer has none.
 //!
 //! The file is a log of 25-byte changes: 1 for a visit that has begun or 0 for one that has ended, its trace, and its ID.
 //! Changes are written before the pool commits their lines, and may be written again.

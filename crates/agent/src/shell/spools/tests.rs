@@ -33,6 +33,11 @@ impl Plugin {
         self.file.write_all_at(text.as_bytes(), self.end).unwrap();
         self.end += text.len() as u64;
     }
+
+    fn list(&self, slot: u64, trace: u128) {
+        let visit = [&trace.to_be_bytes()[..], &0x2a_u64.to_le_bytes()].concat();
+        self.file.write_all_at(&visit, (768 << 10) + 32 * slot).unwrap();
+    }
 }
 
 fn new_file(folder: &Path) -> File {
@@ -140,8 +145,7 @@ fn a_death_fires_for_a_plug_ins_visit_that_has_been_quiet_since_its_pool_was_los
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a quiet visit")]
-fn known_issue_a_death_fires_for_a_plug_ins_quiet_visit_though_the_agents_folder_was_emptied() {
+fn a_death_fires_for_a_plug_ins_quiet_visit_though_the_agents_folder_was_emptied() {
     let folder = tempfile::tempdir().unwrap();
     let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
     plugin.write(&begin(1));
@@ -149,10 +153,36 @@ fn known_issue_a_death_fires_for_a_plug_ins_quiet_visit_though_the_agents_folder
     let spool = folder.path().join(SPOOL);
     [spool.with_extension("open"), spool].into_iter().for_each(|path| fs::remove_file(path).unwrap());
     plugin.file = new_file(folder.path());
+    plugin.list(8_191, 1);
     let mut host = Host::start(folder.path());
     assert_eq!(host.drain(), (0, 0));
     drop(plugin);
-    assert_eq!(host.drain().0, 1, "KNOWN ISSUE: a quiet visit fires nothing once its pool and its list are both lost");
+    assert_eq!(host.drain(), (1, 0));
+    assert!(host.agent.is_pinned(1.into()));
+}
+
+#[test]
+fn a_listed_visit_fires_once_whether_or_not_its_begin_was_dropped_unless_it_has_ended() {
+    for dropped in [0_u64, 1] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+        plugin.write(&(begin(1) + &begin(2) + &line(2, "1 2a entry 0\nend 1\n.", "")));
+        plugin.file.write_all_at(&dropped.to_le_bytes(), 8).unwrap();
+        (1..=3).for_each(|trace| plugin.list(trace, trace.into()));
+        assert_eq!(host.drain(), (0, dropped));
+        drop(plugin);
+        assert_eq!(host.drain(), (2, dropped));
+        assert_eq!([1, 2, 3].map(|trace| host.agent.is_pinned(trace.into())), [true, false, true]);
+    }
+}
+
+#[test]
+fn an_older_plug_ins_sources_are_not_taken_for_open_visits() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    plugin.file.write_all_at((" ".repeat(800 << 10) + SOURCE).as_bytes(), 128).unwrap();
+    drop(plugin);
+    assert_eq!(host.drain(), (0, 0));
 }
 
 #[test]

@@ -24,4 +24,16 @@ if (THEN === "exit") {
   log(job);
   process.exit(0);
 }
+if (THEN === "idle" || THEN === "flood") {
+  // Ever smaller spans leave no room for any line, in a spool that no agent reads.
+  for (const size of THEN === "flood" ? [1 << 20, 1 << 15, 1 << 10, 0] : []) {
+    for (let count = 0; count < 32; count++) tracer.startSpan("filler", { attributes: { text: "x".repeat(size) } }).end();
+  }
+  const jobs = [tracer.startSpan("dies"), tracer.startSpan("ends")];
+  jobs.forEach(log);
+  process.on("SIGUSR2", () => {
+    jobs[1].end();
+    process.kill(process.pid, "SIGKILL");
+  });
+}
 server.listen(0, "127.0.0.1", () => writeSync(1, `listening 127.0.0.1:${server.address().port}\n`));

@@ -6,6 +6,7 @@ It prints each span that it has ended or is sure to end, as `span <trace ID> <sp
 import ctypes
 import os
 import signal
+import time
 
 from flask import Flask
 from gunicorn.app.base import BaseApplication
@@ -55,4 +56,14 @@ if THEN == "exit":
     log(job)
     # As the workers of multiprocessing and Celery do, it skips the SDK's shutdown.
     os._exit(0)
+if THEN in ("idle", "flood"):
+    # Ever smaller spans leave no room for any line, in a spool that no agent reads.
+    for size in [1 << 20] * 32 + [1 << 15] * 32 + [1 << 10] * 32 + [0] * 32 if THEN == "flood" else []:
+        tracer.start_span("filler", attributes={"text": "x" * size}).end()
+    for span in (jobs := [tracer.start_span("dies"), tracer.start_span("ends")]):
+        log(span)
+    signal.signal(signal.SIGUSR2, lambda *_: (jobs[1].end(), os.kill(os.getpid(), signal.SIGKILL)))
+    print("listening nowhere", flush=True)
+    while True:
+        time.sleep(0.05)
 Server().run()
