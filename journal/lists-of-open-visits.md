@@ -39,7 +39,9 @@ In Python the collector can end a visit in the middle of its listing, so the plu
 
 The table takes the last quarter of the sources' MiB. A 0.5.0 agent stops at the sources' first zero, and a newer one ignores the table if a 0.5.0 plug-in's sources reach it. So the spool's version stays.
 
-COST
+In a loop of 20,000 visits, seven times, the median CPU cost of a visit was 1.3 µs in Python and 0.2 µs in Node. A visit that is listed at once, as in a full spool, cost 11 µs and 3.8 µs.
+
+The agent's test of this failed 15 times in 150 beside its neighbours, and never in 30 alone. One neighbour starts a process, which holds a copy of the stand-in plug-in's socket until its program runs. A lock now keeps the two apart.
 
 ## What is left
 

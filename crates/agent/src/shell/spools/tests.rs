@@ -5,6 +5,7 @@ use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixListener;
 use std::process::{Command, Stdio};
+use std::sync::{RwLock, RwLockReadGuard};
 
 use backtrail_model::trail::KEY_FILE;
 use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason};
@@ -17,16 +18,21 @@ const KEY: TrailKey = TrailKey([7; 16]);
 const SPOOL: &str = "00000000000000a1.spool";
 const SOURCE: &str = "{\"scopeSpans\":[{}]}\n";
 
+/// A child has copies of all descriptors until its program starts, which would hide another test's plug-in's death.
+static SPAWNING: RwLock<()> = RwLock::new(());
+
 struct Plugin {
     file: File,
     end: u64,
     _socket: UnixListener,
+    _no_spawning: RwLockReadGuard<'static, ()>,
 }
 
 impl Plugin {
     fn start(folder: &Path) -> Self {
+        let _no_spawning = SPAWNING.read().unwrap();
         let socket = UnixListener::bind(folder.join("00000000000000a1.sock")).unwrap();
-        Self { file: new_file(folder), end: 1 << 20, _socket: socket }
+        Self { file: new_file(folder), end: 1 << 20, _socket: socket, _no_spawning }
     }
 
     fn write(&mut self, text: &str) {
@@ -318,9 +324,11 @@ os.read(0, 1)";
     let folder = tempfile::tempdir().unwrap();
     let mut command = Command::new("python3");
     command.args(["-c", PROGRAM]).arg(folder.path().join(SPOOL).with_extension(SOCKET_EXTENSION));
+    let spawning = SPAWNING.write().unwrap();
     let mut parent = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let _keeps_the_child = parent.stdin.take();
     parent.stdout.as_mut().unwrap().read_exact(&mut [0; 2]).unwrap();
+    drop(spawning);
     let mut lifeline = Lifeline::of(&folder.path().join(SPOOL));
     assert!(!lifeline.is_cut() && !lifeline.is_cut());
     parent.kill().and_then(|()| parent.wait()).unwrap();
