@@ -48,6 +48,9 @@ The first two rows are from the agent's unit tests, with and without the change.
 **Ten seconds of the latest rate was too much room.** My first version used the half-second rate that weighs coordinators. Traces that wait for a first export are stored in bursts, the room kept each burst's peak, and
 the queue stood at 80,000. The storm in the second table's first four rows had that version. The room now follows a three-second mean.
 
+**That mean must stand still while the store is out.** It fell to a quarter in an outage of 4 s, which left the queue an eighth more room than it had used. A store that then came back at half its rate for 2 s had traces refused
+that it could have stored in 5 s. This showed in the model of the queue at 10,000 traces/s, and was not run on processes.
+
 ## Options that I did not take
 
 - **Stop reading the sockets when the core is behind.** Pieces and pongs share those sockets with offers, so it would stall the work that ends the overload, and make the coordinator look silent.

@@ -49,7 +49,10 @@ impl Room {
         let is_store_out = now - self.committed_at > SILENCE && !drain.are_hosts_delayed;
         let ample = drain.backlog + drain.backlog / 4;
         let for_backlog = if is_store_out { ample } else { ample.min(self.traces) };
-        self.stored_per_s += GAIN * (f64::from(drain.stored_per_s) - self.stored_per_s);
+        // An outage says nothing of the rate at which the queue will drain.
+        if !is_store_out {
+            self.stored_per_s += GAIN * (f64::from(drain.stored_per_s) - self.stored_per_s);
+        }
         let stored_in_time = self.stored_per_s.round() as usize * (DELIVERY / 1_000_000) as usize;
         self.traces = LEAST_TRACES.max(stored_in_time).max(for_backlog);
     }
@@ -98,6 +101,16 @@ mod tests {
         assert_eq!(rig.run(40, 5_000, 0, false), 0);
         assert_eq!(rig.run(250, 5_000, 6_000, true), 0);
         assert_eq!((rig.backlog, rig.room.traces()), (0, 60_000));
+    }
+
+    #[test]
+    fn a_short_outage_refuses_nothing_though_the_store_comes_back_shard_by_shard() {
+        let mut rig = Rig::default();
+        assert_eq!(rig.run(20, 10_000, 10_000, false), 0);
+        assert_eq!(rig.run(4, 10_000, 0, false), 0);
+        assert_eq!(rig.run(2, 10_000, 5_000, false), 0);
+        assert_eq!(rig.run(30, 10_000, 12_000, true), 0);
+        assert_eq!(rig.backlog, 0);
     }
 
     #[test]
