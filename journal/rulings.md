@@ -102,5 +102,9 @@ and the index was rebuilt, the next ruling took its number, with other spans or 
 `complete`. A decree's record now has a kind of its own, and is declared lost as a pack is. The rulings after a lost entry cannot be read by number.
 Hiding them altogether was rejected, since search and polls would then have shown the verdict from before them.
 
+**Forwarding scanned the log for each decree,** from 30 s before its oldest round. At 20 decrees a second that reads each commit 600 times or more, mostly from the disk.
+A sender now remembers which commits have seals of each round, and forgets a round once a ruling has doubted it for good. It scans only what came before it started.
+In a test of 100 decrees on 40 traces, the commits read fell from 23,386 to under 1,200.
+
 **The history check** dated a ruling's `running` gap by when the ruling was stored, and called it untrue while the visit's end waited for its own seal.
 A ruling holds as of its seal. Judging the trace again at each ruling would have undone the saving, so the check now uses that date.

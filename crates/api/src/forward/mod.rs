@@ -10,6 +10,7 @@ mod outbox;
 mod progress;
 mod request;
 mod sender;
+mod unsettled;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -1,7 +1,10 @@
 //! Which revisions a commit gives the backend: every seal's, and each ruling's that changed a verdict.
 
+use std::collections::BTreeSet;
+
 use backtrail_model::TraceId;
 
+use super::unsettled::Unsettled;
 use crate::{Commit, Docket, Entered, Revision, Store, Unavailable};
 
 const COMMITS_AT_ONCE: usize = 32;
@@ -39,13 +42,28 @@ pub(super) struct Parts<'a> {
     commit: &'a Commit,
     /// The last commit that has been read.
     after: u64,
+    /// Every commit is read up to this position, and after it only those that the decree concerns.
+    scanned_through: u64,
+    concerned: BTreeSet<u64>,
     /// A decree may name several seals of one trace.
     later_seals: foldhash::HashSet<TraceId>,
 }
 
 impl<'a> Parts<'a> {
-    pub fn of(commit: &'a Commit) -> Self {
-        Self { commit, after: commit.decree.as_ref().map_or(0, |entered| entered.after), later_seals: <_>::default() }
+    pub fn of(commit: &'a Commit, unsettled: &Unsettled) -> Self {
+        let of_decree = |entered: &Entered| (entered.after, unsettled.concerned_by(&entered.decree));
+        let (after, concerned) = commit.decree.as_deref().map(of_decree).unwrap_or_default();
+        Self { commit, after, scanned_through: unsettled.known_after, concerned, later_seals: <_>::default() }
+    }
+
+    /// The position after which a decree has commits read next, and how many.
+    fn next_read(&self) -> Option<(u64, usize)> {
+        if self.after < self.scanned_through {
+            return Some((self.after, COMMITS_AT_ONCE));
+        }
+        let &first = self.concerned.range(self.after + 1..).next()?;
+        let &last = self.concerned.range(first..first + COMMITS_AT_ONCE as u64).next_back()?;
+        Some((first - 1, (last + 1 - first) as usize))
     }
 
     pub async fn next(&mut self, store: &dyn Store, shard: u32) -> Result<Option<Vec<(TraceId, News)>>, Unavailable> {
@@ -59,7 +77,8 @@ impl<'a> Parts<'a> {
                 self.commit.seals()?.iter().map(|&(entry, number)| (entry.trace, News::Seal(number))).collect(),
             ));
         };
-        let commits = store.commits(shard, self.after, COMMITS_AT_ONCE).await?;
+        let Some((after, limit)) = self.next_read() else { return Ok(None) };
+        let commits = store.commits(shard, after, limit).await?;
         self.after = commits.last().map_or(position, |last| last.position);
         let (mut named, docket) = (Vec::new(), store.docket(shard)?);
         for commit in commits.iter().filter(|commit| commit.position < position) {

@@ -13,6 +13,7 @@ use super::labelled::{Labelled, probe};
 use super::news::Parts;
 use super::outbox::{Origin, Outbox, Request, new_backoff};
 use super::request::{count_spans, each_field, traces_in};
+use super::unsettled::Unsettled;
 use super::{Forwarder, IDLE_INTERVAL};
 use crate::reader::ahead;
 use crate::spans::{self, Window};
@@ -51,13 +52,15 @@ pub(super) struct Sender<'a> {
     read_through: u64,
     /// By position, the trace of each revision that has been read and is after the cursor.
     unconfirmed: BTreeMap<u64, Vec<TraceId>>,
+    unsettled: Unsettled,
 }
 
 impl<'a> Sender<'a> {
     pub fn new(shard: &'a Shard<'a>) -> Self {
         let (outbox, batch, unconfirmed) = (Outbox::new(Instant::now()), Vec::new(), BTreeMap::new());
         let read_through = shard.cursor.load(Relaxed);
-        Self { shard, outbox, batch, batch_origin: None, reading: None, last_position: 0, read_through, unconfirmed }
+        let (batch_origin, reading, unsettled) = (None, None, Unsettled::after(read_through));
+        Self { shard, outbox, batch, batch_origin, reading, last_position: 0, read_through, unconfirmed, unsettled }
     }
 
     /// Once told to stop, it ends at a commit's end, so that the next leader sends nothing twice.
@@ -118,7 +121,7 @@ impl<'a> Sender<'a> {
         if commit.position <= self.shard.expired_through() {
             return Ok((0, false));
         }
-        let (mut parts, mut revisions, mut has_sent) = (Parts::of(commit), 0, false);
+        let (mut parts, mut revisions, mut has_sent) = (Parts::of(commit, &self.unsettled), 0, false);
         while let Some(news) = parts.next(&*self.shard.api.store, self.shard.number).await? {
             let traces: Vec<TraceId> = news.iter().map(|&(trace, _)| trace).collect();
             let mut wanted = Vec::new();
@@ -129,6 +132,7 @@ impl<'a> Sender<'a> {
             revisions += wanted.len() as u64;
             has_sent |= self.add_revisions(wanted, origin).await?;
         }
+        self.unsettled.note(commit)?;
         Ok((revisions, has_sent))
     }
 

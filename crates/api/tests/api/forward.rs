@@ -124,6 +124,31 @@ async fn a_ruling_that_changes_a_verdict_is_forwarded_once_and_with_no_span_agai
 }
 
 #[tokio::test]
+async fn rulings_have_only_the_commits_read_again_whose_verdicts_they_may_change() {
+    let (node, _, backend) = start().await;
+    (1..=40).for_each(|trace| _ = node.put(&[filed(one(trace, 0, "a"), trace, &[])]));
+    taken(&backend, 40).await;
+    let read_before = node.store.state().commits_read;
+    (1..=100).for_each(|serial| node.store.rule(&decree(serial, [lost(1..=20 + serial / 5, &format!("{serial}"))])));
+    until(async || node.ok("/api/v1/forwarding").await["revisions"] == 80).await;
+    // The sender and the search index each read every decree. A scan for each would read over 20,000 commits.
+    let read = node.store.state().commits_read - read_before;
+    assert!(read < 4 * 100 * SHARDS as usize, "{read}");
+}
+
+#[tokio::test]
+async fn a_ruling_is_forwarded_for_seals_from_before_and_after_a_restart() {
+    let (node, config, backend) = start().await;
+    let position = node.put(&[filed(one(1, 0, "a"), 1, &[])]);
+    until(async || node.store.state().forwarded.contains(&position)).await;
+    let node = node.restart(config).await;
+    (2..=7).for_each(|trace| _ = node.put(&[filed(one(trace, 0, "b"), trace % 2, &[])]));
+    node.store.rule(&decree(1, [lost(1..=1, "gone")]));
+    let names = taken(&backend, 11).await;
+    assert_eq!(names.iter().filter(|name| *name == "backtrail.revision").count(), 4);
+}
+
+#[tokio::test]
 async fn forwarding_waits_out_failures_and_resumes_after_a_restart() {
     let (node, config, backend) = start().await;
     let position = node.put(&[one(1, 0, "a")]);
