@@ -17,6 +17,7 @@ const MOVE_AFTER_MS: u64 = 700;
 /// A trigger that its coordinator has not answered after this long also goes to another, whatever that one's weight,
 /// which has a second left to pin the trace.
 const SECOND_OFFER_MS: u64 = 1_000;
+/// A host that was only asked gives the trace's origin this long to offer it to another coordinator.
 const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
 
@@ -72,7 +73,8 @@ impl Agent {
             self.links.set_offered(pin, None, now_ms);
             return None;
         } else if let Some(orphaned_ms) = pin.orphaned_ms {
-            orphaned_ms + ORPHAN_MS
+            // A subscriber that is only silent may be about to seal the trace.
+            orphaned_ms + if pin.is_late_origin && pin.subscriptions.is_empty() { 0 } else { ORPHAN_MS }
         } else if let Some((_, until_ms)) = pin.held {
             if now_ms < until_ms {
                 return Some(until_ms);
@@ -162,6 +164,7 @@ impl Agent {
             }
             (false, _) => {}
         }
+        pin.is_late_origin |= is_late;
         let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
         let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
         let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered: false };

@@ -168,6 +168,8 @@ pub struct Pin {
     pub held: Option<(u16, u64)>,
     /// When the last live subscriber vanished.
     pub orphaned_ms: Option<u64>,
+    /// This host began the present collection, by offering its late work.
+    pub is_late_origin: bool,
     /// It has records that no acknowledged revision is known to have.
     pub unstored: bool,
     /// When one of those came, if that is known: the first since the pin was made, or the
@@ -229,6 +231,7 @@ impl Pin {
             offered: None,
             held: None,
             orphaned_ms: None,
+            is_late_origin: false,
             unstored: false,
             unstored_at_ms: None,
             late_loss: LateLoss::None,

@@ -189,7 +189,7 @@ impl Agent {
                     pin.note_stored(ended.place_after(taken), self.visits.is_running(trace), &mut self.pool);
                 }
                 (pin.asked, pin.held, pin.denials, pin.ending) = (None, None, 0, false);
-                pin.may_have_revision = true;
+                (pin.may_have_revision, pin.is_late_origin) = (true, false);
                 // A coordinator that took nothing must not be offered the same again at once.
                 pin.hold_ms = if taken == 0 && (was_late || ended.is_some()) { now_ms + LATER_RETRY_MS } else { 0 };
                 // The revision may have been sealed before it heard of an eviction.

@@ -142,6 +142,20 @@ fn an_orphan_has_waited_since_its_first_ask() {
 }
 
 #[test]
+fn late_work_whose_coordinator_vanishes_is_offered_again_at_once_by_the_host_that_found_it() {
+    let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    rig.call_roll(first, &[1]);
+    rig.record(&[begin(1, 1, 0), end(1, 1)]);
+    assert_eq!(rig.offered_to(), [first]);
+    rig.ask(first, 1, Class::Slow);
+    rig.wait(5_000);
+    rig.agent.link_down(rig.now, first);
+    rig.wait(50);
+    let [(link, offer)] = rig.offers().try_into().expect("no other host would offer it");
+    assert!(link == second && offer.waited_ms >= 5_000, "{offer:?}");
+}
+
+#[test]
 fn a_higher_trigger_outlives_the_outcome_of_a_lower_one() {
     let refusal = Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload };
     for outcome in [refusal, Outcome::Stored { class: Class::Slow, by: None, taken: 132 }] {
