@@ -12,8 +12,8 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.cut(2, true);
     cluster.crash(1).await;
     cluster.run(1);
-    // Without receipts the stall has no end, since one node cannot take another's vote away.
-    writer.store(10).await;
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
+    assert!(stored.is_ok(), "writes have stalled");
     cluster.check(&[0, 1], &writer.stored).await;
     cluster.cut(2, false);
     cluster.settle().await;
