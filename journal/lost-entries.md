@@ -29,7 +29,7 @@ Nothing can tell a dead host from one that is cut off, so three cheap checks kee
 
 - A coordinator waits 4 s, and counts afresh if it has heard no host for 2 s.
 - An agent needs most of the coordinators that could have heard the lost host. One slow or cut-off coordinator would otherwise turn its own trouble into a flood of triggers.
-- A host that the "dead" one has called 2 s or more after its last sign of life fires nothing for it. Sharing that evidence between hosts would cost another round to the whole fleet, and was not built.
+- A host that the "dead" one has called 2 s or more after its last sign of life puts its firing off, and drops it if the calls go on ([why](bugs/backlog-hides-a-lost-entry.md)). Sharing that evidence between hosts would cost another round to the whole fleet, and was not built.
 
 Checkpoints are kept by pool and not by host, so a reboot needs no case of its own: the old pool just falls silent.
 

@@ -1,15 +1,28 @@
-# A callee's backlog hides the loss of an entry (open)
+# A callee's backlog hid the loss of an entry
 
-**How it shows.** An entry's machine dies, and one of its calls waits 3 s in a callee's accept queue. That callee fires no `entry_lost`, for this
-request or any other of that entry. Other callees still fire, so only requests that reached no other host are lost.
+**How it showed.** An entry's machine died, and one of its calls waited 3 s in a callee's accept queue. That callee fired no `entry_lost`, for this
+request or any other of that entry. A call that left the queue after the loss had been acted on fired nothing either.
 
-**Cause.** A call that begins over 2 s after the entry was last heard is taken as proof that only its agent was lost. See [lost entries](../lost-entries.md).
+**Cause.** A call that began over 2 s after the entry was last heard was taken as proof that only its agent was lost. See [lost entries](../lost-entries.md).
 A trail has no time, so the callee cannot tell when a call was sent.
 
-**Options, none built.**
+| Option | Verdict |
+| --- | --- |
+| Drop the proof | Rejected. Every agent that is paused or killed for 4 s would fire errors on all its callees. |
+| Take no proof from a request that the last checkpoint lists | Rejected. The requests of the entry's last second are not listed, and a backlog of 2 to 5 s delivers just those in time to count. |
+| Put the time of sending in the trail | Not built. It settles the question at once and for any backlog, and changes the trail in every SDK and plug-in. |
+| Fire once the calls have paused for 5 s | Rejected by calculation. It fires sooner, but a live host that calls once a second at random has such a pause within 20 s about one time in ten. |
+| **Put the firing off until 30 s after the last sign of life. Drop it on a call after 20 s, or when the pool is heard again** | Chosen. The same host misses that window of 10 s one time in 22,000. The spans are still held at half the horizon. |
 
-- Drop the proof. Every agent that is paused or killed for 4 s would then fire errors on all its callees.
-- Take no proof from a request that the last checkpoint lists. The requests of the entry's last second are not listed, and a backlog of 2 to 5 s delivers just those in time to count.
-- Put the time of sending in the trail. That settles it, and changes the trail's format in every SDK and plug-in.
+Coordinators now tell the hosts when a lost pool is heard again. Without that, an agent that was paused for 6 s would fire on each callee that
+it happened not to call in the window. The news has the checkpoint's age, so a dead host's delayed checkpoint proves nothing.
 
-**Test.** `known_issue_a_lost_entrys_requests_fire_on_a_callee_with_a_backlog`.
+The calls that wait are kept with their entry's loss as they arrive. A second search of the pool would have covered 30 s of records for each loss.
+The price is one lookup for each call, in a map that is empty unless a host was lost in the last minute. That was not measured.
+At most 20 s of calls wait, which is 5.8 MB at 9,000 a second.
+
+**What it costs.** These traces are stored over 30 s after the death, not within 10 s. A live host whose pool stays silent for 30 s, and which stops
+calling a callee within 20 s, now fires there, where one late call used to excuse it. A call that waits 20 to 30 s still passes for a sign of life.
+Only a time in the trail would remove these three.
+
+**Tests.** `a_lost_entrys_requests_fire_on_a_callee_with_a_backlog`, which waits 25 s longer on its fake clock than it did as a known issue, and the four after it.

@@ -30,12 +30,21 @@ pub struct Checkpoint {
     pub toggled: Bytes,
 }
 
-/// The pools whose checkpoints have stopped.
+/// The pools whose checkpoints have stopped, and those whose checkpoints have begun again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostEntries {
     /// The moment from which the ages count back, on the receiver's boot clock.
     pub at_ms: u64,
     pub entries: Arc<[LostEntry]>,
+    pub found: Arc<[FoundEntry]>,
+}
+
+/// A pool that was reported lost, and has been heard since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundEntry {
+    pub crumb: Crumb,
+    /// The age of that sign of life.
+    pub silent_ms: u32,
 }
 
 /// A pool's last checkpoint.

@@ -157,7 +157,10 @@ impl Agent {
                 (Body::Begin { .. }, Some(source)) => {
                     self.sources.mark_used(source, now_ms);
                     self.visits.begin(&header, process, now_ms);
-                    Call::of(&record, now_ms, self.now).inspect(|&call| self.recent_calls.push(call, now_ms));
+                    if let Some(call) = Call::of(&record, now_ms, self.now) {
+                        self.recent_calls.push(call, now_ms);
+                        self.losses.note_call(call, now_ms);
+                    }
                 }
                 (Body::Span(_) | Body::Templated { .. }, Some(source)) => 'span: {
                     self.sources.mark_used(source, now_ms);

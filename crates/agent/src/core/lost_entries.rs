@@ -1,6 +1,9 @@
 //! Fires for the requests that were in flight at another host when that host was lost. See [`backtrail_wire::in_flight`].
 //!
 //! Only a visit whose own caller was lost fires. Any deeper visit has a live caller, and the walk leads to it from there.
+//!
+//! A call that begins after its caller's loss has either waited in a backlog here, or comes from a host that has lost only
+//! its agent. A backlog drains, and a live host goes on calling or is heard again. So such a call puts the firing off.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +20,12 @@ use super::{Agent, Map, new_map};
 const GATHERING_MS: u64 = 800;
 /// The wait before a loss that too few coordinators have reported is looked at again.
 const RECOUNT_MS: u64 = 250;
-/// A dead host makes no call later than this after it was last heard: a heartbeat, and time for the call to be accepted.
+/// Without a backlog, a dead host's calls begin within this time of when it was last heard: a heartbeat, and their way here.
 const LAST_CALL_MS: u64 = 2_000;
+/// The same with a backlog. A later call proves that its host is serving.
+const LAST_QUEUED_CALL_MS: u64 = 20_000;
+/// A host whose calls came late has this long to prove that. It is half the usual horizon, so the spans are still held.
+const SETTLED_MS: u64 = 30_000;
 /// Longer than a coordinator repeats a loss to new links.
 const REMEMBERED_MS: u64 = 60_000;
 /// A trigger's deadline counts from this long before it fires. That is most of the time which it took to notice the loss,
@@ -35,14 +42,42 @@ struct Loss {
     reporters: BTreeSet<HostId>,
     /// `None` once it has been acted on.
     due_ms: Option<u64>,
-    /// The host went on calling this one, so only its agent or its way to the coordinators was lost.
-    is_serving: bool,
+    /// When the host's latest call to this one began.
+    called_ms: u64,
+    /// When a coordinator heard the pool again.
+    found_ms: u64,
+    /// The calls of this entry's requests that have yet to fire or be dropped.
+    in_flight: Vec<Call>,
+}
+
+/// A call fires if both its entry and its caller are dead, so the greater of their two fates decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Dead,
+    InDoubt {
+        until_ms: u64,
+    },
+    /// Only the host's agent or its way to the coordinators was lost.
+    Alive,
+}
+
+impl Loss {
+    fn fate(&self, now_ms: u64) -> Fate {
+        let (last_call_ms, until_ms) = (self.heard_ms + LAST_CALL_MS, self.heard_ms + SETTLED_MS);
+        if self.found_ms > last_call_ms || self.called_ms > self.heard_ms + LAST_QUEUED_CALL_MS {
+            Fate::Alive
+        } else if self.called_ms > last_call_ms && now_ms < until_ms {
+            Fate::InDoubt { until_ms }
+        } else {
+            Fate::Dead
+        }
+    }
 }
 
 #[derive(Debug)]
 pub struct Losses {
     by_pool: Map<PoolKey, Loss>,
-    /// The earliest of their `due_ms`.
+    /// The earliest of their `due_ms`, and of the times until which a call is put off.
     pub due_ms: Option<u64>,
 }
 
@@ -58,7 +93,9 @@ impl Losses {
             open: entry.open.clone(),
             reporters: [reporter].into(),
             due_ms: Some(now_ms + GATHERING_MS),
-            is_serving: false,
+            called_ms: 0,
+            found_ms: 0,
+            in_flight: Vec::new(),
         };
         match self.by_pool.get_mut(&entry.crumb.into()) {
             Some(known) if report.heard_ms <= known.heard_ms + LAST_CALL_MS => {
@@ -77,18 +114,59 @@ impl Losses {
         }
     }
 
-    fn is_dead(&self, pool: PoolKey) -> bool {
-        self.by_pool.get(&pool).is_some_and(|loss| !loss.is_serving)
+    fn review_by(&mut self, due_ms: u64) {
+        self.due_ms = Some(self.due_ms.map_or(due_ms, |known_ms| known_ms.min(due_ms)));
+    }
+
+    /// Takes a call as it arrives, which may be after its entry's loss has been acted on.
+    #[inline]
+    pub fn note_call(&mut self, call: Call, now_ms: u64) {
+        let Some(caller) = self.by_pool.get_mut(&call.caller) else { return };
+        caller.called_ms = caller.called_ms.max(call.began_ms);
+        let fate = caller.fate(now_ms);
+        let Some(entry) = self.by_pool.get_mut(&call.entry) else { return };
+        let due_ms = match fate.max(entry.fate(now_ms)) {
+            Fate::Dead => now_ms + RECOUNT_MS,
+            Fate::InDoubt { until_ms } => until_ms,
+            Fate::Alive => return,
+        };
+        if entry.due_ms.is_none() && call.began_ms >= entry.unlisted_since_ms {
+            entry.in_flight.push(call);
+            self.review_by(due_ms);
+        }
+    }
+
+    /// Takes out the calls whose fate is known, and returns the traces that fire.
+    fn settle(&mut self, now_ms: u64) -> BTreeSet<TraceId> {
+        let waiting = self.by_pool.iter_mut().filter(|(_, loss)| !loss.in_flight.is_empty());
+        let waiting = Vec::from_iter(waiting.map(|(&pool, loss)| (pool, std::mem::take(&mut loss.in_flight))));
+        let mut traces = BTreeSet::new();
+        for (pool, mut calls) in waiting {
+            calls.retain(|call| {
+                let fate_of = |pool| self.by_pool.get(&pool).map_or(Fate::Alive, |loss| loss.fate(now_ms));
+                let fate = fate_of(pool).max(fate_of(call.caller));
+                traces.extend((fate == Fate::Dead).then_some(call.trace));
+                let Fate::InDoubt { until_ms } = fate else { return false };
+                self.review_by(until_ms);
+                true
+            });
+            self.by_pool.entry(pool).and_modify(|loss| loss.in_flight = calls);
+        }
+        traces
     }
 }
 
 impl Agent {
-    pub(super) fn note_lost_entries(&mut self, link: usize, LostEntries { at_ms, entries }: LostEntries) {
+    pub(super) fn note_lost_entries(&mut self, link: usize, LostEntries { at_ms, entries, found }: LostEntries) {
         let (own, reporter, now_ms) = (self.crumb(), self.links[link].id, self.now.ms);
         for entry in entries.iter().filter(|entry| entry.crumb != own) {
             self.losses.report(entry, at_ms.min(now_ms), reporter, now_ms);
         }
-        self.losses.due_ms = self.losses.due_ms.or(Some(now_ms + GATHERING_MS));
+        for entry in found.iter() {
+            let Some(loss) = self.losses.by_pool.get_mut(&entry.crumb.into()) else { continue };
+            loss.found_ms = loss.found_ms.max(at_ms.min(now_ms).saturating_sub(entry.silent_ms.into()));
+        }
+        self.losses.review_by(now_ms + GATHERING_MS);
     }
 
     /// Acts on the losses that are due, and that most coordinators have reported.
@@ -115,19 +193,20 @@ impl Agent {
         // Losses that fall due close together share one look at the calls.
         let next_ms = self.losses.by_pool.values().filter_map(|loss| loss.due_ms).min();
         self.losses.due_ms = next_ms.map(|due_ms| due_ms.max(now_ms + RECOUNT_MS));
-        for trace in self.requests_in_flight(&confirmed) {
+        self.gather_calls(&confirmed);
+        for trace in self.losses.settle(now_ms) {
             self.fire_for_lost_entry(trace);
         }
     }
 
-    /// The traces that were in flight at these pools, and that a lost pool had sent here. Each pool comes with the time
+    /// Finds the calls of the requests that were in flight at these pools, which a lost pool had sent here. Each pool comes with the time
     /// from which its requests are unlisted, and its list.
-    fn requests_in_flight(&mut self, lost: &Map<PoolKey, (u64, Bytes)>) -> BTreeSet<TraceId> {
-        let Some(since_ms) = lost.values().map(|&(since_ms, _)| since_ms).min() else { return BTreeSet::new() };
+    fn gather_calls(&mut self, lost: &Map<PoolKey, (u64, Bytes)>) {
+        let Some(since_ms) = lost.values().map(|&(since_ms, _)| since_ms).min() else { return };
         let (older, mut calls) = (self.forgotten_calls(since_ms), Vec::new());
         for call in older.iter().chain(&self.recent_calls.calls) {
             let Some(loss) = self.losses.by_pool.get_mut(&call.caller) else { continue };
-            loss.is_serving |= call.began_ms > loss.heard_ms + LAST_CALL_MS;
+            loss.called_ms = loss.called_ms.max(call.began_ms);
             if lost.get(&call.entry).is_some_and(|&(since_ms, _)| call.began_ms >= since_ms) {
                 calls.push((call.entry, *call));
             }
@@ -135,8 +214,9 @@ impl Agent {
         for (&pool, (_, open)) in lost {
             calls.extend(self.listed_calls(open).into_iter().map(|call| (pool, call)));
         }
-        calls.retain(|&(entry, call)| self.losses.is_dead(entry) && self.losses.is_dead(call.caller));
-        calls.into_iter().map(|(_, call)| call.trace).collect()
+        for (entry, call) in calls {
+            self.losses.by_pool.entry(entry).and_modify(|loss| loss.in_flight.push(call));
+        }
     }
 
     /// The calls since `since_ms` that only the pool has, as after a restart.

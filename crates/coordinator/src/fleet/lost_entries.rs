@@ -1,11 +1,10 @@
-//! Keeps each pool's last checkpoint, and tells the other hosts when a pool's checkpoints stop. See
+//! Keeps each pool's last checkpoint, and tells the other hosts when a pool's checkpoints stop or resume. See
 //! [`backtrail_wire::in_flight`].
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use backtrail_model::{Crumb, Fingerprint};
-use backtrail_wire::in_flight::{Checkpoint, LostEntries, LostEntry, MOST_OPEN};
+use backtrail_wire::in_flight::{Checkpoint, FoundEntry, LostEntries, LostEntry, MOST_OPEN};
 use backtrail_wire::link::ToAgent;
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -45,14 +44,22 @@ struct Loss {
     heard_at: Time,
     unlisted_since: Time,
     open: Bytes,
-    /// The pool has been heard again, so no further host is told.
-    is_retracted: bool,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Lost,
+    /// The pool has been heard again, so no further host is told of this loss.
+    Retracted,
+    /// The news that the pool has been heard again, for the hosts that were told of its loss.
+    Found,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct EntryTracker {
     tracked: BTreeMap<Crumb, Tracked>,
-    /// The recent losses, oldest first, and how many there have ever been.
+    /// The recent losses and retractions, oldest first, and how many there have ever been.
     losses: VecDeque<Loss>,
     declared: u64,
     /// When the last checkpoint came, and since when they have come with no lull.
@@ -71,10 +78,10 @@ impl EntryTracker {
         if now - std::mem::replace(&mut self.received_at, now) > LONGEST_LULL {
             self.receiving_since = now;
         }
-        let tracked = self.tracked.entry(crumb).or_insert_with(|| {
-            self.losses.iter_mut().for_each(|loss| loss.is_retracted |= loss.crumb == crumb);
-            Tracked::default()
-        });
+        if !self.tracked.contains_key(&crumb) {
+            self.retract(crumb, host.clock.latest(sent_at_ms, now), now);
+        }
+        let tracked = self.tracked.entry(crumb).or_default();
         if std::mem::replace(&mut tracked.generation, host.generation) != host.generation {
             tracked.open = HashSet::default();
         }
@@ -88,6 +95,15 @@ impl EntryTracker {
         // A clock that is not measured yet has no early bound.
         let earliest = host.clock.earliest(sent_at_ms, now).max(tracked.sent_at - SILENCE);
         tracked.unlisted_since = earliest - millis(unlisted_ms.into());
+    }
+
+    fn retract(&mut self, crumb: Crumb, heard_at: Time, now: Time) {
+        let is_open = |loss: &&mut Loss| loss.crumb == crumb && loss.standing == Standing::Lost;
+        let Some(loss) = self.losses.iter_mut().find(is_open) else { return };
+        loss.standing = Standing::Retracted;
+        let found = Loss { declared_at: now, heard_at, open: Bytes::new(), standing: Standing::Found, ..*loss };
+        self.losses.push_back(found);
+        self.declared += 1;
     }
 
     pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
@@ -121,7 +137,7 @@ impl EntryTracker {
                 heard_at: heard_at(&crumb, last.sent_at),
                 unlisted_since: last.unlisted_since,
                 open: open.into(),
-                is_retracted: false,
+                standing: Standing::Lost,
             });
         }
     }
@@ -135,14 +151,14 @@ impl EntryTracker {
             let at_ms = fleet[index].clock.remote_us(now, now) / 1000;
             let Some(link) = fleet[index].link.as_mut().filter(|_| at_ms > 0) else { continue };
             let untold = self.declared - std::mem::replace(&mut link.losses_told, self.declared);
-            let entries = Arc::clone(newest.entry(untold).or_insert_with(|| self.newest(untold as usize, now)));
-            if !entries.is_empty() {
-                fleet.send(index, ToAgent::LostEntries(LostEntries { at_ms, entries }));
+            let news = newest.entry(untold).or_insert_with(|| self.newest(untold as usize, now));
+            if !news.entries.is_empty() || !news.found.is_empty() {
+                fleet.send(index, ToAgent::LostEntries(LostEntries { at_ms, ..news.clone() }));
             }
         }
     }
 
-    fn newest(&self, count: usize, now: Time) -> Arc<[LostEntry]> {
+    fn newest(&self, count: usize, now: Time) -> LostEntries {
         let age_ms = |at: Time| ((now - at) / millis(1)).try_into().unwrap_or(u32::MAX);
         let describe = |loss: &Loss| LostEntry {
             crumb: loss.crumb,
@@ -150,6 +166,9 @@ impl EntryTracker {
             unlisted_ms: age_ms(loss.unlisted_since),
             open: loss.open.clone(),
         };
-        self.losses.iter().rev().take(count).filter(|loss| !loss.is_retracted).map(describe).collect()
+        let with = |standing| self.losses.iter().rev().take(count).filter(move |loss| loss.standing == standing);
+        let found =
+            with(Standing::Found).map(|loss| FoundEntry { crumb: loss.crumb, silent_ms: age_ms(loss.heard_at) });
+        LostEntries { at_ms: 0, entries: with(Standing::Lost).map(describe).collect(), found: found.collect() }
     }
 }

@@ -95,6 +95,25 @@ fn a_host_that_links_later_is_told_of_the_pools_that_are_still_silent() {
 }
 
 #[test]
+fn hosts_are_told_once_that_a_lost_pool_has_been_heard_again() {
+    let mut rig = Rig::new(3);
+    run_with(&mut rig, &[0, 1, 2], 1_000);
+    rig.kill(0);
+    run_with(&mut rig, &[1, 2], 6_000);
+    rig.kill(2);
+    rig.start(0);
+    let back_ms = rig.now_ms;
+    run_with(&mut rig, &[0, 1], 1_000);
+    rig.start(2);
+    run_with(&mut rig, &[0, 1, 2], 5_000);
+    for host in [1, 2] {
+        let [_, news] = &rig.hosts[host].lost_entries[..] else { panic!("{:?}", rig.hosts[host].lost_entries) };
+        assert!(news.entries.is_empty() && news.found.len() == 1 && news.found[0].crumb == crumb(&rig, 0));
+        assert!((news.at_ms - u64::from(news.found[0].silent_ms)).abs_diff(back_ms) < 100, "{news:?}");
+    }
+}
+
+#[test]
 fn a_trigger_that_is_backdated_by_four_seconds_is_sealed_in_three_with_the_lost_hosts_gap() {
     for (reboots, verdict) in [(false, "host-0 unreachable"), (true, "host-0 crashed")] {
         let mut rig = Rig::on_defaults(3);

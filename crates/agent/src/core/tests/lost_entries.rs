@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use backtrail_model::Fingerprint;
 use backtrail_model::record::flag;
-use backtrail_wire::in_flight::{LostEntries, LostEntry};
+use backtrail_wire::in_flight::{FoundEntry, LostEntries, LostEntry};
 
 use super::super::visits::AUTOMATIC_ENTRY;
 use super::*;
@@ -36,7 +36,7 @@ fn report(rig: &mut Rig, links: &[usize], host: u64, heard_ms: u64, listed: &[u6
     listed.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut open));
     let silent_ms = (rig.now.ms - heard_ms) as u32;
     let entry = LostEntry { crumb: crumb(host), silent_ms, unlisted_ms: silent_ms + 300, open: open.into() };
-    let lost = LostEntries { at_ms: rig.now.ms, entries: [entry].into() };
+    let lost = LostEntries { at_ms: rig.now.ms, entries: [entry].into(), found: [].into() };
     links.iter().for_each(|&link| rig.receive(link, ToAgent::LostEntries(lost.clone())));
 }
 
@@ -115,8 +115,7 @@ fn a_host_that_goes_on_calling_was_only_cut_off_and_its_later_death_still_fires(
 
 /// The entry sent its second call before it died, and that call waited 3 s to be accepted.
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a call from a backlog")]
-fn known_issue_a_lost_entrys_requests_fire_on_a_callee_with_a_backlog() {
+fn a_lost_entrys_requests_fire_on_a_callee_with_a_backlog() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.record(&[visit(1, &[ENTRY])]);
     rig.wait(1_500);
@@ -125,7 +124,65 @@ fn known_issue_a_lost_entrys_requests_fire_on_a_callee_with_a_backlog() {
     rig.record(&[visit(2, &[ENTRY])]);
     rig.wait(1_000);
     report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[1]);
-    assert_eq!(fired_soon(&mut rig), [1, 2], "KNOWN ISSUE: a call from a backlog passes for a sign of life");
+    rig.wait(25_000);
+    assert_eq!(fired_soon(&mut rig), [1, 2]);
+}
+
+#[test]
+fn calls_that_leave_a_backlog_after_the_loss_is_known_fire_too() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms = lose_entry(&mut rig, &[]);
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+        rig.wait(15_000);
+        rig.record(&[visit(4, &[ENTRY]), visit(5, &[OTHER, ENTRY]), visit(6, &[ENTRY, OTHER])]);
+        if restarts {
+            rig = rig.restart();
+            report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+        }
+        rig.wait(10_000);
+        assert_eq!(fired_soon(&mut rig), [4]);
+    }
+}
+
+#[test]
+fn a_silent_host_that_keeps_calling_fires_nothing() {
+    for pause_ms in [500, 3_000, 9_000] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
+        for trace in 5..5 + 70_000 / pause_ms {
+            rig.record(&[visit(trace, &[ENTRY])]);
+            rig.wait(pause_ms);
+        }
+        assert_eq!(rig.counts(Class::Error).fired, 0);
+    }
+}
+
+#[test]
+fn a_host_that_is_heard_again_fires_nothing_unless_that_was_an_old_checkpoint() {
+    for (silent_ms, fired) in [(0, &[][..]), (13_000, &[2, 4, 5])] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY])]);
+        rig.record(&[visit(5, &[ENTRY])]);
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
+        rig.wait(10_000);
+        let found = [FoundEntry { crumb: crumb(ENTRY), silent_ms }].into();
+        rig.receive(0, ToAgent::LostEntries(LostEntries { at_ms: rig.now.ms, found, ..LostEntries::default() }));
+        rig.wait(15_000);
+        assert_eq!(fired_soon(&mut rig), fired);
+    }
+}
+
+#[test]
+fn a_loss_in_doubt_does_not_delay_another() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[OTHER])]);
+    rig.record(&[visit(5, &[ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [0; 0]);
+    report(&mut rig, &ALL_LINKS, OTHER, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [4]);
 }
 
 #[test]
