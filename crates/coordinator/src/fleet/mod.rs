@@ -151,11 +151,13 @@ impl Fleet {
 
     /// Names a site that is known only by the address that was dialled, if the roster tells what serves there: the
     /// address is a service's own name, as in `rates:8000` and `rates.prod.svc:80`, or a host that has just one service.
-    pub(crate) fn name_callee(&self, site: &mut Site) {
+    /// The service that an `earlier` revision found for the call stands, since a host's services are lost with its pool.
+    pub(crate) fn name_callee(&self, site: &mut Site, earlier: Option<&Site>) {
         if let Some(service) = self.services.named(&site.service) {
             site.service = service.clone();
             return;
         }
+        let earlier = earlier.filter(|it| it.span == site.span && self.is_address(site) && !self.is_address(it));
         let labels: Vec<&str> = without_port(&site.service).split('.').collect();
         let named = match labels[..] {
             [name] => self.services.named(name),
@@ -169,9 +171,13 @@ impl Fleet {
         if let Some(host) = host {
             site.host = host.name.clone();
         }
-        if let Some(service) = named.or(only) {
+        if let Some(service) = earlier.map(|it| &it.service).or(named).or(only) {
             site.service = service.clone();
         }
+    }
+
+    fn is_address(&self, Site { service, host, .. }: &Site) -> bool {
+        service == host || without_port(service) != service.as_str() || self.host_at(service).is_some()
     }
 
     pub(crate) fn export_delay(&self) -> Time {

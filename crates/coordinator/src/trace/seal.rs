@@ -264,7 +264,9 @@ impl Collection {
             headline.clock_ahead_ns = base.headline.clock_ahead_ns;
         }
         if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
-            common.fleet.name_callee(&mut cause.site);
+            let earlier = self.base.as_ref().and_then(|base| base.headline.cause.as_ref());
+            let earlier = earlier.filter(|it| it.basis == Basis::Missing).map(|it| &it.site);
+            common.fleet.name_callee(&mut cause.site, earlier);
         }
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),

@@ -5,8 +5,8 @@ use backtrail_model::record::{Body, Header, Record, flag};
 
 use crate::rig::{Rig, TRACE};
 
-/// The service and host that get the blame for a request that failed on a call to this address, which nobody took.
-fn blamed(dialled: &str) -> (String, String) {
+/// Stores a request that failed on a call to this address, which nobody took.
+fn failed_call(dialled: &str) -> Rig {
     let mut rig = Rig::new(4);
     rig.describe(1, |info| info.addresses = vec!["10.0.0.1".into()]);
     rig.describe(2, |info| {
@@ -27,7 +27,12 @@ fn blamed(dialled: &str) -> (String, String) {
     }
     rig.append(0, &records);
     rig.collect(0, 7000);
-    let site = &rig.revisions[0].1.headline.cause.as_ref().unwrap().site;
+    rig
+}
+
+/// The service and host that get the blame in this revision.
+fn blamed(rig: &Rig, revision: usize) -> (String, String) {
+    let site = &rig.revisions[revision].1.headline.cause.as_ref().unwrap().site;
     (site.service.to_string(), site.host.to_string())
 }
 
@@ -41,6 +46,30 @@ fn a_call_that_names_only_an_address_is_put_down_to_the_service_there() {
         ("10.0.0.2:8000", "10.0.0.2:8000", "host-2"),
         ("service-3.example.com:443", "service-3.example.com:443", ""),
     ] {
-        assert_eq!(blamed(dialled), (service.into(), host.into()));
+        assert_eq!(blamed(&failed_call(dialled), 0), (service.into(), host.into()));
     }
+}
+
+#[test]
+fn a_cause_keeps_its_service_when_the_host_has_a_new_pool_with_other_services_or_none() {
+    for (dialled, host) in [("host-3", "host-3"), ("host-3:8000", "host-3"), ("service-3:8000", "")] {
+        for services in [vec![], vec!["other".into()]] {
+            let mut rig = failed_call(dialled);
+            rig.hosts[3].info.services = services;
+            rig.lose_pool(3);
+            rig.loose_span(0, 1, 1);
+            rig.revise(0, 7000);
+            assert!(rig.revisions.len() > 1);
+            (0..rig.revisions.len()).for_each(|it| assert_eq!(blamed(&rig, it), ("service-3".into(), host.into())));
+        }
+    }
+}
+
+#[test]
+fn a_later_revision_names_the_service_that_an_earlier_one_could_not() {
+    let mut rig = failed_call("10.0.0.2:8000");
+    rig.describe(2, |info| info.services.truncate(1));
+    rig.loose_span(0, 1, 1);
+    rig.revise(0, 7000);
+    assert_eq!(blamed(&rig, rig.revisions.len() - 1), ("service-2".into(), "host-2".into()));
 }
