@@ -51,6 +51,23 @@ the queue stood at 80,000. The storm in the second table's first four rows had t
 **That mean must stand still while the store is out.** It fell to a quarter in an outage of 4 s, which left the queue an eighth more room than it had used. A store that then came back at half its rate for 2 s had traces refused
 that it could have stored in 5 s. This showed in the model of the queue at 10,000 traces/s, and was not run on processes.
 
+## On a quiet machine
+
+Three runs of each, alternately, of the same set-up on eight cores of an AMD EPYC, beside two other storms on other cores. The new version is commit 4dfe4335.
+
+| | 0.5.0 | new |
+| --- | --- | --- |
+| The run | Two were stopped after 280 s. One ended. | All three ended. |
+| Stored a second in the overload | 2,058 | 6,465; 8,011; 6,819 |
+| Errors whole in 10 s in the overload | 22.5% | 95.8; 99.6; 97.2% |
+| Fresh traces in time, 40 s after it | 34% | 100% in each |
+| The queue was empty after | 149 s | 24; 20; 22 s |
+| Late pins, of those probed | 78 | 0 |
+| Errors refused | 0 | 0; 0; **150** |
+
+**The smaller queue refused errors** that the old one would have kept waiting. My reading is that one coordinator's room filled with errors alone while the overload's first seconds stored little. That run kept no log to show it.
+Errors now have four times the room once nothing lower waits. A unit test shows that, and the storm has not been run again with it.
+
 ## Options that I did not take
 
 - **Stop reading the sockets when the core is behind.** Pieces and pongs share those sockets with offers, so it would stall the work that ends the overload, and make the coordinator look silent.
@@ -60,4 +77,4 @@ that it could have stored in 5 s. This showed in the model of the queue at 10,00
 
 ## What is left
 
-The overload now ends, but it is not yet held well. A few pins still take just over 2 s as it begins, some errors are late in its first ten seconds, and the limit still swings. The lab's `fleet-overload` measures those.
+The overload now ends, but it is not yet held well. Up to 4% of the errors are late, a few pins took just over 2 s on a crowded machine, and the limit still swings. The lab's `fleet-overload` measures those.

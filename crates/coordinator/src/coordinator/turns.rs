@@ -91,7 +91,8 @@ mod tests {
     use super::*;
     use crate::{Intake, LinkAction, LinkId, Settings};
 
-    fn asks_for_a_burst(threads: usize) -> Vec<ToAgent> {
+    /// One host has offered it so many traces at once.
+    fn offered(count: usize, class: Class, threads: usize) -> Coordinator {
         let mut core = Coordinator::new(Settings::default());
         core.use_threads(threads).unwrap();
         let info = HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() };
@@ -102,12 +103,29 @@ mod tests {
         }));
         let offer = |sequence: u64| {
             let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
-            let (trigger, cause) = (Trigger { id, class: Class::Error, kind: 0, unix_us: 1 }, Cause::default());
+            let (trigger, cause) = (Trigger { id, class, kind: 0, unix_us: 1 }, Cause::default());
             let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause, repeats: 0 });
             ToCoordinator::Offer(Box::new(Offer { trace, reason, waited_ms: 0, crumbs: Default::default() }))
         };
-        let messages = [hello].into_iter().chain((1..=BURST as u64).map(offer)).collect();
+        let messages = [hello].into_iter().chain((1..=count as u64).map(offer)).collect();
         core.handle_agent(Duration::ZERO, LinkId(1), &mut Intake::default(), messages).unwrap();
+        core
+    }
+
+    #[test]
+    fn errors_wait_on_where_slow_traces_are_refused() {
+        let refused = |class: Class| {
+            let mut core = offered(50_000, class, 1);
+            (1..=20).for_each(|tick| core.tick(Duration::from_millis(tick)));
+            assert_eq!(core.stats().offers, 50_000);
+            core.stats().refused[class as usize]
+        };
+        assert!(refused(Class::Slow) > 10_000);
+        assert_eq!(refused(Class::Error), 0);
+    }
+
+    fn asks_for_a_burst(threads: usize) -> Vec<ToAgent> {
+        let mut core = offered(BURST, Class::Error, threads);
         (1..=2).for_each(|tick| core.tick(Duration::from_millis(200 * tick)));
         assert_eq!(core.stats().traces, BURST as u64);
         let sent = core.poll_links().flat_map(|(_, action)| match action {

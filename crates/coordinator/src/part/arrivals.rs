@@ -14,6 +14,9 @@ use crate::trace::{Collection, Effect, Phase};
 
 /// Work on stored traces queues as one more kind of slow trace.
 const LATE_WORK: (Class, u32) = (Class::Slow, 0);
+/// Errors alone may fill the queue's room this many times. An overload's first seconds store little, and that must delay
+/// errors without refusing them.
+const ERRORS_ROOMS: usize = 4;
 
 impl Turn<'_> {
     pub(super) fn handle_share(&mut self, Share { mut items, mut contents }: Share, senders: &Senders) {
@@ -190,9 +193,24 @@ impl Turn<'_> {
 
     /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
     pub(super) fn room(&self) -> (usize, usize) {
+        self.room_within(self.most_queued)
+    }
+
+    fn room_within(&self, most_queued: usize) -> (usize, usize) {
         let of = |room: usize, used: usize| (room.saturating_sub(used), room);
         let in_memory = of(self.shared.settings.max_traces.div_ceil(PARTS), self.table.len());
-        in_memory.min(of(self.most_queued.min(most_held(self.shared.fleet.len())), self.budget.queue.len()))
+        in_memory.min(of(most_queued.min(most_held(self.shared.fleet.len())), self.budget.queue.len()))
+    }
+
+    /// An error first takes the place of a lower trace. Only where none waits does it use the further room that errors have.
+    fn admit(&mut self, trace: TraceId, place: Place) -> Admission {
+        let (free, room) = self.room();
+        let admission = self.budget.queue.admit(trace, place, free, room);
+        if admission != Admission::Refuse || place.rank() < Rank::Error {
+            return admission;
+        }
+        let (free, room) = self.room_within(ERRORS_ROOMS * self.most_queued);
+        self.budget.queue.admit(trace, place, free, room)
     }
 
     /// The trace's collection, or the answer to an offer that gets none.
@@ -224,8 +242,7 @@ impl Turn<'_> {
         if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
             return Err(Outcome::Refused { class, reason });
         }
-        let (free, room) = self.room();
-        match self.budget.queue.admit(trace, place, free, room) {
+        match self.admit(trace, place) {
             Admission::Admit => {}
             Admission::Displace(victim) => self.refuse(victim, RefusalReason::Overload),
             Admission::Refuse if is_new => {
