@@ -108,3 +108,15 @@ In a test of 100 decrees on 40 traces, the commits read fell from 23,386 to unde
 
 **The history check** dated a ruling's `running` gap by when the ruling was stored, and called it untrue while the visit's end waited for its own seal.
 A ruling holds as of its seal. Judging the trace again at each ruling would have undone the saving, so the check now uses that date.
+
+## On a quiet machine
+
+Three runs of each, alternately: 120 hosts, 3 coordinators and 6 store nodes at 4,000 traces/s on ten cores of an AMD EPYC, beside two other storms on other cores. The version with rulings is commit 4dfe4335.
+
+| | 0.5.0 | rulings |
+| --- | --- | --- |
+| A bystander loses its pool: further seals | 251,362 to 251,773, over 86 s | 0 |
+| Their disk | 1,259 to 1,282 MB | 2 to 3 MB |
+| Their CPU seconds, all nodes | 303; 328; 345 | 1 in each |
+| A host dies and is removed, and the coordinators restart: watched traces still `complete` 45 s after the load | 78; 48; 69% | 0 in each |
+| Traces whose late work was lost and whose host was not named by then | 125; 86; 127 | 0 |
