@@ -198,7 +198,7 @@ pub const SCENARIOS: &[Scenario] = &[
             let callee = Visit { work_us: 50_000, timeout_us: Some(10_000), ..visit(size.victims[0], 0) };
             // Large spans fill the ring quickly, even though templates leave only a fifth of their bytes. Small ones then
             // fill the end of each of its chunks.
-            let [large, small] = [filler(size, 0.31, 256.0, 10_000), filler(size, 0.38, 6.0, 200)];
+            let [large, small] = [filler(size, 0.31, 512.0, 10_000), filler(size, 0.38, 6.0, 200)];
             vec![aimed(size, (0.2, 0.6), vec![entry(0.3 * size.seconds), callee]), large, small]
         },
         steps: &[Step(0.3, Pause, Agents), Step(0.55, Resume, Agents)],
