@@ -46,7 +46,11 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     });
     stores("restore").unwrap();
     up.complete_trace(&before);
-    let absence = json(&eventually(|| get(&up.api(&format!("traces/{after}")), 404)));
+    // A sync that was in flight when the store died reaches the restored one, and lists the pin until the next sync.
+    let absence = eventually(|| {
+        let absence = json(&get(&up.api(&format!("traces/{after}")), 404)?);
+        holds(absence["state"] != "pending", &absence).map(|()| absence)
+    });
     assert_eq!(absence["state"], "maybe_lost");
 
     let doubted = up.failing_request();
