@@ -1,6 +1,7 @@
 //! A whole cluster through a backup and a restore, by the manual.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -46,10 +47,16 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     });
     stores("restore").unwrap();
     up.complete_trace(&before);
-    // A sync that was in flight when the store died reaches the restored one, and lists the pin until the next sync.
+    // A sync that was in flight when the store died reaches the restored one, and lists the trigger until the next.
+    let mut pending_since = None;
     let absence = eventually(|| {
         let absence = json(&get(&up.api(&format!("traces/{after}")), 404)?);
-        holds(absence["state"] != "pending", &absence).map(|()| absence)
+        if absence["state"] != "pending" {
+            return Ok(absence);
+        }
+        assert!(pending_since.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(3), "{absence}");
+        assert!(absence["awaited_hosts"].as_array().is_none_or(Vec::is_empty), "{absence}");
+        Err(absence.to_string())
     });
     assert_eq!(absence["state"], "maybe_lost");
 
