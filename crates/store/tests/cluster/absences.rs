@@ -173,6 +173,31 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: another seal has the lost revision's number")]
+async fn known_issue_a_seal_that_takes_the_number_of_a_lost_revision_says_so() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    writer.store(1).await;
+    cluster.settle().await;
+    let trace = *writer.stored.keys().next().unwrap();
+    cluster.crash(0).await;
+    let [lost, other] = [(); 2].map(|()| Seal { trace, base: 1, ..writer.seal() });
+    assert_eq!(writer.commit(lost).await, SealResult::Committed);
+    cluster.crash(1).await;
+    cluster.crash(2).await;
+    cluster.run(0);
+    for gone in [1, 2] {
+        cluster.abandon(gone).await;
+    }
+    assert_eq!(writer.commit(other).await, SealResult::Committed);
+    let read = cluster.answer(0, &format!("/api/v1/traces/{trace}?revision=latest")).await.1;
+    assert!(read["revision"].is_u64(), "{read}");
+    let is_told = read["revision"] != 2 || read["maybe_lost_revisions"] == true;
+    assert!(is_told, "KNOWN ISSUE: another seal has the lost revision's number");
+}
+
+#[tokio::test]
 async fn what_two_emptied_nodes_may_have_lost_is_not_called_unknown() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
