@@ -35,6 +35,11 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
   days later brings back the receipt, the boot ID and the boot clock together. In a test, the node then voted and acknowledged traces read `unknown`. Version 0.5.0 was safe there. A clock that is over a minute off now costs only the wait.
 - **It names a vote before the vote is synced.** A silent leader causes elections, so a kill during a vote's sync is likely just when the receipt is needed. The disk then had a vote that the receipt lacked, and the replica waited for good.
   Taking any higher vote would be simpler, but a higher vote is also the sign of a disk that has run elsewhere.
+- **Other nodes name the processes that they have heard.** "No other replica can rule it out" was wrong. On another machine the node has no receipt, so it must have heard *every* voter, and each can remember that.
+  A test put back the disk and the receipts a few seconds after the node had run on, and acknowledged traces read `unknown`. Each poll now carries its process's random number. The callee keeps each node's last eight
+  beside its own receipts, and returns them. A receipt is void if a process came after its writer that the writer's machine does not know. One number would not do: a rolled-back node that crashed once more would
+  be its own predecessor. A callee that has lost that list has lost its receipts too, and hears every voter itself. This costs 9 to 80 bytes a poll, and one write for each new process.
+  The minute still covers a snapshot whose later process went on by its receipt, and so never called the third node.
 
 ## What remains
 

@@ -23,6 +23,7 @@ mod generation;
 mod handshake;
 mod lane;
 mod layout;
+mod lineage;
 mod membership;
 mod node;
 mod past;

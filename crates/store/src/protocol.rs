@@ -34,7 +34,7 @@ use crate::zones::{Exposure, Zones};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// [`Status`]. A store node gives its own address, which is how a new one joins.
-    Status { from: Option<String>, hearsay: Hearsay },
+    Status { from: Option<String>, process: u64, hearsay: Hearsay },
     /// With a pack: a `SealResult` for each of its entries.
     Write(Group),
     /// With another shard's pack, to keep: its [`Body`].
@@ -255,6 +255,8 @@ pub struct Status {
     /// Nodes outside its layout that it has to hear from.
     pub rumoured: Vec<String>,
     pub sightings: Sightings,
+    /// The last processes that have called from the caller's address, oldest first.
+    pub callers_lineage: Vec<u64>,
 }
 
 impl Status {

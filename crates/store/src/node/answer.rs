@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::Context;
 use crate::cluster_id::ClusterId;
 use crate::fleet::Dispatcher;
-use crate::protocol::{Inner, Request};
+use crate::protocol::{Inner, Request, Status};
 use crate::raft::Note;
 use crate::rpc::Message;
 use crate::unavailable;
@@ -38,13 +38,15 @@ impl Context {
         let is_foreign = own.zip(caller).is_some_and(|(own, caller)| !own.matches(caller));
         match request {
             Request::Status { .. } if is_foreign => plain(self.status(0)),
-            Request::Status { from, hearsay } => {
+            Request::Status { from, process, hearsay } => {
+                let mut callers_lineage = Vec::new();
                 if let Some(address) = from.filter(|address| is_store && *address != self.address) {
                     self.view.meet(&address);
+                    callers_lineage = self.receipts.note_process(&address, process);
                 }
                 let layout_version = hearsay.layout_version;
                 self.take_hearsay(hearsay);
-                plain(self.status(layout_version))
+                plain(Status { callers_lineage, ..self.status(layout_version) })
             }
             Request::Inner(Inner::Bootstrap { founders, zones, shards, start }) if is_store => {
                 plain(Box::pin(self.bootstrap(founders, zones, shards, start)).await?)

@@ -46,8 +46,6 @@ pub struct Context {
     pub data_dir: PathBuf,
     pub lock: Arc<File>,
     pub receipts: Arc<Receipts>,
-    /// Tells this process from another that has the same address.
-    pub process: u64,
     /// This node's own setting and clock, which are only its opinion.
     pub(super) given_retention: Option<Duration>,
     pub(super) wall_clock: WallClock,
@@ -88,17 +86,17 @@ pub struct Context {
 impl Context {
     pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>, readers: &Handle) -> Arc<Self> {
         let dialer = Dialer::new(node.security.clone(), node.cluster_key);
+        let view = View::start(dialer, Viewer::Node(address.clone(), readers.clone()), &config.peers);
         Arc::new(Self {
             name: node.name.clone(),
             id: node_id(&address),
-            view: View::start(dialer, Viewer::Node(address.clone(), readers.clone()), &config.peers),
-            receipts: Receipts::open(&config.run_dir, &address, config.wall_clock.clone()).into(),
+            receipts: Receipts::open(&config.run_dir, &address, view.process, config.wall_clock.clone()).into(),
+            view,
             address,
             zone: node.zone.clone(),
             key: node.cluster_key,
             data_dir: config.data_dir.clone(),
             lock,
-            process: rand::random(),
             given_retention: config.retention,
             wall_clock: config.wall_clock.clone(),
             time: TimeMemory::load(&config.data_dir, &config.wall_clock).into(),
@@ -218,7 +216,7 @@ impl Context {
             name: self.name.clone(),
             address: self.address.clone(),
             zone: self.zone.clone(),
-            process: self.process,
+            process: self.view.process,
             cluster: layout.as_ref().map(|layout| layout.cluster),
             joined,
             saved_version: self.members.saved_version.load(Relaxed),
@@ -239,6 +237,7 @@ impl Context {
             given_up,
             rumoured: self.with_member(|member, layout| member.awaited_strangers(layout, self)).unwrap_or_default(),
             sightings,
+            callers_lineage: Vec::new(),
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
         }

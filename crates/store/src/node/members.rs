@@ -164,7 +164,7 @@ impl Context {
 
     fn reason_to_stop(&self) -> Option<String> {
         let (at_own_address, dir) = (self.view.peer(&self.address).seen(), self.data_dir.display());
-        if at_own_address.status.or(at_own_address.foreign).is_some_and(|status| status.process != self.process) {
+        if at_own_address.status.or(at_own_address.foreign).is_some_and(|status| status.process != self.view.process) {
             return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
         }
         let layout = self.view.layout()?;

@@ -14,8 +14,10 @@ impl Replica {
     /// The receipt that this replica had when it was `opened`, if its disk has all of it and going on would be of use.
     pub(super) fn honoured_receipt(&self, opened: Instant) -> Option<Receipt> {
         self.has_quorum_in_reach().then_some(())?;
-        let latest_clock_us = self.context.view.live().iter().map(|(_, status)| status.unix_us).max()?;
-        let receipt = self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us)?;
+        let live = self.context.view.live();
+        let latest_clock_us = live.iter().map(|(_, status)| status.unix_us).max()?;
+        let seen: Vec<_> = live.iter().map(|(_, status)| status.callers_lineage.as_slice()).collect();
+        let receipt = self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us, &seen)?;
         let is_purged = receipt.last.index() <= self.log.purged().index();
         let has_last = is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last));
         let has_vote = [receipt.vote, receipt.next_vote].contains(&self.log.vote().map(|vote| vote.leader_id));

@@ -65,6 +65,8 @@ pub struct View {
     readers_dialer: Dialer,
     /// This process's advertised address, if it is a store node.
     own: Option<String>,
+    /// Drawn at random by each process.
+    pub process: u64,
     is_coordinator: bool,
     seeds: Vec<String>,
     peers: Mutex<BTreeMap<String, Arc<Peer>>>,
@@ -96,6 +98,7 @@ impl View {
             dialer,
             seeds: seeds.iter().chain(&own).cloned().collect(),
             own,
+            process: rand::random(),
             is_coordinator,
             peers: Mutex::default(),
             layout: watch::Sender::default(),
@@ -392,7 +395,10 @@ impl View {
 
     /// Asks for one status, and says whether to go on.
     async fn poll_once(&self, peer: &Peer) -> bool {
-        let request = Message::new(&Request::Status { from: self.own.clone(), hearsay: self.hearsay(peer) }, []);
+        let request = Message::new(
+            &Request::Status { from: self.own.clone(), process: self.process, hearsay: self.hearsay(peer) },
+            [],
+        );
         let asked = Instant::now();
         let answer = peer.control.exchange(request, POLL_PATIENCE).await;
         match answer.map(Message::open::<Result<Status, Unavailable>>) {

@@ -22,17 +22,28 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
 
 #[tokio::test]
 async fn a_disk_that_lacks_what_its_receipt_names_waits_for_the_silent_node() {
-    check_old_logs_wait_for_the_silent_node(false).await;
+    check_old_logs_wait_for_the_silent_node(Rollback::Disk).await;
 }
 
 /// Its receipts and its boot clock go back with its disk, so only the other nodes can tell how long ago that was.
 #[tokio::test]
 async fn a_machine_that_goes_back_to_a_snapshot_with_its_memory_waits_for_the_silent_node() {
-    check_old_logs_wait_for_the_silent_node(true).await;
+    check_old_logs_wait_for_the_silent_node(Rollback::Machine { after_seconds: 120 }).await;
+}
+
+/// The same files are left if the node runs on another machine for a moment, and returns to its first.
+#[tokio::test]
+async fn a_machine_that_goes_back_within_a_minute_waits_for_the_silent_node() {
+    check_old_logs_wait_for_the_silent_node(Rollback::Machine { after_seconds: 0 }).await;
+}
+
+enum Rollback {
+    Disk,
+    Machine { after_seconds: i64 },
 }
 
 /// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
-async fn check_old_logs_wait_for_the_silent_node(with_memory: bool) {
+async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
@@ -49,9 +60,9 @@ async fn check_old_logs_wait_for_the_silent_node(with_memory: bool) {
     for group in (0..SHARDS).map(|shard| format!("group-{shard}")) {
         copy(&old.join(&group), &cluster.data(1).join(&group));
     }
-    if with_memory {
+    if let Rollback::Machine { after_seconds } = rollback {
         copy(&old_memory, &memory);
-        [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(120));
+        [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(after_seconds));
     }
     cluster.cut(0, false);
     cluster.run(1);

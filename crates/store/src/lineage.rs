@@ -1,0 +1,67 @@
+//! Which processes have run as each store node, as far as this machine has seen.
+//!
+//! A [receipt](crate::receipts) vouches for a disk only if no process has acknowledged anything without updating it. Such a
+//! process ran on another machine, or was erased by a snapshot of this one. It had to call other nodes first, so they name it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// A node that starts this often without rejoining a group has to hear every voter.
+const KEPT: usize = 8;
+
+/// By node ID, the last processes, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Lineages(BTreeMap<u64, Vec<u64>>);
+
+impl Lineages {
+    /// Returns whether the process is new.
+    pub fn note(&mut self, node: u64, process: u64) -> bool {
+        let lineage = self.0.entry(node).or_default();
+        let is_new = !lineage.contains(&process);
+        if is_new {
+            lineage.push(process);
+            lineage.drain(..lineage.len().saturating_sub(KEPT));
+        }
+        is_new
+    }
+
+    pub fn of(&self, node: u64) -> &[u64] {
+        self.0.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether this machine knows every process that another has `seen` of the node after the `writer` of a receipt.
+    pub fn accounts_for(&self, node: u64, writer: u64, seen: &[u64]) -> bool {
+        let later = seen.rsplit(|process| *process == writer).next().unwrap_or_default();
+        later.len() < KEPT && later.iter().all(|process| self.of(node).contains(process))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lineages(processes: impl IntoIterator<Item = u64>) -> Lineages {
+        let mut lineages = Lineages::default();
+        processes.into_iter().for_each(|process| assert!(lineages.note(0, process)));
+        lineages
+    }
+
+    #[test]
+    fn only_an_unknown_process_after_the_writer_voids_a_receipt() {
+        let own = lineages([1, 2, 3]);
+        for seen in [&[][..], &[3], &[1, 3], &[99, 1, 2, 3]] {
+            assert!(own.accounts_for(0, 1, seen), "{seen:?}");
+        }
+        for seen in [&[1, 99, 3][..], &[1, 99, 2, 3], &[99, 3]] {
+            assert!(!own.accounts_for(0, 1, seen), "{seen:?}");
+        }
+    }
+
+    #[test]
+    fn restarts_do_not_push_an_unknown_process_out_of_mind() {
+        let restarts = 2..2 + KEPT as u64;
+        let (own, other) = (lineages(restarts.clone()), lineages([1, 99].into_iter().chain(restarts)));
+        assert!(!own.accounts_for(0, 1, other.of(0)));
+    }
+}
