@@ -15,6 +15,14 @@ with `latest_revision` null. `latest` and any higher number get 503. A new revis
 **Cost.** The Jaeger and Tempo APIs ask for the latest revision, so they give 503 for that shard's earlier traces until those expire. This was first judged too much for one
 sector. But it takes the loss of an entry on every replica and in the index, and the other answer is wrong. Searches and the bulk status still go by the last revision that is left.
 
-**Still open.** The new revision that ends the doubt takes the lost one's number, so a reader who had that number before the loss can get other spans with no warning.
-`known_issue_a_seal_that_takes_the_number_of_a_lost_revision_says_so` shows it. The store cannot skip the number, since it does not know how many it lost.
-It could mark the first seal after a loss, for a trace that has seals from before. That has not been tried, and would not cover a trace that was lost whole and stored again.
+**The number was used again.** The new revision that ends the doubt takes the lost one's number, so a reader who had that number before the loss got other spans with no warning.
+`after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost` had even required that silence.
+
+| option | result |
+| --- | --- |
+| Skip the lost numbers | The store does not know how many it lost, and readers count on revisions 1 to N all being there. |
+| Mark a trace that has seals on both sides of a loss | It misses a trace that was lost whole and stored again. |
+| Mark by the date of the log's segment, as searches do | It marks up to an hour of new requests for nothing. |
+| **Mark a request that began before the first entry after the loss** | Chosen. That date is one read of a header for each loss. Requests that only waited through the outage are marked too, since they look the same. |
+
+The bulk status opens no seal and so does not know when a request began. It marks only traces with a seal from before the loss, and gives each revision's `stored_at`, which tells two of one number apart.

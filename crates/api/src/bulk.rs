@@ -90,7 +90,11 @@ fn status_in_json(trace: TraceId, state: &str, revisions: &[Revision]) -> Value 
     let show = |(unix_us, complete): (u64, bool)| json!({"complete": complete, "stored_at": time_us(unix_us)});
     let shown: Vec<Value> = revisions.iter().flat_map(Revision::verdicts).map(show).collect();
     let mut status = json!({"trace_id": trace.to_string(), "state": state, "revisions": shown});
-    if revisions.last().is_some_and(|last| last.may_have_lost_next) {
+    let was_stored_by = |loss_unix_us: u64| revisions[0].committed_unix_us <= loss_unix_us;
+    if revisions
+        .last()
+        .is_some_and(|last| last.may_have_lost_next || last.earlier_loss_unix_us.is_some_and(was_stored_by))
+    {
         status["maybe_lost_revisions"] = true.into();
     }
     status

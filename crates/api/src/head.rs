@@ -120,7 +120,7 @@ impl Summary {
             revision: opened.revision(),
             latest_revision: opened.latest_revision,
             readable_revisions: opened.latest_revision.is_none().then_some(opened.readable_revisions),
-            maybe_lost_revisions: opened.may_have_lost_revisions,
+            maybe_lost_revisions: opened.loss_warning().is_some(),
             stored_at: time_us(opened.committed_unix_us()),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,

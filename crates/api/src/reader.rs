@@ -70,6 +70,8 @@ pub(crate) struct Opened {
     pub readable_revisions: usize,
     /// See [`Revision::may_have_lost_next`].
     pub may_have_lost_revisions: bool,
+    /// The request began before a loss and was sealed after it, so a number may have stood for other spans.
+    pub may_have_reused_number: bool,
     pub evidence: Evidence,
     pub outline: Outline,
     /// They end with this revision's seal, and its rulings up to this revision.
@@ -231,6 +233,7 @@ impl Reader {
         let may_have_lost_revisions = all.last().is_some_and(|last| last.may_have_lost_next);
         let is_confirmed = !may_have_lost_revisions && all.iter().all(|revision| !revision.is_unconfirmed);
         let latest_revision = is_confirmed.then_some(readable_revisions);
+        let earlier_loss_unix_us = all.last().and_then(|last| last.earlier_loss_unix_us);
         Revision::truncate(&mut all, number);
         let last = all.last().expect("revisions count from 1");
         let mut seal = self.content(trace, last.seal).await?;
@@ -242,18 +245,21 @@ impl Reader {
         let seal_bytes = held_bytes(&seal);
         let is_small = last.seal.location.block.len <= SHARED_BLOCK_BYTES && seal_bytes <= MOST_KEPT_BYTES;
         let seal = is_small.then_some(seal);
-        Ok(Opened {
+        let mut opened = Opened {
             trace,
             latest_revision,
             readable_revisions,
             may_have_lost_revisions,
+            may_have_reused_number: false,
             evidence,
             outline,
             revisions: all,
             seal,
             seal_bytes,
             reader: self.clone(),
-        })
+        };
+        opened.may_have_reused_number = earlier_loss_unix_us.is_some_and(|loss| opened.had_begun_by(loss));
+        Ok(opened)
     }
 
     pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
@@ -339,7 +345,13 @@ impl Opened {
     }
 
     pub fn loss_warning(&self) -> Option<&'static str> {
-        self.may_have_lost_revisions.then_some("the store may have lost a later revision of this trace")
+        let reused = "the store may have lost a revision of this trace, and used its number again";
+        let later = "the store may have lost a later revision of this trace";
+        self.may_have_lost_revisions.then_some(later).or(self.may_have_reused_number.then_some(reused))
+    }
+
+    fn had_begun_by(&self, unix_us: u64) -> bool {
+        (self.searched_outline().start_unix_ns / 1000).min(self.revisions[0].committed_unix_us) <= unix_us
     }
 
     /// The outline by which search finds and lists it.

@@ -39,6 +39,8 @@ pub struct Revision {
     pub is_unconfirmed: bool,
     /// It is the last that is left, and the next may have been lost with abandoned nodes or in a restore.
     pub may_have_lost_next: bool,
+    /// Given in the last seal, if the shard lost entries before it. None of those was committed after this time.
+    pub earlier_loss_unix_us: Option<u64>,
     pub sealer: u64,
     pub filing: Filing,
     /// The doubts that rulings added before the seal, and that it keeps.

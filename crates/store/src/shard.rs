@@ -157,6 +157,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
                     seal: seal.stored,
                     is_unconfirmed: false,
                     may_have_lost_next: false,
+                    earlier_loss_unix_us: None,
                     sealer: seal.attempt.sealer,
                     filing: seal.filing,
                     carried: Vec::new(),

@@ -13,6 +13,7 @@ fn seal(position: u64) -> Revision {
         seal: Stored { position, location: <_>::default() },
         is_unconfirmed: false,
         may_have_lost_next: false,
+        earlier_loss_unix_us: None,
         sealer: 1,
         filing: Filing { cohort: Some(Cohort::of(300, &[])), heeded: 0 },
         carried: Vec::new(),

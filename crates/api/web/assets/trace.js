@@ -145,7 +145,7 @@ function heading(trace) {
     latest = knownRevisions(now);
     fill(revisions, [
       `revision ${trace.revision} of ${latest}`,
-      trace.maybe_lost_revisions && " (the store may have lost later ones)",
+      trace.maybe_lost_revisions && " (the store may have lost others)",
       ...otherRevisions(trace.revision, latest).map((other) => revisionLink(trace, other, String(other))),
       trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);

@@ -272,5 +272,8 @@ fn introduce(heading: &Heading, gaps: usize) -> String {
         None if *maybe_lost_revisions => lines.push("The store may have lost a later revision".into()),
         None => lines.push("A later revision may exist: the store cannot tell now".into()),
     }
+    if *maybe_lost_revisions && latest_revision.is_some() {
+        lines.push("The store may have lost a revision, and used its number again".into());
+    }
     lines.iter().map(|line| harmless(line) + "\n").collect()
 }

@@ -16,6 +16,11 @@ impl Log {
         newest.filter(|&date| date > 0).unwrap_or(u64::MAX)
     }
 
+    /// The date of the first of these committed entries that has one. It reads the disk.
+    pub fn first_date(&self, mut positions: std::ops::Range<u64>) -> Option<u64> {
+        positions.find_map(|index| self.next_date(index, 0)?.1.filter(|&date| date > 0))
+    }
+
     /// The end of the run of committed entries after position `after` that were written before `before_us`. `None` if
     /// the run has no dated entry. It may read the disk.
     ///

@@ -49,6 +49,18 @@ impl Replica {
         Ok(last < self.refounded_at() || index.has_voided(next, last.unwrap_or_else(|| self.horizon().position))?)
     }
 
+    /// A time after which none of the entries was committed that the shard lost before this seal.
+    fn loss_before(&self, index: &Index, seal: &Revision, horizon: Horizon) -> Option<u64> {
+        let end = seal.seal.position;
+        let entries = index.void_after(horizon.position).into_iter().chain([self.lost.load(Relaxed)]);
+        let earlier = entries.filter(|position| (horizon.position + 1..end).contains(position));
+        let loss = earlier.chain(self.refounded_before(end)).max()?;
+        let known = self.loss_dates.lock().get(&loss).copied();
+        let date = known.or_else(|| self.log.first_date(loss + 1..end)).unwrap_or(seal.committed_unix_us);
+        self.loss_dates.lock().insert(loss, date);
+        Some(date)
+    }
+
     /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
     /// later revision of any trace from before it.
     fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
@@ -60,6 +72,7 @@ impl Replica {
             revisions[place].is_unconfirmed = revisions[place].seal.position < lost;
             revisions[place].may_have_lost_next = self.may_have_lost_next(index, trace, revisions)?;
             let last = &mut revisions[place];
+            last.earlier_loss_unix_us = self.loss_before(index, last, horizon);
             if !last.rulings.is_empty()
                 && (last.is_unconfirmed
                     || index.has_voided(Key::Revision(trace, place as u32 + 2), last.seal.position)?)

@@ -69,6 +69,8 @@ pub struct Replica {
     saved_next: AtomicU64,
     /// The position of the newest pack that was lost before it was indexed, or zero.
     lost: AtomicU64,
+    /// By the position of each loss that a read has met, the date of the next entry.
+    loss_dates: Mutex<std::collections::BTreeMap<u64, u64>>,
     /// The index may lack the expired traces up to this position, unless it is zero.
     skipped_to: AtomicU64,
     /// Held while an entry is applied, so that the index is saved between two entries.

@@ -160,6 +160,7 @@ impl Replica {
             unsaved_bytes: <_>::default(),
             saved_next: progress.next.into(),
             lost: progress.lost.into(),
+            loss_dates: <_>::default(),
             skipped_to: skipped_to.max(progress.skipped_to).into(),
             applying: <_>::default(),
             applied: <_>::default(),

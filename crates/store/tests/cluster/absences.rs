@@ -134,7 +134,10 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     assert_eq!(get(&cluster, "/api/v1/traces").await["maybe_lost_shards"], json!([]));
     cluster.crash(0).await;
     let second = Seal { trace, base: 1, ..writer.seal() };
-    assert_eq!(writer.commit(second.clone()).await, SealResult::Committed);
+    let lost_whole = writer.seal();
+    for seal in [&second, &lost_whole] {
+        assert_eq!(writer.commit(seal.clone()).await, SealResult::Committed);
+    }
     cluster.crash(1).await;
     cluster.crash(2).await;
     cluster.run(0);
@@ -167,34 +170,17 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     let services = get(&cluster, "/jaeger/api/services").await;
     assert!(services["errors"].is_null() && services["warnings"].to_string().contains("may have lost"), "{services}");
 
-    // A revision from after the abandon is the latest for certain.
+    // A revision from after the abandon is the latest for certain, but a reader may have had other spans under its number.
     assert_eq!(writer.commit(second).await, SealResult::Committed);
-    assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([2, 2, null]));
-}
-
-#[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: another seal has the lost revision's number")]
-async fn known_issue_a_seal_that_takes_the_number_of_a_lost_revision_says_so() {
-    let mut cluster = Cluster::plan(3, |_| {});
-    cluster.found(1).await;
-    let mut writer = cluster.writer();
-    writer.store(1).await;
-    cluster.settle().await;
-    let trace = *writer.stored.keys().next().unwrap();
-    cluster.crash(0).await;
-    let [lost, other] = [(); 2].map(|()| Seal { trace, base: 1, ..writer.seal() });
-    assert_eq!(writer.commit(lost).await, SealResult::Committed);
-    cluster.crash(1).await;
-    cluster.crash(2).await;
-    cluster.run(0);
-    for gone in [1, 2] {
-        cluster.abandon(gone).await;
+    assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([2, 2, true]));
+    assert!(get(&cluster, "/jaeger/api/traces/ID").await.to_string().contains("used its number again"));
+    let mut later_request = writer.seal();
+    later_request.headline.start_unix_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+    for (seal, is_told) in [(lost_whole, json!(true)), (later_request, Value::Null)] {
+        let path = format!("/api/v1/traces/{}?revision=latest", seal.trace);
+        assert_eq!(writer.commit(seal).await, SealResult::Committed);
+        assert_eq!(doubt(get(&cluster, &path).await), json!([1, 1, is_told]));
     }
-    assert_eq!(writer.commit(other).await, SealResult::Committed);
-    let read = cluster.answer(0, &format!("/api/v1/traces/{trace}?revision=latest")).await.1;
-    assert!(read["revision"].is_u64(), "{read}");
-    let is_told = read["revision"] != 2 || read["maybe_lost_revisions"] == true;
-    assert!(is_told, "KNOWN ISSUE: another seal has the lost revision's number");
 }
 
 #[tokio::test]
