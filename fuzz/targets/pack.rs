@@ -19,12 +19,12 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
     let mut bytes = Vec::new();
     [0, 1, 0].into_iter().for_each(|part| write_field(&mut bytes, 2, Value::Bytes(parts[part])));
     bytes.extend(parts[2]);
-    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into(), compact: None }];
+    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into(), }].into();
     let attempt = Attempt { sealer: 1, ticket: Ticket(1) };
     let chunk = Chunk { trace: 1.into(), attempt, class: Class::Error, index: 0, spans };
     let pack = Packer::default().pack(&[Item::Chunk(&chunk)], Effort::Fast);
     let block = Directory::verify(&pack).unwrap().entries[0].location.block.of(&pack).unwrap();
-    assert!(Content::read(block, 0).unwrap().spans == chunk.spans);
+    assert!(Content::read(block, 0).unwrap().spans == chunk.spans.to_otlp());
 
     let (codec, any) = (&block[9..10], section(VERSION, parts[0]));
     let [shape, codes, listed] = [0, 1, 3].map(|part| stream(parts[part]));

@@ -83,7 +83,7 @@ fn seal(number: u64, source: &Arc<Source>) -> Seal {
         base: 0,
         class,
         chunks: 0,
-        spans: vec![SpanGroup { source: source.clone(), count: 1, bytes, compact: None }],
+        spans: vec![SpanGroup { source: source.clone(), count: 1, bytes }].into(),
         gaps: Vec::new(),
         triggers: vec![TriggerNote { host: source.host.clone(), class, unix_us: 0, cause: Default::default() }],
         stored_by: None,

@@ -32,6 +32,6 @@ pub fn fetch_end<T>(items: &Vec<T>) {
 
 /// The count of its references, which lies before the value.
 #[inline]
-pub fn fetch_count<T>(value: &Arc<T>) {
-    bytes(Arc::as_ptr(value).cast::<u8>().wrapping_sub(align_of::<T>().max(2 * size_of::<usize>())), 1);
+pub fn fetch_count<T: ?Sized>(value: &Arc<T>) {
+    bytes(Arc::as_ptr(value).cast::<u8>().wrapping_sub(align_of_val(&**value).max(2 * size_of::<usize>())), 1);
 }

@@ -16,6 +16,7 @@ pub mod ruling;
 pub mod schema;
 mod seal;
 pub mod service;
+mod span_buffer;
 mod threshold;
 pub mod tier;
 pub mod trail;
@@ -29,9 +30,10 @@ pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
 pub use seal::{
-    Attempt, Awaits, Basis, Chunk, Compact, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup,
-    Ticket, TriggerNote, Wait, Watch,
+    Attempt, Awaits, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
+    TriggerNote, Wait, Watch,
 };
+pub use span_buffer::{GroupHead, Origin, SpanBuffer};
 pub use threshold::{
     OperationKey, SavedThreshold, SavedThresholds, Sketch, Slowdown, Threshold, ThresholdChange, ThresholdSummary,
     ThresholdsToSave,

@@ -1,13 +1,12 @@
 //! What a coordinator hands to the store.
 
-use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ruling::Filing;
-use crate::{Cause, Class, Text, TraceId};
+use crate::{Cause, Class, SpanBuffer, Text, TraceId};
 
 /// Where spans come from: an OTLP resource and scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,34 +33,8 @@ pub struct SpanGroup {
     pub source: Arc<Source>,
     pub count: u32,
     /// Repeats of protobuf field 2 (as in `ScopeSpans`), each an OTLP `Span` without its `trace_id`.
-    /// A compact group has `backtrail_span::group` bytes instead.
     pub bytes: Bytes,
-    /// Set on the way from an agent to a pack. What is read from the store is never compact.
-    pub compact: Option<Compact>,
 }
-
-impl SpanGroup {
-    /// The length of its spans as OTLP, in which all limits are counted.
-    pub fn size(&self) -> usize {
-        self.compact.as_ref().map_or(self.bytes.len(), |compact| compact.size as usize)
-    }
-}
-
-/// What a group of templates' values needs to become OTLP again.
-#[derive(Clone, Debug)]
-pub struct Compact {
-    /// A `backtrail_pack::Templates`, which this crate lies below.
-    pub templates: Arc<dyn Any + Send + Sync>,
-    pub size: u32,
-}
-
-impl PartialEq for Compact {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.templates, &other.templates) && self.size == other.size
-    }
-}
-
-impl Eq for Compact {}
 
 /// One collection of one trace by one coordinator process, which never uses a ticket twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -241,7 +214,7 @@ pub struct Chunk {
     pub class: Class,
     /// From zero.
     pub index: u32,
-    pub spans: Vec<SpanGroup>,
+    pub spans: SpanBuffer,
 }
 
 /// A request to write revision `base + 1`. It commits only if the trace's latest revision is `base`. These numbers count
@@ -259,7 +232,7 @@ pub struct Seal {
     pub class: Class,
     /// The attempt's chunks `0..chunks`, all acknowledged already, belong to this revision.
     pub chunks: u32,
-    pub spans: Vec<SpanGroup>,
+    pub spans: SpanBuffer,
     /// Empty exactly when the revision is complete.
     pub gaps: Vec<Gap>,
     /// The first is the trigger that stored the trace.

@@ -55,8 +55,8 @@ fn main() {
     println!("seed {seed}; {} B a trace before packing", items.iter().map(|item| item.size()).sum::<usize>() / TRACES);
 
     let [hashing, ..] = time(|| {
-        let groups = seals.iter().flat_map(|seal| &seal.spans);
-        groups.for_each(|group| term::of_group(group, &mut |term| _ = black_box(term.hash())));
+        let groups = seals.iter().flat_map(|seal| seal.spans.to_otlp());
+        groups.for_each(|group| term::of_group(&group, &mut |term| _ = black_box(term.hash())));
     });
     println!("finding and hashing terms in a pass of their own: {hashing:.1} µs a trace");
 
@@ -78,7 +78,7 @@ fn main() {
         let [read, ..] = time(|| {
             for ((pack, entry), seal) in entries().zip(&seals) {
                 let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
-                assert_eq!(content.spans, seal.spans);
+                assert_eq!(content.spans, seal.spans.to_otlp());
             }
         });
         let bytes = packs.iter().map(Vec::len).sum::<usize>() / TRACES;

@@ -16,7 +16,7 @@ use crate::compress::{Compressor, decompress, take_stream};
 use crate::listing::{Lister, Listing};
 use crate::section::{self, PackError};
 use crate::spans::{self, Splitter};
-use crate::templates::{Templates, append_otlp};
+use crate::templates::Templates;
 use crate::{Effort, Extent, Item, format_2, words};
 
 /// Of spans in a block.
@@ -132,25 +132,23 @@ impl BlockWriter {
         self.splitter.begin_block();
     }
 
-    /// Adds an entry, and returns the hashes of its spans' terms. `next` is fetched into the cache meanwhile: spans
-    /// have waited since another core wrote them, and each group lies apart.
-    pub fn add(&mut self, item: Item<'_>, next: &[SpanGroup]) -> &mut Vec<u64> {
+    /// Adds an entry, and returns the hashes of its spans' terms.
+    pub fn add(&mut self, item: Item<'_>) -> &mut Vec<u64> {
         self.lister.begin_entry(item);
+        item.spans().groups().take(MOST_FETCHED).for_each(|(head, _)| fetch(head.origin.source()));
         Templates::fetch_for(item.spans(), MOST_FETCHED);
         self.splitter.begin_entry(|otlp| {
-            for group in item.spans() {
+            for (head, bytes) in item.spans().groups() {
                 let before = otlp.len();
-                append_otlp(group, otlp);
+                fetch(&head.origin.source().resource[..]);
+                head.origin.append_otlp(bytes, otlp);
                 self.lens.push(otlp.len() - before);
             }
         });
-        let mut ahead = next.iter().take(MOST_FETCHED);
-        for (group, len) in item.spans().iter().zip(self.lens.drain(..)) {
-            ahead.next().inspect(|group| fetch_group(group));
-            self.lister.add(group, len, self.splitter.terms());
-            self.splitter.add(&group.source.service, len);
+        for ((head, _), len) in item.spans().groups().zip(self.lens.drain(..)) {
+            self.lister.add(head, len, self.splitter.terms());
+            self.splitter.add(&head.origin.source().service, len);
         }
-        ahead.for_each(fetch_group);
         self.splitter.terms()
     }
 
@@ -167,10 +165,4 @@ impl BlockWriter {
             out.extend_from_slice(noise);
         })
     }
-}
-
-fn fetch_group(SpanGroup { source, bytes, .. }: &SpanGroup) {
-    fetch(&source.resource[..]);
-    fetch(&source.scope[..]);
-    fetch(&bytes[..]);
 }

@@ -42,7 +42,7 @@ pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, filter_of, 
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;
-pub use templates::{Templates, as_otlp};
+pub use templates::{LinkOrigin, Templates};
 
 /// Multiplying by it spreads any bits into the high ones.
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use backtrail_model::{Source, SpanGroup, plain};
+use backtrail_model::{GroupHead, Source, SpanGroup, plain};
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::Deserialize;
@@ -52,7 +52,7 @@ impl Listing {
     pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
         let mut group = |(source, count, len): (u32, u32, u32)| {
             let source = self.sources.get(source as usize)?.clone();
-            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize), compact: None })
+            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize) })
         };
         let entry = |(evidence, groups): (_, Groups)| {
             Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
@@ -103,16 +103,16 @@ impl Lister {
                 serde_bytes::Bytes::new(&seal.skeleton),
             )
         });
-        plain::append(&(evidence, item.spans().len()), &mut self.entries);
+        plain::append(&(evidence, item.spans().groups().len()), &mut self.entries);
     }
 
     /// Adds the hashes of its source's terms to `terms`, once for each entry. The source must live until the block is finished.
-    pub fn add(&mut self, group: &SpanGroup, len: usize, terms: &mut Vec<u64>) {
-        let count = self.known.len() as u32;
-        let known = self.known.entry(Arc::as_ptr(&group.source).addr()).or_insert_with(|| {
+    pub fn add(&mut self, group: &GroupHead, len: usize, terms: &mut Vec<u64>) {
+        let (source, count) = (group.origin.source(), self.known.len() as u32);
+        let known = self.known.entry(std::ptr::from_ref(source).addr()).or_insert_with(|| {
             let start = self.terms.len();
-            term::of_source(&group.source, &mut |term: Term<'_>| self.terms.push(term.hash()));
-            plain::append(&group.source, &mut self.sources);
+            term::of_source(source, &mut |term: Term<'_>| self.terms.push(term.hash()));
+            plain::append(source, &mut self.sources);
             Known { number: count, terms: start..self.terms.len(), entry: None }
         });
         if known.entry.replace(self.entry) != Some(self.entry) {
@@ -131,9 +131,9 @@ impl Lister {
 #[test]
 fn a_source_gives_its_terms_once_to_each_entry() {
     let source = Arc::new(Source { host: "h".into(), service: "s".into(), ..Source::default() });
-    let group = SpanGroup { source, count: 0, bytes: Bytes::new(), compact: None };
+    let group = GroupHead { origin: source, count: 0, size: 0 };
     let (trace, attempt, class) = (Default::default(), Default::default(), backtrail_model::Class::Error);
-    let chunk = backtrail_model::Chunk { trace, attempt, class, index: 0, spans: Vec::new() };
+    let chunk = backtrail_model::Chunk { trace, attempt, class, index: 0, spans: Default::default() };
     let mut lister = Lister::default();
     lister.begin_block(2);
     let [few, many] = [1, 1000].map(|groups| {

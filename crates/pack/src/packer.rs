@@ -1,7 +1,7 @@
 //! Building packs.
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Chunk, Seal, SpanGroup, TraceId};
+use backtrail_model::{Chunk, Seal, SpanBuffer, TraceId};
 
 use crate::block::BlockWriter;
 use crate::note::NoteWriter;
@@ -18,7 +18,7 @@ pub enum Item<'a> {
 }
 
 impl<'a> Item<'a> {
-    pub fn spans(self) -> &'a [SpanGroup] {
+    pub fn spans(self) -> &'a SpanBuffer {
         match self {
             Self::Seal(seal) => &seal.spans,
             Self::Chunk(chunk) => &chunk.spans,
@@ -27,8 +27,7 @@ impl<'a> Item<'a> {
 
     /// About the bytes that the item takes as OTLP.
     pub fn size(self) -> usize {
-        let spans: usize = self.spans().iter().map(SpanGroup::size).sum();
-        spans + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
+        self.spans().size() + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
     }
 
     pub(crate) fn trace(self) -> TraceId {
@@ -45,9 +44,10 @@ impl<'a> Item<'a> {
         }
     }
 
-    /// Asks for what it points to, apart from its spans.
+    /// Asks for what it points to.
     fn fetch_parts(self) {
-        self.spans().iter().take(32).for_each(|group| fetch(&*group.source));
+        self.spans().groups().take(32).for_each(|(head, _)| fetch(&*head.origin));
+        self.spans().fetch_bytes();
         if let Some(seal) = self.seal() {
             fetch(&seal.triggers[..]);
             fetch(&seal.skeleton[..]);
@@ -89,7 +89,7 @@ impl Packer {
             for (place, slot) in (first..first + count).zip(0..) {
                 let (item, next) = (items[place], items.get(place + 1));
                 next.into_iter().for_each(|next| next.fetch_parts());
-                let terms = self.block_writer.add(item, next.map_or(&[], |next| next.spans()));
+                let terms = self.block_writer.add(item);
                 let note = self.note_writer.write(item, terms, &mut self.notes);
                 entries.push(item.entry(Location { note, slot, ..Location::default() }));
             }
@@ -109,7 +109,7 @@ fn next_block(items: &[Item<'_>]) -> usize {
     for (place, item) in items.iter().enumerate() {
         // Each of these needs the one before it to have come.
         items.get(place + 8).and_then(|item| item.seal()).inspect(|&seal| fetch(seal));
-        items.get(place + 4).inspect(|item| fetch(item.spans()));
+        items.get(place + 4).inspect(|item| item.spans().fetch_heads());
         let size = item.size();
         if filled >= BLOCK_BYTES || (place > 0 && size >= BLOCK_BYTES) {
             return place;

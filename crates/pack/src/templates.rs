@@ -1,10 +1,11 @@
 //! The templates that a coordinator has been sent. A service's hosts send the same ones, so each is held once.
 
+use std::any::Any;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 
-use backtrail_model::SpanGroup;
 use backtrail_model::fetch::fetch;
 use backtrail_model::record::Malformed;
+use backtrail_model::{GroupHead, Origin, Source, SpanBuffer};
 use backtrail_span::{Template, group};
 use foldhash::HashMap;
 
@@ -39,10 +40,6 @@ impl Templates {
         Ok(len)
     }
 
-    fn of(group: &SpanGroup) -> Option<&Self> {
-        Some(group.compact.as_ref()?.templates.downcast_ref().expect("a compact group has templates"))
-    }
-
     #[inline]
     fn get(&self, number: u32) -> Option<&Template> {
         self.0.get(number as usize).map(|known| &**known)
@@ -50,26 +47,44 @@ impl Templates {
 
     /// Asks for the memory that packing the groups will read. Each step needs the one before it to have come, and a
     /// fleet has far more templates than a cache holds.
-    pub(crate) fn fetch_for(groups: &[SpanGroup], most_spans: usize) {
-        let of_group = |group| Self::of(group).map(|templates| (templates, group));
-        let spans = groups.iter().filter_map(of_group).flat_map(|(templates, group): (&Self, &SpanGroup)| {
-            group::spans(&group.bytes).filter_map(|span| templates.get(span.template?))
-        });
+    pub(crate) fn fetch_for(spans: &SpanBuffer, most_spans: usize) {
+        let linked = spans.groups().filter_map(|(head, bytes)| Some((LinkOrigin::of(head)?, bytes)));
+        let spans = linked
+            .flat_map(|(origin, bytes)| group::spans(bytes).filter_map(|span| origin.templates.get(span.template?)));
         let templates: Vec<&Template> = spans.take(most_spans).inspect(|&template| fetch(template)).collect();
         templates.iter().for_each(|template| template.fetch());
     }
 }
 
-pub(crate) fn append_otlp(group: &SpanGroup, out: &mut Vec<u8>) {
-    match Templates::of(group) {
-        Some(templates) => group::decode(&group.bytes, |number| templates.get(number), out),
-        None => out.extend_from_slice(&group.bytes),
+/// The origin of [groups](group) that came over a link: one of its sources, and its templates.
+#[derive(Debug)]
+// Its `Arc` then has the count, which other cores keep changing, on a cache line of its own.
+#[repr(align(64))]
+pub struct LinkOrigin {
+    source: Arc<Source>,
+    templates: Arc<Templates>,
+}
+
+impl LinkOrigin {
+    pub fn new(source: Arc<Source>, templates: Arc<Templates>) -> Self {
+        Self { source, templates }
+    }
+
+    pub(crate) fn of(head: &GroupHead) -> Option<&Self> {
+        (&*head.origin as &dyn Any).downcast_ref()
     }
 }
 
-/// The group's spans as OTLP.
-pub fn as_otlp(group: SpanGroup) -> SpanGroup {
-    let mut bytes = Vec::with_capacity(group.size());
-    append_otlp(&group, &mut bytes);
-    SpanGroup { bytes: bytes.into(), compact: None, ..group }
+impl Origin for LinkOrigin {
+    fn source(&self) -> &Source {
+        &self.source
+    }
+
+    fn into_source(self: Arc<Self>) -> Arc<Source> {
+        Arc::clone(&self.source)
+    }
+
+    fn append_otlp(&self, group: &[u8], out: &mut Vec<u8>) {
+        group::decode(group, |number| self.templates.get(number), out);
+    }
 }

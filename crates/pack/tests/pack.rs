@@ -4,10 +4,11 @@ mod compactor;
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::after_steps;
-use backtrail_model::{Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanGroup, Ticket};
+use backtrail_model::{
+    Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
+};
 use backtrail_pack::{
-    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, as_otlp, is_intact,
-    salted, term,
+    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, is_intact, salted, term,
 };
 use compactor::Compactor;
 use rand::rngs::StdRng;
@@ -70,7 +71,7 @@ fn group(random: &mut StdRng, spans: u32) -> SpanGroup {
     }
     let source =
         Source { host: "h".into(), service: format!("s{}", random.random_range(0..3)).into(), ..Source::default() };
-    SpanGroup { source: source.into(), count: spans, bytes: bytes.into(), compact: None }
+    SpanGroup { source: source.into(), count: spans, bytes: bytes.into() }
 }
 
 /// A field whose length takes `width` bytes or more, as the Rust SDK pads it.
@@ -124,7 +125,7 @@ fn alike_group(random: &mut StdRng, spans: u32) -> SpanGroup {
     SpanGroup { count: spans, bytes: bytes.into(), ..group(random, 0) }
 }
 
-fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
+fn seal(trace: u64, spans: impl Into<SpanBuffer>) -> Seal {
     let gap = Gap {
         host: None,
         reason: GapReason::Unverified,
@@ -138,7 +139,7 @@ fn seal(trace: u64, spans: Vec<SpanGroup>) -> Seal {
         base: 2,
         class: Class::Error,
         chunks: 3,
-        spans,
+        spans: spans.into(),
         gaps: vec![gap; trace as usize % 2],
         triggers: Vec::new(),
         headline: Headline { spans: trace, ..Headline::default() },
@@ -156,7 +157,7 @@ fn seals(random: &mut StdRng, count: u64) -> Vec<Seal> {
     let mut groups = || {
         (0..random.random_range(0..5))
             .map(|spans| [alike_group, group, group][spans as usize % 3](random, spans * 4 + 3))
-            .collect()
+            .collect::<SpanBuffer>()
     };
     (1..=count).map(|trace| seal(trace, groups())).collect()
 }
@@ -169,11 +170,7 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
         let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
         let evidence = Block::evidence(entry.location.block.of(&pack).unwrap()).unwrap();
         assert_eq!(evidence[entry.location.slot as usize], content.evidence);
-        assert!(
-            content.spans == Vec::from_iter(item.spans().iter().cloned().map(as_otlp)),
-            "{:?} changed",
-            entry.trace
-        );
+        assert!(content.spans == item.spans().to_otlp(), "{:?} changed", entry.trace);
         let note = Note::parse(entry.location.note.of(&pack[..directory.head_len()]).unwrap()).unwrap();
         let filter = Filter::from_bytes(note.filter).unwrap();
         for group in &content.spans {
@@ -211,7 +208,7 @@ fn any_bytes_come_back_and_every_term_is_in_its_filter() {
     let mut packer = Packer::default();
     for seed in 0..60 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let (seals, spans) = (seals(random, seed * 2), vec![group(random, 20)]);
+        let (seals, spans) = (seals(random, seed * 2), vec![group(random, 20)].into());
         let chunk = Chunk { trace: 1.into(), attempt: Attempt::default(), class: Class::Slow, index: 5, spans };
         let mut items: Vec<Item<'_>> = seals.iter().map(Item::Seal).collect();
         items.insert(items.len() / 2, Item::Chunk(&chunk));
@@ -227,10 +224,7 @@ fn an_entry_may_have_more_stems_and_words_than_can_be_numbered() {
         field(2, Value::Bytes(&attribute(key.as_bytes(), &field(3, Value::Varint(1)))))
     };
     let bytes: Vec<u8> = (0..100_000).flat_map(span).collect();
-    let large = seal(
-        1,
-        vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into(), compact: None }],
-    );
+    let large = seal(1, vec![SpanGroup { source: Source::default().into(), count: 100_000, bytes: bytes.into() }]);
     let small = seal(2, vec![group(&mut StdRng::seed_from_u64(1), 5)]);
     let items = [&small, &large, &small].map(Item::Seal);
     check(&mut Packer::default(), &items, Effort::Fast);
@@ -243,8 +237,7 @@ fn fields_of_any_size_come_back() {
     let value = |len: usize| field(1, Value::Bytes(&b"0123456789abcdef".repeat(len / 16 + 1)[..len]));
     let lens = (16_360..16_390).chain([17 << 20, 40, 40, 41, 40]);
     let bytes: Vec<u8> = lens.flat_map(|len| field(2, Value::Bytes(&attribute(b"k", &value(len))))).collect();
-    let seal =
-        seal(1, vec![SpanGroup { source: Source::default().into(), count: 35, bytes: bytes.into(), compact: None }]);
+    let seal = seal(1, vec![SpanGroup { source: Source::default().into(), count: 35, bytes: bytes.into() }]);
     check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast);
 }
 
@@ -332,8 +325,8 @@ fn random_ids_are_stored_at_two_digits_a_byte() {
         field(2, Value::Bytes(&[hex, uuid].map(|id| attribute(b"id", &field(1, Value::Bytes(id.as_bytes())))).concat()))
     };
     let bytes: Vec<u8> = (0..1000).flat_map(&mut span).collect();
-    let plain = SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into(), compact: None };
-    let seal = seal(1, vec![Compactor::default().compact(&plain)]);
+    let plain = SpanGroup { source: Source::default().into(), count: 1000, bytes: bytes.into() };
+    let seal = seal(1, SpanBuffer::from_iter([Compactor::default().compact(&plain)]));
     // 16 bytes for each ID, and under 3 for its place in the filter.
     assert!(check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast) < 2000 * 20);
 }
@@ -355,10 +348,10 @@ fn the_ids_of_a_visits_spans_take_a_byte_each_on_a_link_and_in_a_pack() {
                 )
             };
             let bytes: Vec<u8> = [1, 2, 100, 127, -128].into_iter().flat_map(&mut span).collect();
-            link.compact(&SpanGroup { source: Source::default().into(), count: 5, bytes: bytes.into(), compact: None })
+            link.compact(&SpanGroup { source: Source::default().into(), count: 5, bytes: bytes.into() })
         };
-        let seal = seal(1, (0..200).map(&mut visit).collect());
-        let on_link: usize = seal.spans.iter().map(|group| group.bytes.len()).sum();
+        let seal = seal(1, SpanBuffer::from_iter((0..200).map(&mut visit)));
+        let on_link: usize = seal.spans.groups().map(|(_, bytes)| bytes.len()).sum();
         [on_link, check(&mut Packer::default(), &[Item::Seal(&seal)], Effort::Fast)]
     };
     let (near, far) = (sizes(true), sizes(false));
@@ -437,9 +430,10 @@ fn recurring_seals(random: &mut StdRng, count: u64) -> (Vec<Seal>, Vec<Seal>) {
         let spans = (0..6).flat_map(|_| field(2, Value::Bytes(&recurring_span(random, &mut ids))));
         SpanGroup { count: 6, bytes: Vec::from_iter(spans).into(), ..group(random, 0) }
     };
-    let plain: Vec<Seal> = (1..=count).map(|trace| seal(trace, (0..2).map(&mut recurring).collect())).collect();
+    let plain: Vec<Seal> =
+        (1..=count).map(|trace| seal(trace, SpanBuffer::from_iter((0..2).map(&mut recurring)))).collect();
     let compact = |seal: &Seal| {
-        let spans = seal.spans.iter().zip(&mut links).map(|(group, link)| link.compact(group)).collect();
+        let spans = seal.spans.to_otlp().iter().zip(&mut links).map(|(group, link)| link.compact(group)).collect();
         Seal { spans, ..seal.clone() }
     };
     let compact = plain.iter().map(compact).collect();
@@ -453,13 +447,14 @@ fn items(seals: &[Seal]) -> Vec<Item<'_>> {
 #[test]
 fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
     let (plain, compact) = recurring_seals(&mut StdRng::seed_from_u64(5), 300);
-    let held = |seals: &[Seal]| seals.iter().flat_map(|seal| &seal.spans).map(|group| group.bytes.len()).sum::<usize>();
+    let held =
+        |seals: &[Seal]| seals.iter().flat_map(|seal| seal.spans.groups()).map(|(_, bytes)| bytes.len()).sum::<usize>();
     assert!(held(&compact) < held(&plain) / 3);
     let packs = [&plain, &compact].map(|seals| Packer::default().pack(&items(seals), Effort::Small));
     let [of_plain, of_compact] = packs.each_ref().map(|pack| Directory::verify(pack).unwrap().entries);
     for ((expected, entry), seal) in of_plain.iter().zip(&of_compact).zip(&plain) {
         assert!(entry.location.note.of(&packs[1]) == expected.location.note.of(&packs[0]), "{}", seal.trace);
         let content = Content::read(entry.location.block.of(&packs[1]).unwrap(), entry.location.slot).unwrap();
-        assert!(content.spans == seal.spans, "{}", seal.trace);
+        assert!(content.spans == seal.spans.to_otlp(), "{}", seal.trace);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_api::{Docket, Entered, Revision};
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::ruling::Decree;
-use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanGroup, TraceId, Watch};
+use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanBuffer, TraceId, Watch};
 use backtrail_pack::{Entry, Item};
 use backtrail_store::fleet::{Dispatcher, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
@@ -60,9 +60,9 @@ pub struct Ruled {
     pub is_called_complete: bool,
 }
 
-fn spans_of(groups: &[SpanGroup]) -> Spans {
+fn spans_of(groups: &SpanBuffer) -> Spans {
     let mut spans = Spans::new();
-    for group in groups.iter().cloned().map(backtrail_pack::as_otlp) {
+    for group in groups.to_otlp() {
         for field in Fields::new(&group.bytes) {
             let (2, Value::Bytes(span)) = field else { panic!("a span group holds only spans") };
             spans.insert((SpanHead::scan(span).id, xxh3_64_with_seed(span, HostId::of(&group.source.host).0)));

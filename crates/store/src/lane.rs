@@ -37,12 +37,12 @@ impl Write {
     /// Its bytes before compression. Sources count only past a usual amount, each once.
     pub fn size(&self) -> usize {
         let item = self.item();
-        let bytes = |source: &Arc<Source>| source.resource.len() + source.scope.len();
-        let (sources, mut seen) = (item.spans().iter().map(|group| &group.source), HashSet::default());
+        let bytes = |source: &Source| source.resource.len() + source.scope.len();
+        let (sources, mut seen) = (item.spans().groups().map(|(head, _)| head.origin.source()), HashSet::default());
         if sources.clone().map(bytes).sum::<usize>() <= USUAL_SOURCE_BYTES {
             return item.size();
         }
-        let distinct: usize = sources.filter(|source| seen.insert(Arc::as_ptr(source))).map(bytes).sum();
+        let distinct: usize = sources.filter(|&source| seen.insert(std::ptr::from_ref(source))).map(bytes).sum();
         item.size() + distinct.saturating_sub(USUAL_SOURCE_BYTES)
     }
 

@@ -17,7 +17,8 @@ pub async fn run(cluster: &Cluster, seed: u64) {
     let Seal { trace, attempt, class, .. } = seal;
     let traces_a_chunk = SPANS / CHUNKS / seal.headline.spans;
     for index in 0..CHUNKS {
-        let spans = (0..traces_a_chunk).flat_map(|part| workload.seal(index * traces_a_chunk + part).spans).collect();
+        let spans =
+            (0..traces_a_chunk).flat_map(|part| workload.seal(index * traces_a_chunk + part).spans.to_otlp()).collect();
         cluster.write(StoreRequest::Chunk(Chunk { trace, attempt, class, index: index as u32, spans })).await;
     }
     cluster.drain().await;

@@ -56,7 +56,8 @@ struct Facts {
 
 impl Facts {
     fn of(seal: &Seal) -> Self {
-        let hosts = std::array::from_fn(|visit| seal.spans[visit].source.host["host-".len()..].parse().unwrap());
+        let mut sources = seal.spans.groups().map(|(head, _)| head.origin.source());
+        let hosts = std::array::from_fn(|_| sources.next().unwrap().host["host-".len()..].parse().unwrap());
         Self { hosts, duration_ns: seal.headline.duration_ns, class: seal.class }
     }
 }
@@ -131,7 +132,7 @@ fn items(value: &Value) -> impl Iterator<Item = &Value> {
 
 fn request_ids(seal: &Seal) -> Vec<String> {
     let mut ids = Vec::new();
-    for group in &seal.spans {
+    for group in &seal.spans.to_otlp() {
         term::of_group(group, &mut |term| {
             if let Term::Attribute(b"request.id", id) = term {
                 ids.push(String::from_utf8_lossy(id).into());

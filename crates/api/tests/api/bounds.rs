@@ -16,7 +16,9 @@ use crate::support::*;
 async fn small_revisions_of_a_large_trace_add_little_to_the_index() {
     let node = Node::start().await;
     node.put(&[tagged(1, 40_000), tagged(2, 1)]);
-    node.put(&(1..100).map(|base| seal(1, base, tagged(1000 + u64::from(base), 1).spans)).collect::<Vec<_>>());
+    node.put(
+        &(1..100).map(|base| seal(1, base, tagged(1000 + u64::from(base), 1).spans.to_otlp())).collect::<Vec<_>>(),
+    );
     let page = node.ok("/api/v1/traces?attribute=id=1-39999&attribute=id=1050-0&attribute=id=1099-0").await;
     assert_eq!((ids(&page), page["traces"][0]["revision"].as_u64()), (vec![1], Some(100)));
     assert_eq!(all_pages(&node, "attribute=id=2-0").await, [2]);

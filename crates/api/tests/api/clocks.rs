@@ -63,7 +63,7 @@ async fn a_trace_whose_hosts_clocks_are_all_behind_is_found_at_its_true_time() {
 #[tokio::test]
 async fn a_trace_whose_first_span_began_after_its_first_revision_is_found_at_that_time() {
     let node = Node::start().await;
-    put_at(&node, 20, Seal { spans: Vec::new(), ..dated(1, START_NS + 19 * SECOND_NS) });
+    put_at(&node, 20, Seal { spans: Default::default(), ..dated(1, START_NS + 19 * SECOND_NS) });
     put_at(&node, 23, dated(2, START_NS + 22 * SECOND_NS));
     put_at(&node, 26, Seal { base: 1, ..dated(1, START_NS + 25 * SECOND_NS) });
     assert_eq!(all_pages(&node, "start=1m").await, [1, 2]);

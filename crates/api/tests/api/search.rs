@@ -55,8 +55,8 @@ pub fn numbered(terms: u64) -> SpanGroup {
 
 /// Stores two revisions, each of whose rows has a filter of all of `bulk`. Returns the second one's position.
 pub fn put_twice(node: &Node, mut first: Seal, bulk: &SpanGroup) -> u64 {
-    let second = Seal { base: 1, spans: Vec::new(), ..first.clone() };
-    first.spans.push(bulk.clone());
+    let second = Seal { base: 1, spans: Default::default(), ..first.clone() };
+    first.spans = first.spans.to_otlp().into_iter().chain([bulk.clone()]).collect();
     node.put(&[first]);
     node.put(&[second])
 }
@@ -293,7 +293,8 @@ async fn segments_of_a_log_that_a_restore_replaced_are_dropped() {
 #[tokio::test]
 async fn confirming_a_large_trace_reads_only_the_chunks_that_may_match() {
     let node = Node::start().await;
-    let positions = node.put_chunked(seal(1, 0, Vec::new()), (1..=50).flat_map(|chunk| tagged(chunk, 10).spans));
+    let positions =
+        node.put_chunked(seal(1, 0, Vec::new()), (1..=50).flat_map(|chunk| tagged(chunk, 10).spans.to_otlp()));
     assert_eq!(all_pages(&node, "").await, [1]);
     node.store.state().bytes_read = 0;
     node.ok("/api/v1/traces/1").await;

@@ -57,7 +57,8 @@ impl Node {
     /// Commits each group as a chunk, and then the seal. Returns the chunks' positions.
     pub fn put_chunked(&self, mut seal: Seal, groups: impl IntoIterator<Item = SpanGroup>) -> Vec<u64> {
         let Seal { trace, attempt, class, .. } = seal;
-        let chunks = (0..).zip(groups).map(|(index, group)| Chunk { trace, attempt, class, index, spans: vec![group] });
+        let chunks =
+            (0..).zip(groups).map(|(index, group)| Chunk { trace, attempt, class, index, spans: vec![group].into() });
         let positions: Vec<u64> = chunks.map(|chunk| self.store.commit(&[Item::Chunk(&chunk)])).collect();
         seal.chunks = positions.len() as u32;
         self.put(&[seal]);
@@ -129,7 +130,7 @@ pub fn source(host: &str, service: &str) -> Source {
 pub fn raw_group(source: Source, spans: impl IntoIterator<Item = Vec<u8>>) -> SpanGroup {
     let mut bytes = Vec::new();
     let count = spans.into_iter().map(|span| write_field(&mut bytes, 2, proto::Value::Bytes(&span))).count() as u32;
-    SpanGroup { source: source.into(), count, bytes: bytes.into(), compact: None }
+    SpanGroup { source: source.into(), count, bytes: bytes.into() }
 }
 
 pub fn group(host: &str, service: &str, spans: impl IntoIterator<Item = Span>) -> SpanGroup {
@@ -159,7 +160,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
             hosts: 1,
             ..Headline::default()
         },
-        spans,
+        spans: spans.into(),
         stored_by: None,
         round: None,
         filing: Default::default(),

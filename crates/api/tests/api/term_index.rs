@@ -160,7 +160,7 @@ async fn the_term_index_waits_for_room_on_the_disk() {
 async fn a_segment_lists_a_bounded_part_of_what_it_inherits_and_is_still_searched_for_the_rest() {
     let (node, traces) = (Node::start().await, traces().take(3).collect::<Vec<_>>());
     let mut large = tagged(traces[0], 1);
-    large.spans.push(numbered(1_400_000));
+    large.spans = large.spans.to_otlp().into_iter().chain([numbered(1_400_000)]).collect();
     node.put(&[large]);
     node.put(&[seal(traces[0], 1, Vec::new())]);
     node.put(&[seal(traces[0], 2, Vec::new())]);

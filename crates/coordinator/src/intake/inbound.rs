@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Rank, SpanGroup, TraceId};
+use backtrail_model::{GroupHead, Rank, TraceId};
 use backtrail_wire::link::{Offer, ToCoordinator};
 use backtrail_wire::uplink::Label;
 
@@ -16,8 +16,8 @@ use crate::ids::{LinkId, PARTS};
 const MOST_READS: usize = 128;
 const MOST_ITEMS_IN_A_SHARE: usize = 128;
 const USUAL_ITEMS: usize = 16;
-/// Of a piece's facts and digest.
-const USUAL_ITEM_BYTES: usize = 256;
+/// The usual length of a piece's facts, digest and spans.
+const USUAL_ITEM_BYTES: usize = 512;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbound {
@@ -83,10 +83,10 @@ pub(crate) enum Item {
 /// What the pieces of one [`Share`] held, end to end.
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
-    /// Facts and digests, as their agents wrote them.
+    /// Facts, digests and spans, as their agents wrote them.
     pub bytes: Vec<u8>,
-    /// Each has its visit's ID, and is taken by the collection that keeps it.
-    pub spans: Vec<Option<(u64, SpanGroup)>>,
+    /// Each group's visit, head and bytes. The collection that keeps a group takes it.
+    pub spans: Vec<Option<(u64, GroupHead, Places)>>,
 }
 
 impl Contents {

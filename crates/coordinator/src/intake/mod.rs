@@ -1,17 +1,15 @@
-//! Sorts what a link has read for the core. Each link does this on its own thread, so the threads that decide never
-//! touch a span.
+//! Sorts what a link has read for the core. Each link does this on its own thread, so the threads that decide only
+//! copy a span's bytes.
 
 mod inbound;
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use backtrail_model::{Compact, Source, SpanGroup, Text};
-use backtrail_pack::Templates;
+use backtrail_model::{GroupHead, Origin, Text};
+use backtrail_pack::{LinkOrigin, Templates};
 use backtrail_wire::frame::{Codec, FrameError};
 use backtrail_wire::link::ToCoordinator;
 use backtrail_wire::uplink::{self, Group, MOST_TEMPLATE_BYTES, Parcel, Received, Sender, Shared};
-use bytes::Bytes;
 use foldhash::HashMap;
 
 use self::inbound::Places;
@@ -46,10 +44,6 @@ pub enum IntakeError {
 pub(crate) struct Sorter {
     /// What the thread's links have read, and the core has yet to be given.
     pub inbound: Inbound,
-    /// The spans of one read, which will share a buffer.
-    spans: Vec<u8>,
-    /// For each of their groups: its part, its place among that share's spans, and its place in `spans`.
-    groups: Vec<(usize, usize, Range<usize>)>,
 }
 
 /// What a link may decide about its agent's messages.
@@ -63,7 +57,8 @@ pub(crate) struct Policy<F> {
 #[derive(Debug, Default)]
 pub(crate) struct LinkIntake {
     has_hello: bool,
-    sources: HashMap<u32, Arc<Source>>,
+    /// By the number of their source.
+    origins: HashMap<u32, Arc<dyn Origin>>,
     templates: Arc<Templates>,
     template_bytes: usize,
 }
@@ -91,7 +86,6 @@ impl LinkIntake {
                 result = self.sort(received, &mut read, sorter);
             }
         });
-        sorter.share_out_spans();
         let used = result.and(used.map_err(IntakeError::from));
         sorter.inbound.reads.push(Read {
             link: used.is_ok().then_some(link),
@@ -122,8 +116,8 @@ impl LinkIntake {
             }
             Received::Message(ToCoordinator::Withdrawn { trace }) => (part_of_trace(trace), Item::Withdrawn(trace)),
             Received::Message(ToCoordinator::Source { number, source }) => {
-                self.sources.insert(number, Arc::from(source));
-                return (self.sources.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);
+                self.origins.insert(number, Arc::new(LinkOrigin::new(source.into(), Arc::clone(&self.templates))));
+                return (self.origins.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);
             }
             Received::Template(definition) => {
                 self.template_bytes += self.templates.define(definition).map_err(|_| IntakeError::Malformed)?;
@@ -133,6 +127,9 @@ impl LinkIntake {
             }
             Received::NoTemplates => {
                 (self.templates, self.template_bytes) = Default::default();
+                for origin in self.origins.values_mut() {
+                    *origin = Arc::new(LinkOrigin::new(Arc::clone(origin).into_source(), Arc::clone(&self.templates)));
+                }
                 return Ok(());
             }
             Received::Message(other) => {
@@ -157,28 +154,12 @@ impl LinkIntake {
         let mut spans = Places::after(&contents.spans);
         for group in parcel.groups() {
             let Group { visit, source, count, size, bytes } = group.ok_or(IntakeError::Malformed)?;
-            let source = self.sources.get(&source).ok_or(IntakeError::UnknownSource(source))?.clone();
-            let compact = Some(Compact { templates: self.templates.clone(), size });
-            sorter.groups.push((part, contents.spans.len(), sorter.spans.len()..sorter.spans.len() + bytes.len()));
-            sorter.spans.extend_from_slice(bytes);
-            contents.spans.push(Some((visit, SpanGroup { source, count, bytes: Bytes::new(), compact })));
+            let origin = Arc::clone(self.origins.get(&source).ok_or(IntakeError::UnknownSource(source))?);
+            let (head, bytes) = (GroupHead { origin, count, size }, contents.add_bytes(bytes));
+            contents.spans.push(Some((visit, head, bytes)));
         }
         spans.end_with(&contents.spans);
         Ok(Arrival { label: parcel.label, facts, digest, spans })
-    }
-}
-
-impl Sorter {
-    /// Gives the read's groups their bytes, in one buffer of the exact size.
-    fn share_out_spans(&mut self) {
-        let all = Bytes::copy_from_slice(&self.spans);
-        for (part, place, bytes) in self.groups.drain(..) {
-            if let Some((_, group)) = &mut self.inbound.shares[part].contents.spans[place] {
-                group.bytes = all.slice(bytes);
-            }
-        }
-        self.spans.clear();
-        self.spans.shrink_to(KEEP_BYTES);
     }
 }
 
@@ -202,6 +183,7 @@ impl Intake {
 
 #[test]
 fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
+    use backtrail_model::Source;
     use backtrail_model::record::{self, Body};
     let mut messages = vec![ToCoordinator::Hello(Box::default())];
     for service in ["first", "second"] {
@@ -212,7 +194,9 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
         messages.push(ToCoordinator::Piece(backtrail_wire::link::Piece { records, ..Default::default() }));
     }
     let inbound = Intake::default().pass(LinkId(1), messages).unwrap();
-    let groups = inbound.shares[0].contents.spans.iter().flatten();
-    let groups: Vec<_> = groups.map(|(_, group)| (group.source.service.as_str(), &group.bytes[2..])).collect();
+    let Contents { spans, bytes } = &inbound.shares[0].contents;
+    let groups =
+        spans.iter().flatten().map(|(_, head, places)| (&*head.origin.source().service, &bytes[places.range()][2..]));
+    let groups: Vec<_> = groups.collect();
     assert_eq!(groups, [("first", &b"first"[..]), ("second", b"second")]);
 }

@@ -4,7 +4,7 @@ use backtrail_model::{Rank, RefusalReason, Ticket};
 
 use super::Turn;
 use crate::ids::PARTS;
-use crate::time::{NEVER, SILENCE, WALK_LIMIT};
+use crate::time::NEVER;
 use crate::trace::{Charge, Collection, Next, Phase};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
@@ -82,10 +82,6 @@ impl Turn<'_> {
             return self.refuse(ticket, RefusalReason::Overload);
         }
         let next = collection.decide(&mut self.shared);
-        // A trace that waits long stops sharing buffers with those that arrived beside it, which would soon be freed.
-        if matches!(next, Next::Wait(_)) && self.shared.now - collection.started_at > WALK_LIMIT + SILENCE {
-            collection.spool.detach();
-        }
         if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.is_in_line, true) {
             self.budget.line.push_back(ticket);
         }
@@ -131,7 +127,7 @@ impl Turn<'_> {
             .iter_mut()
             .filter(|collection| collection.phase == Phase::Collecting && collection.spool.buffered > 0)
             .collect();
-        let mut buffered: u64 = unfinished.iter().map(|collection| collection.spool.buffered).sum();
+        let mut buffered: u64 = unfinished.iter().map(|collection| collection.spool.memory()).sum();
         if buffered < limit {
             return;
         }
@@ -140,7 +136,7 @@ impl Turn<'_> {
             if buffered < limit - limit / 8 {
                 break;
             }
-            buffered -= collection.spool.buffered;
+            buffered -= collection.spool.memory();
             collection.spill(&mut self.shared);
         }
     }

@@ -89,7 +89,7 @@ impl Turn<'_> {
             SealResult::Conflict if collection.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
             SealResult::Conflict => {
                 stats.conflicts += 1;
-                collection.spool.take_back();
+                collection.spool.take_back(&mut self.shared);
                 collection.is_recheck = true;
                 collection.read_store(&mut self.shared);
             }

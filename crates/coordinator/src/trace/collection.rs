@@ -472,16 +472,17 @@ impl Collection {
             visits.iter().any(|visit| visit.id == *id && (visit.end.is_some() || visit.has_crashed))
         });
         self.digest.add(&contents.bytes[digest.range()]);
-        for (id, group) in contents.spans[spans.range()].iter_mut().filter_map(Option::take) {
+        for (id, group, places) in contents.spans[spans.range()].iter_mut().filter_map(Option::take) {
             let visit = VisitId { host: host.id, id };
             if self.base.as_mut().is_some_and(|base| base.reaches(visit, epoch_tag, group.count)) && piece.is_repeat {
                 continue;
             }
-            if let Some(group) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
+            let group = (group, &contents.bytes[places.range()]);
+            if let Some((group, bytes)) = Base::unstored(self.base.as_deref(), &self.whole, visit, group) {
                 let newest_at = piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, *now));
                 self.has_uncounted_spans |=
                     piece.evicted && self.base.as_ref().is_some_and(|base| newest_at > Some(base.as_of));
-                self.spool.push(visit, group, shared);
+                self.spool.push(visit, group, &bytes, shared);
             }
         }
         let unanswered =

@@ -293,7 +293,7 @@ impl Collection {
             base,
             class: self.triggers.class,
             chunks: self.spool.chunks,
-            spans: self.spool.lend(),
+            spans: self.spool.lend(shared),
             headline: Headline { spans: counts.0, hosts: counts.1, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),

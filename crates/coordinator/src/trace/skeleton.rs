@@ -3,11 +3,13 @@
 //! A skeleton is a version byte, a [`Head`] as postcard, and the [`facts`] that the revisions up to
 //! [`Prior::parent`] lack.
 
+use std::borrow::Cow;
+
 use backtrail_digest::Digest;
 use backtrail_model::identity::{Identifier, SpanIdentity};
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
-use backtrail_model::{Class, Crumb, Epoch, Gap, Headline, HostId, SpanGroup, Trigger, TriggerId, plain};
+use backtrail_model::{Class, Crumb, Epoch, Gap, GroupHead, Headline, HostId, Trigger, TriggerId, plain};
 use backtrail_proof::{FRESH, Facts, Lead, Search, Since, VisitId};
 use backtrail_wire::facts;
 use backtrail_wire::store::Prior;
@@ -114,18 +116,20 @@ impl Base {
     }
 
     /// The spans of a group that are neither in a visit that is `whole` already, nor in the base.
-    pub(super) fn unstored(
+    pub(super) fn unstored<'a>(
         base: Option<&Self>,
         whole: &[VisitId],
         visit: VisitId,
-        group: SpanGroup,
-    ) -> Option<SpanGroup> {
+        (head, bytes): (GroupHead, &'a [u8]),
+    ) -> Option<(GroupHead, Cow<'a, [u8]>)> {
         if whole.binary_search(&visit).is_ok() {
             return None;
         }
-        let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else { return Some(group) };
+        let Some(marks) = base.map(|base| &base.marks).filter(|marks| !marks.is_empty()) else {
+            return Some((head, bytes.into()));
+        };
         // A mark is the hash of a span as OTLP, so a resent span is known under any template.
-        let (group, mut bytes, mut count) = (backtrail_pack::as_otlp(group), Vec::new(), 0);
+        let (group, mut bytes, mut count) = (head.to_otlp(bytes), Vec::new(), 0);
         let identifier = Identifier::new(&group.source);
         // A copy with other bytes is stored again, and readers leave it out.
         let is_stored = |span: &[u8]| {
@@ -138,7 +142,7 @@ impl Base {
                 count += 1;
             }
         }
-        (count > 0).then(|| SpanGroup { source: group.source, count, bytes: bytes.into(), compact: None })
+        (count > 0).then(|| (GroupHead { origin: group.source, count, size: bytes.len() as u32 }, bytes.into()))
     }
 }
 

@@ -1,45 +1,54 @@
 //! A collection's span bytes, from their arrival until the store has them.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use backtrail_model::fetch::{fetch, fetch_count, fetch_end};
-use backtrail_model::{Attempt, Chunk, Class, Seal, SpanGroup, TraceId};
+use backtrail_model::fetch::{fetch_count, fetch_end};
+use backtrail_model::{Attempt, Chunk, Class, GroupHead, Seal, SpanBuffer, TraceId};
 use backtrail_proof::VisitId;
 use backtrail_wire::store::StoreRequest;
-use bytes::BytesMut;
 
 use super::{Shared, USUAL};
 use crate::time::Time;
 
-/// Spans go to the store ahead of the seal once there are this many bytes of them.
+/// Spans go to the store ahead of the seal once they take this many bytes as OTLP.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Spool {
-    groups: Vec<SpanGroup>,
-    /// The visit of each group that is lent, and then of each in `groups`.
+    spans: SpanBuffer,
+    /// The visit of each group that is lent, and then of each in `spans`.
     visits: Vec<VisitId>,
     /// The seal in flight, which has the first groups until the store answers.
     pub lent_to: Option<Arc<Seal>>,
-    /// The first this many groups have a buffer of their own.
-    detached: usize,
-    /// The bytes in `groups` and `lent_to`. Like the other counts it is of OTLP, several times what is held.
+    /// The memory of the spans that are lent.
+    lent_memory: u64,
+    /// The length as OTLP of `spans` and of the spans that are lent.
     pub buffered: u64,
-    /// All bytes ever kept.
+    /// The length as OTLP of all spans ever kept.
     pub total: u64,
     pub chunks: u32,
-    /// The index, size and time of each chunk that the store has not acknowledged.
-    unacknowledged: Vec<(u32, u64, Time)>,
+    unacknowledged: Vec<SentChunk>,
+}
+
+#[derive(Debug)]
+struct SentChunk {
+    index: u32,
+    /// Its length as OTLP.
+    size: u64,
+    memory: u64,
+    sent_at: Time,
 }
 
 impl Spool {
-    pub(crate) fn held(&self) -> u64 {
-        self.buffered + self.on_its_way()
+    /// The memory of the spans that have not left in chunks.
+    pub(crate) fn memory(&self) -> u64 {
+        self.lent_memory + self.spans.memory() as u64
     }
 
-    /// The bytes of the chunks that the store has not acknowledged.
+    /// The length as OTLP of the chunks that the store has not acknowledged.
     pub(crate) fn on_its_way(&self) -> u64 {
-        self.unacknowledged.iter().map(|&(_, bytes, _)| bytes).sum()
+        self.unacknowledged.iter().map(|chunk| chunk.size).sum()
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -47,79 +56,84 @@ impl Spool {
     }
 
     pub(crate) fn fetch_ends(&self) {
-        fetch_end(&self.groups);
+        self.spans.fetch_ends();
         fetch_end(&self.visits);
     }
 
+    /// Makes a change, and counts what it does to the spool's memory.
     #[inline(always)]
-    pub(crate) fn push(&mut self, visit: VisitId, group: SpanGroup, shared: &mut Shared) {
-        let bytes = group.size() as u64;
-        (self.buffered, self.total) = (self.buffered + bytes, self.total + bytes);
-        shared.stats.held_bytes += bytes;
-        if self.groups.is_empty() {
-            self.groups.reserve(USUAL);
-            self.visits.reserve(USUAL);
-        }
-        self.groups.push(group);
+    fn counted(&mut self, shared: &mut Shared, change: impl FnOnce(&mut Self)) {
+        shared.stats.held_bytes -= self.memory();
+        change(self);
+        shared.stats.held_bytes += self.memory();
+    }
+
+    #[inline(always)]
+    pub(crate) fn push(&mut self, visit: VisitId, head: GroupHead, bytes: &[u8], shared: &mut Shared) {
+        (self.buffered, self.total) = (self.buffered + u64::from(head.size), self.total + u64::from(head.size));
+        self.counted(shared, |spool| spool.spans.push(head, bytes));
+        self.visits.reserve(USUAL.saturating_sub(self.visits.len()));
         self.visits.push(visit);
     }
 
-    /// Keeps of each buffered group what `unstored` leaves of it.
-    pub(crate) fn sift(&mut self, unstored: impl Fn(VisitId, SpanGroup) -> Option<SpanGroup>, shared: &mut Shared) {
-        self.total -= self.buffered;
-        shared.stats.held_bytes -= std::mem::take(&mut self.buffered);
-        for (visit, group) in std::mem::take(&mut self.visits).into_iter().zip(self.lend()) {
-            unstored(visit, group).into_iter().for_each(|group| self.push(visit, group, shared));
+    /// Keeps of each buffered group what `unstored` leaves of it. No spans may be lent.
+    pub(crate) fn sift(
+        &mut self,
+        unstored: impl Fn(VisitId, (GroupHead, &[u8])) -> Option<(GroupHead, Cow<'_, [u8]>)>,
+        shared: &mut Shared,
+    ) {
+        self.total -= std::mem::take(&mut self.buffered);
+        let (visits, spans) = (std::mem::take(&mut self.visits), std::mem::take(&mut self.spans));
+        shared.stats.held_bytes -= spans.memory() as u64;
+        for (visit, (head, bytes)) in visits.into_iter().zip(spans.groups()) {
+            if let Some((head, bytes)) = unstored(visit, (head.clone(), bytes)) {
+                self.push(visit, head, &bytes, shared);
+            }
         }
     }
 
     /// The buffered spans, for a seal that must then be put in `lent_to`.
-    pub(crate) fn lend(&mut self) -> Vec<SpanGroup> {
-        self.detached = 0;
-        std::mem::take(&mut self.groups)
+    pub(crate) fn lend(&mut self, shared: &mut Shared) -> SpanBuffer {
+        self.counted(shared, |spool| spool.spans.shrink_to_fit());
+        self.lent_memory += self.spans.memory() as u64;
+        std::mem::take(&mut self.spans)
     }
 
     /// Takes back the spans of a seal that lost.
-    pub(crate) fn take_back(&mut self) {
-        if let Some(seal) = self.lent_to.take() {
-            self.groups.splice(..0, seal.spans.iter().cloned());
-        }
+    pub(crate) fn take_back(&mut self, shared: &mut Shared) {
+        let Some(seal) = self.lent_to.take() else { return };
+        self.counted(shared, |spool| {
+            let later = std::mem::replace(&mut spool.spans, Arc::unwrap_or_clone(seal).spans);
+            later.groups().for_each(|(head, bytes)| spool.spans.push(head.clone(), bytes));
+            spool.lent_memory = 0;
+        });
     }
 
-    /// Copies the spans out of the buffers that they arrived in, which other traces share and would soon free.
-    pub(crate) fn detach(&mut self) {
-        let shared = &mut self.groups[self.detached..];
-        let mut copy = BytesMut::with_capacity(shared.iter().map(|group| group.bytes.len()).sum());
-        for group in shared {
-            copy.extend_from_slice(&group.bytes);
-            group.bytes = copy.split().freeze();
-        }
-        self.detached = self.groups.len();
-    }
-
+    /// Sends the buffered spans to the store as a chunk. No spans may be lent.
     pub(crate) fn spill(&mut self, trace: TraceId, attempt: Attempt, class: Class, shared: &mut Shared) {
-        let spans = self.lend();
+        let (spans, size) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.buffered));
+        let (index, memory) = (self.chunks, spans.memory() as u64);
         self.visits.clear();
-        shared.output.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index: self.chunks, spans }));
-        self.unacknowledged.push((self.chunks, std::mem::take(&mut self.buffered), shared.now));
+        shared.output.to_store.push(StoreRequest::Chunk(Chunk { trace, attempt, class, index, spans }));
+        self.unacknowledged.push(SentChunk { index, size, memory, sent_at: shared.now });
         self.chunks += 1;
         shared.stats.chunks += 1;
     }
 
     pub(crate) fn acknowledge(&mut self, index: u32, shared: &mut Shared) {
-        if let Some(place) = self.unacknowledged.iter().position(|&(sent, ..)| sent == index) {
-            let ((_, bytes, sent_at), now) = (self.unacknowledged.swap_remove(place), shared.now);
-            shared.stats.held_bytes -= bytes;
-            shared.output.commits.push(now - sent_at);
+        if let Some(place) = self.unacknowledged.iter().position(|chunk| chunk.index == index) {
+            let (chunk, now) = (self.unacknowledged.swap_remove(place), shared.now);
+            shared.stats.held_bytes -= chunk.memory;
+            shared.output.commits.push(now - chunk.sent_at);
         }
     }
 
     pub(crate) fn close(&mut self, shared: &mut Shared) {
-        shared.stats.held_bytes -= self.held();
-        // Dropping them would take these misses one at a time.
+        shared.stats.held_bytes -= self.memory() + self.unacknowledged.iter().map(|chunk| chunk.memory).sum::<u64>();
+        // Dropping the groups would take these cache misses one at a time.
         if let Some(seal) = &self.lent_to {
-            fetch(&seal.spans[..]);
-            seal.spans.iter().for_each(|group| fetch_count(&group.source));
+            seal.spans.fetch_heads();
+            seal.spans.groups().for_each(|(head, _)| fetch_count(&head.origin));
         }
     }
 }

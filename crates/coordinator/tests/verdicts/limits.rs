@@ -30,7 +30,7 @@ fn requests_that_share_a_trace_id_are_each_stored_once() {
     }
     assert_eq!(rig.verdicts().pop().unwrap(), "300 spans, host-0 unverified");
     let seals = || rig.revisions.iter().map(|(_, seal)| seal);
-    assert_eq!(seals().flat_map(|seal| &seal.spans).map(|group| group.count).sum::<u32>(), 300);
+    assert_eq!(seals().flat_map(|seal| seal.spans.to_otlp()).map(|group| group.count).sum::<u32>(), 300);
     let skeleton_bytes: usize = seals().map(|seal| seal.skeleton.len()).sum();
     assert!(skeleton_bytes < 300 * 1000, "{skeleton_bytes}; all the facts in each would take 4,800 a revision");
 }
@@ -93,7 +93,7 @@ fn a_later_revision_of_a_running_visit_keeps_only_the_spans_that_the_store_lacks
         }
         rig.hosts[0].repeated_bytes = ends[repeated];
         assert_eq!(rig.revise(0, 10_000), "5 spans, host-0 running");
-        assert_eq!(rig.revisions[1].1.spans.iter().map(|group| group.count).sum::<u32>(), kept);
+        assert_eq!(rig.revisions[1].1.spans.to_otlp().iter().map(|group| group.count).sum::<u32>(), kept);
     }
 }
 
@@ -110,7 +110,7 @@ fn a_running_visit_that_has_shed_stored_spans_still_gets_revisions_with_its_new_
         (110..113).for_each(|id| rig.write_span(job, id, 0));
         rig.revise(0, 7100);
         let (_, seal) = rig.revisions.get(1).expect("the new spans make a revision");
-        let stored: u32 = seal.spans.iter().map(|group| group.count).sum();
+        let stored: u32 = seal.spans.to_otlp().iter().map(|group| group.count).sum();
         assert_eq!(stored, if knows_what_is_stored { 3 } else { 8 });
         assert!(seal.headline.spans == 14 || !knows_what_is_stored, "{}", seal.headline.spans);
     }

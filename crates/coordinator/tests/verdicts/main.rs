@@ -164,7 +164,7 @@ fn hosts_behind_a_dead_one_are_collected_and_it_completes_the_trace_when_it_retu
     rig.start(1);
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["4 spans"]);
-    assert_eq!(rig.revisions[1].1.spans.len(), 1, "stored spans are not stored again");
+    assert_eq!(rig.revisions[1].1.spans.groups().len(), 1, "stored spans are not stored again");
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Workload {
                 write_field(&mut bytes, 2, Value::Bytes(&span));
             }
             let source = self.sources[operation as usize / 3 * 5 + random.random_range(0..5)].clone();
-            SpanGroup { source, count, bytes: bytes.into(), compact: None }
+            SpanGroup { source, count, bytes: bytes.into() }
         };
         let spans: Vec<SpanGroup> = (0..).zip(&operations).map(&mut visit).collect();
         let headline = Headline {
@@ -78,7 +78,7 @@ impl Workload {
             base: 0,
             class,
             chunks: 0,
-            spans,
+            spans: spans.into(),
             gaps,
             triggers,
             headline,

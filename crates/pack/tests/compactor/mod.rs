@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value};
-use backtrail_model::{Compact, SpanGroup};
-use backtrail_pack::Templates;
+use backtrail_model::{GroupHead, SpanGroup};
+use backtrail_pack::{LinkOrigin, Templates};
 use backtrail_span::{Definer, Learner, group};
 
 pub struct Compactor {
@@ -23,7 +23,7 @@ impl Default for Compactor {
 }
 
 impl Compactor {
-    pub fn compact(&mut self, plain: &SpanGroup) -> SpanGroup {
+    pub fn compact(&mut self, plain: &SpanGroup) -> (GroupHead, Vec<u8>) {
         let (mut writer, [mut bytes, mut values, mut scratch]) = (group::Writer::default(), <[Vec<u8>; 3]>::default());
         for (_, span) in Fields::new(&plain.bytes) {
             let Value::Bytes(span) = span else { panic!("a group holds only spans") };
@@ -33,8 +33,8 @@ impl Compactor {
                 None => writer.plain(span, &mut bytes),
             }
         }
-        let compact = Some(Compact { templates: self.templates.clone(), size: plain.bytes.len() as u32 });
-        SpanGroup { bytes: bytes.into(), compact, ..plain.clone() }
+        let origin = Arc::new(LinkOrigin::new(plain.source.clone(), self.templates.clone()));
+        (GroupHead { origin, count: plain.count, size: plain.bytes.len() as u32 }, bytes)
     }
 
     fn number(&mut self, learnt: u16) -> u32 {

@@ -182,7 +182,11 @@ impl Mistake {
                 let (reason, detail) = (GapReason::Unanswered, Default::default());
                 seal.gaps.push(Gap { host: None, reason, cause: None, detail, parent_span: 0 });
             }
-            Self::LoseSpans if seal.spans.len() > 5 => drop(seal.spans.pop()),
+            Self::LoseSpans if seal.spans.groups().len() > 5 => {
+                let mut groups = seal.spans.to_otlp();
+                groups.pop();
+                seal.spans = groups.into();
+            }
             Self::CountNone => seal.stored_by = None,
             Self::StaleVerdict => seal.as_of_unix_us -= SECOND,
             Self::ShortWatch => seal.watched_until_unix_us -= HORIZON / 2,

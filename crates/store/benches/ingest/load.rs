@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use backtrail_lab::content::{Content, SpanSpec};
-use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanGroup, Ticket, TraceId};
+use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket, TraceId};
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store::StoreClient;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
@@ -25,13 +25,13 @@ const FLAT_OUT_UNANSWERED: u64 = 12_000;
 pub struct Load {
     seed: u64,
     spans: u32,
-    samples: Vec<Vec<SpanGroup>>,
+    samples: Vec<SpanBuffer>,
     nodes: Vec<Node>,
     clients: Vec<(StoreClient, UnboundedReceiver<Vec<StoreReply>>)>,
     sent: u64,
 }
 
-fn sample(seed: u64, spans: u32, content: &mut Content) -> Vec<SpanGroup> {
+fn sample(seed: u64, spans: u32, content: &mut Content) -> SpanBuffer {
     let visit = |visit: u32| {
         let operation = (seed.wrapping_mul(31) + u64::from(visit) * 97) % 1200;
         let (count, mut bytes) = ((spans + visit) / HOSTS, Vec::new());
@@ -41,12 +41,7 @@ fn sample(seed: u64, spans: u32, content: &mut Content) -> Vec<SpanGroup> {
             bytes = postcard::to_extend(&(2u8 << 3 | 2, &encoded[..]), bytes).expect("a Vec never fills");
         }
         let (host, service) = (format!("host-{}", operation % 200).into(), format!("service-{}", operation / 3).into());
-        SpanGroup {
-            source: Arc::new(Source { host, service, ..Default::default() }),
-            count,
-            bytes: bytes.into(),
-            compact: None,
-        }
+        SpanGroup { source: Arc::new(Source { host, service, ..Default::default() }), count, bytes: bytes.into() }
     };
     (0..HOSTS).map(visit).filter(|group| group.count > 0).collect()
 }

@@ -17,7 +17,9 @@ async fn known_issue_a_stored_span_cannot_be_read_from_the_disk() {
     StdRng::seed_from_u64(1).fill(&mut secret);
     let mut seal = writer.seal();
     let attribute = [field(1, b"secret"), field(2, &field(7, &secret))].concat();
-    seal.spans[0].bytes = field(2, &[field(2, &[1; 8]), field(9, &attribute)].concat()).into();
+    let mut groups = seal.spans.to_otlp();
+    groups[0].bytes = field(2, &[field(2, &[1; 8]), field(9, &attribute)].concat()).into();
+    seal.spans = groups.into();
     assert_eq!(writer.commit(seal).await, SealResult::Committed);
     let logs: Vec<u8> = cluster.logs(0, 0).iter().flat_map(|log| std::fs::read(log).unwrap()).collect();
     assert!(!logs.windows(32).any(|bytes| bytes == &secret[..32]), "KNOWN ISSUE: a span is in the clear on the disk");

@@ -231,11 +231,11 @@ async fn a_seal_whose_resources_are_too_large_for_a_message_is_refused() {
     let cluster = Cluster::start(1, |_| {}).await;
     let mut writer = cluster.writer();
     let group = |resource| {
-        let mut group = spans("span", 0).remove(0);
+        let mut group = spans("span", 0).to_otlp().remove(0);
         std::sync::Arc::make_mut(&mut group.source).resource = vec![0; resource];
         group
     };
-    let shared = Seal { spans: vec![group(1 << 20); 200], ..writer.seal() };
+    let shared = Seal { spans: vec![group(1 << 20); 200].into(), ..writer.seal() };
     assert_eq!(writer.commit(shared).await, SealResult::Committed);
     let distinct = Seal { spans: (0..200).map(|more| group((1 << 20) + more)).collect(), ..writer.seal() };
     assert_eq!(writer.commit(distinct).await, SealResult::Refused(RefusalReason::TooLarge));

@@ -64,13 +64,13 @@ pub fn field(number: u8, bytes: &[u8]) -> Vec<u8> {
 }
 
 /// One span whose name starts with `name` and goes on with random hex.
-pub fn spans(name: &str, random_bytes: usize) -> Vec<SpanGroup> {
+pub fn spans(name: &str, random_bytes: usize) -> backtrail_model::SpanBuffer {
     let mut random = StdRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
     let id = random.next_u64() | 1;
     let noise: String = (0..random_bytes / 8).map(|_| format!("{:016x}", random.next_u64())).collect();
     let span = [field(2, &id.to_be_bytes()), field(5, format!("{name} {noise}").as_bytes())].concat();
     let source = Arc::new(Source { host: "host".into(), service: "service".into(), ..Default::default() });
-    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into(), compact: None }]
+    vec![SpanGroup { source, count: 1, bytes: field(2, &span).into() }].into()
 }
 
 /// A sync that registers a host's pool, and reports its open triggers.
