@@ -158,7 +158,7 @@ impl Goodbye {
     }
 }
 
-/// Asks the coordinator to collect a trace. It answers with an `Ask`, or with a `Release` that has no ticket.
+/// Asks the coordinator to collect a trace. It answers with an `Ask`, with `Queued`, or with a `Release` that has no ticket.
 ///
 /// The agent has pinned the trace, and offers it until a `Release` ends the pin: to the live coordinator with the
 /// highest [`backtrail_model::tier::claim`], again if that one's link ends or goes silent, and again after two
@@ -186,6 +186,15 @@ pub enum OfferReason {
     Late,
     /// As [`Self::Late`], and some of those records were evicted while the host had no room to pin them.
     LateAndLost,
+}
+
+impl OfferReason {
+    pub fn trigger(&self) -> Option<Trigger> {
+        match *self {
+            Self::Fired { trigger, .. } | Self::Orphaned { trigger } => Some(trigger),
+            Self::Late | Self::LateAndLost => None,
+        }
+    }
 }
 
 /// Part of a subscription's stream: the records that the host holds of the trace, in a fixed order, each once.
@@ -381,6 +390,9 @@ pub enum ToAgent {
         epoch: Epoch,
         sequence: u64,
     },
+    /// The coordinator has the host's offers of these traces, which wait their turn. For each, an `Ask` or a `Release` with
+    /// no ticket follows. The host sends nothing in return.
+    Queued(SmallVec<[TraceId; 2]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

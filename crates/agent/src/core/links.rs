@@ -8,7 +8,7 @@ use backtrail_model::tier::{FULL_WEIGHT, Tier, claim};
 use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
 
-use super::pin::{Offered, Pin};
+use super::pin::{Offered, Pin, Subscription};
 use super::window::Window;
 use super::{Agent, Now};
 
@@ -209,7 +209,7 @@ impl Links {
 
     /// Queues each subscription that has records to send, or news that must not wait for its turn.
     pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
-        for subscription in &mut pin.subscriptions {
+        for subscription in pin.subscriptions.iter_mut().filter(|it| it.ticket != Subscription::QUEUED) {
             let link = &mut self[usize::from(subscription.link)];
             let has_more = subscription.caught_up != pin.version;
             if has_more && subscription.enqueue() {

@@ -270,6 +270,7 @@ impl Agent {
                 self.ask(link, trace, ticket, trigger, allowance);
                 self.revive_for_first_revision(trace);
             }
+            ToAgent::Queued(traces) => traces.into_iter().for_each(|trace| self.note_queued(link, trace)),
             ToAgent::RollCall(call) => {
                 self.hold(link, &call.held);
                 self.links[link].roll_calls.push(Owed::RollAnswer(call));

@@ -1,6 +1,6 @@
 //! What each pin needs next: an offer, a timer, a turn on a link, or its end.
 
-use backtrail_model::{Trigger, TriggerId};
+use backtrail_model::TriggerId;
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
@@ -28,8 +28,7 @@ fn retry_ms(offered: Offered) -> u64 {
 impl Pending {
     fn offer(&mut self, id: TriggerId) -> OfferReason {
         self.offered = true;
-        let trigger = Trigger { id, class: self.class, kind: self.cause.kind(), unix_us: self.unix_us };
-        OfferReason::Fired { trigger, cause: self.cause.clone(), repeats: self.repeats }
+        OfferReason::Fired { trigger: self.trigger(id), cause: self.cause.clone(), repeats: self.repeats }
     }
 }
 

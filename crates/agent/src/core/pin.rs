@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use backtrail_model::record::Record;
 use backtrail_model::work::step;
-use backtrail_model::{Cause, Class, Crumb, Rank, Ticket, TraceId, Trigger};
+use backtrail_model::{Cause, Class, Crumb, Rank, Ticket, TraceId, Trigger, TriggerId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -42,6 +42,10 @@ pub struct Pending {
 }
 
 impl Pending {
+    pub fn trigger(&self, id: TriggerId) -> Trigger {
+        Trigger { id, class: self.class, kind: self.cause.kind(), unix_us: self.unix_us }
+    }
+
     /// How many triggers it stands for that have no outcome in the ledger.
     pub fn unsettled(&self) -> u32 {
         self.repeats.saturating_add(1).saturating_sub(self.settled)
@@ -90,6 +94,9 @@ pub struct Subscription {
 }
 
 impl Subscription {
+    /// Stands for the ticket of a trace that waits its turn at the coordinator, and has none yet.
+    pub const QUEUED: Ticket = Ticket(u64::MAX);
+
     /// About how many record bytes are still to be sent of a piece that takes `pool_bytes`.
     pub fn left(&self, pool_bytes: u64) -> u64 {
         let growth = self.sent.max(1) as f64 / self.read.max(1) as f64;

@@ -22,12 +22,35 @@ const ROUND_TRIP_MS: u64 = 200;
 
 impl Agent {
     pub(super) fn ask(&mut self, link: usize, trace: TraceId, ticket: Ticket, trigger: Trigger, allowance: u64) {
-        let (hash, now_ms) = (self.settings.key.hash(trace), self.now.ms);
+        let hash = self.settings.key.hash(trace);
         if !self.pin(trace, hash, trigger.rank(), 0) {
             self.reports.pins_given_up += 1;
             return self.links[link].out.push(ToCoordinator::GaveUp { trace, rank: trigger.rank() });
         }
-        let pin = self.pins.get_mut(hash).expect("it was just pinned");
+        let subscription = self.subscribe(link, hash, ticket, trigger);
+        subscription.asks += 1;
+        subscription.allowed = subscription.allowed.max(allowance);
+        subscription.owed = true;
+        self.pins.changed(hash);
+    }
+
+    /// The link's coordinator will ask for the trace or release it. Until then it counts as a subscriber that is sent nothing.
+    pub(super) fn note_queued(&mut self, link: usize, trace: TraceId) {
+        let hash = self.settings.key.hash(trace);
+        let Some(pin) = self.pins.get(hash).filter(|pin| pin.trace == trace) else { return };
+        let own = pin
+            .pending
+            .iter()
+            .filter(|pending| pending.offered)
+            .map(|pending| pending.trigger(self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence)));
+        if let Some(trigger) = pin.asked.into_iter().chain(own).rev().max_by_key(|trigger| trigger.rank()) {
+            self.subscribe(link, hash, Subscription::QUEUED, trigger);
+            self.pins.changed(hash);
+        }
+    }
+
+    fn subscribe(&mut self, link: usize, hash: u64, ticket: Ticket, trigger: Trigger) -> &mut Subscription {
+        let pin = self.pins.get_mut(hash).expect("only a pinned trace is subscribed to");
         let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
             self.links[link].outstanding += 1;
@@ -38,17 +61,14 @@ impl Agent {
         if subscription.ticket != ticket {
             *subscription = fresh;
         }
-        subscription.asks += 1;
-        subscription.allowed = subscription.allowed.max(allowance);
-        subscription.owed = true;
         // An upgrade must not wait for its turn in the lower rank.
         subscription.queued &= trigger.rank() <= pin.rank;
         pin.asked_ms = if pin.asked.is_some() { pin.asked_ms } else { self.now.ms };
         (pin.asked, pin.ending, pin.held) = (Some(trigger), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
-            self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), now_ms);
+            self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), self.now.ms);
         }
-        self.pins.changed(hash);
+        &mut pin.subscriptions[place]
     }
 
     pub(super) fn allow(&mut self, link: usize, trace: TraceId, ticket: Ticket, allowance: u64) {

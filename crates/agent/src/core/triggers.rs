@@ -5,7 +5,7 @@ use backtrail_rules::Redactor;
 use backtrail_wire::link::{Outcome, ToCoordinator};
 
 use super::Agent;
-use super::pin::{Offered, Pending, Pin};
+use super::pin::{Offered, Pending, Pin, Subscription};
 use super::saved::Totals;
 use super::watch::Ending;
 
@@ -153,6 +153,8 @@ impl Agent {
         if self.visits.untracked > 0 {
             self.adopt_untracked(trace, hash);
         }
+        let subscribed = self.pins.get(hash).and_then(|pin| Some(pin.subscriptions[pin.subscription(link)?].ticket));
+        let ticket = ticket.or(subscribed.filter(|&ticket| ticket == Subscription::QUEUED));
         // A roll call shows that the trace was admitted for another trigger, unless this refuses that collection. An
         // ask does too: a coordinator that has vanished since may have sealed the trace. A collection that has taken
         // nothing was refused before its turn, so the roll was called by another, perhaps before a restart.

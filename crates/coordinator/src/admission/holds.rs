@@ -8,10 +8,12 @@ use backtrail_wire::link::HOLD_MS;
 
 use super::Place;
 use crate::ids::PARTS;
-use crate::time::{Time, millis};
+use crate::time::{Time, WALK_LIMIT, millis};
 
 /// The bytes of one pass over a full queue. Renewing its pins then takes about a tenth of a storm's bandwidth.
 const MOST_BYTES: usize = 200_000_000;
+/// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
+pub(crate) const HOLD_AFTER: Time = WALK_LIMIT / 2;
 pub(crate) const RENEW_HOLDS_EVERY: Time = millis(HOLD_MS) / 3;
 
 /// The traces that may wait in one part.

@@ -4,6 +4,7 @@
 //! the queue has no [`Room`], the budget for such [`Holds`] is spent, or a host has no room for its pin. In a flood the agents
 //! do most of the refusing, as [`Shedding`] tells them.
 
+mod admitted;
 mod holds;
 mod limit;
 mod offers;
@@ -11,9 +12,10 @@ mod queue;
 mod room;
 mod shedding;
 
-pub(crate) use holds::{Holds, RENEW_HOLDS_EVERY, most_held};
+pub(crate) use admitted::Admitted;
+pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
 pub(crate) use offers::Offers;
-pub(crate) use queue::{Admission, Place, Queue};
+pub(crate) use queue::{Admission, Place, Queue, Seat};
 pub(crate) use room::{Drain, Room};
 pub(crate) use shedding::Shedding;

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use backtrail_model::{Rank, TraceId, Trigger};
-use backtrail_wire::link::{Offer, OfferReason};
+use backtrail_model::{Rank, TraceId};
+use backtrail_wire::link::Offer;
 use foldhash::HashMap;
 
 /// Past this many in one part, the oldest of the lowest rank is dropped. Its agent has no answer, and so repeats it.
@@ -27,13 +27,6 @@ impl<T> Default for Offers<T> {
     }
 }
 
-fn trigger_of(offer: &Offer) -> Option<Trigger> {
-    match offer.reason {
-        OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => Some(trigger),
-        OfferReason::Late | OfferReason::LateAndLost => None,
-    }
-}
-
 impl<T> Offers<T> {
     pub(crate) fn len(&self) -> usize {
         self.by_rank.iter().map(VecDeque::len).sum()
@@ -44,7 +37,7 @@ impl<T> Offers<T> {
     }
 
     pub(crate) fn push(&mut self, origin: T, offer: Box<Offer>) {
-        let rank = trigger_of(&offer).map(|trigger| trigger.rank());
+        let rank = offer.reason.trigger().map(|trigger| trigger.rank());
         if rank.is_some() {
             *self.triggers.entry(offer.trace).or_default() += 1;
         }
@@ -60,7 +53,7 @@ impl<T> Offers<T> {
 
     fn pop_first_of(&mut self, mut ranks: impl Iterator<Item = usize>) -> Option<(T, Box<Offer>)> {
         let (origin, offer) = ranks.find_map(|rank| self.by_rank[rank].pop_front())?;
-        if let (Some(_), Entry::Occupied(mut count)) = (trigger_of(&offer), self.triggers.entry(offer.trace)) {
+        if let (Some(_), Entry::Occupied(mut count)) = (offer.reason.trigger(), self.triggers.entry(offer.trace)) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
@@ -72,7 +65,8 @@ impl<T> Offers<T> {
 
 #[test]
 fn a_flood_of_slow_offers_is_bounded_and_displaces_no_error() {
-    use backtrail_model::{Class, Epoch, HostId, TriggerId};
+    use backtrail_model::{Class, Epoch, HostId, Trigger, TriggerId};
+    use backtrail_wire::link::OfferReason;
     let mut offers = Offers::default();
     for number in 0..=2 * MOST_WAITING {
         let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 };

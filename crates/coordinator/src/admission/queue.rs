@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use backtrail_model::{Class, Rank, Ticket, TraceId, Trigger};
+use backtrail_model::{Class, Rank, TraceId, Trigger};
 
 use crate::time::{DEADLINE, LONG_AGO, Time};
 
@@ -23,6 +23,9 @@ pub(crate) struct Place {
     pub since: Time,
 }
 
+/// A waiting trace's number in its backlog.
+pub(crate) type Seat = usize;
+
 impl Place {
     pub(crate) fn rank(self) -> Rank {
         Rank::of(self.class, self.kind == Trigger::RELATED)
@@ -33,13 +36,13 @@ impl Place {
 pub(crate) enum Admission {
     Admit,
     /// Admit it, once this trace has been refused.
-    Displace(Ticket),
+    Displace(Seat),
     Refuse,
 }
 
 #[derive(Debug, Default)]
 struct Kinds {
-    queues: BTreeMap<u32, BTreeSet<(Time, Ticket)>>,
+    queues: BTreeMap<u32, BTreeSet<(Time, Seat)>>,
     len: usize,
     /// The kinds that were last served, and last displaced from.
     served: u32,
@@ -47,18 +50,18 @@ struct Kinds {
 }
 
 impl Kinds {
-    fn in_turn_after(&self, kind: u32) -> impl Iterator<Item = (u32, &BTreeSet<(Time, Ticket)>)> {
+    fn in_turn_after(&self, kind: u32) -> impl Iterator<Item = (u32, &BTreeSet<(Time, Seat)>)> {
         let later = self.queues.range((Bound::Excluded(kind), Bound::Unbounded));
         later.chain(self.queues.range(..=kind)).map(|(&kind, queue)| (kind, queue))
     }
 
     /// The newest trace of the next kind that has one from after `time`.
-    fn next_newer_than(&mut self, time: Time) -> Option<Ticket> {
-        let newest = |(kind, queue): (u32, &BTreeSet<(Time, Ticket)>)| Some((kind, *queue.last()?));
-        let (kind, (_, ticket)) =
+    fn next_newer_than(&mut self, time: Time) -> Option<Seat> {
+        let newest = |(kind, queue): (u32, &BTreeSet<(Time, Seat)>)| Some((kind, *queue.last()?));
+        let (kind, (_, seat)) =
             self.in_turn_after(self.served).filter_map(newest).find(|&(_, (since, _))| since > time)?;
         self.served = kind;
-        Some(ticket)
+        Some(seat)
     }
 
     fn has_its_share(&self, kind: u32) -> bool {
@@ -70,21 +73,22 @@ impl Kinds {
 pub(crate) struct Queue([Kinds; Rank::ALL.len()]);
 
 impl Queue {
-    pub(crate) fn len(&self) -> usize {
+    #[cfg(test)]
+    fn len(&self) -> usize {
         self.0.iter().map(|kinds| kinds.len).sum()
     }
 
-    pub(crate) fn push(&mut self, place: Place, ticket: Ticket) {
+    pub(crate) fn push(&mut self, place: Place, seat: Seat) {
         let kinds = &mut self.0[place.rank() as usize];
-        let is_new = kinds.queues.entry(place.kind).or_default().insert((place.since, ticket));
+        let is_new = kinds.queues.entry(place.kind).or_default().insert((place.since, seat));
         assert!(is_new, "a trace is queued once");
         kinds.len += 1;
     }
 
-    pub(crate) fn remove(&mut self, place: Place, ticket: Ticket) {
+    pub(crate) fn remove(&mut self, place: Place, seat: Seat) {
         let kinds = &mut self.0[place.rank() as usize];
         let queue = kinds.queues.get_mut(&place.kind).expect("a queued trace's kind is listed");
-        assert!(queue.remove(&(place.since, ticket)), "the trace was queued");
+        assert!(queue.remove(&(place.since, seat)), "the trace was queued");
         if queue.is_empty() {
             kinds.queues.remove(&place.kind);
         }
@@ -92,7 +96,7 @@ impl Queue {
     }
 
     /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it.
-    pub(crate) fn next(&mut self, lowest: Rank, now: Time) -> Option<Ticket> {
+    pub(crate) fn next(&mut self, lowest: Rank, now: Time) -> Option<Seat> {
         let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
         kinds.next_newer_than(now - DEADLINE).or_else(|| kinds.next_newer_than(LONG_AGO))
     }
@@ -141,23 +145,23 @@ mod tests {
         for since in 0..2000 {
             for (source, &(class, kind, count)) in demand.iter().enumerate() {
                 for _ in 0..count {
-                    let (place, ticket) = (Place { class, kind, since }, Ticket(places.len() as u64));
+                    let (place, seat) = (Place { class, kind, since }, places.len());
                     places.push((place, source));
-                    match queue.admit(u128::from(ticket.0 + 1).into(), place, ROOM - queue.len(), ROOM) {
-                        Admission::Admit => queue.push(place, ticket),
+                    match queue.admit((seat as u128 + 1).into(), place, ROOM - queue.len(), ROOM) {
+                        Admission::Admit => queue.push(place, seat),
                         Admission::Refuse => counts[source].1 += 1,
                         Admission::Displace(victim) => {
-                            queue.remove(places[victim.0 as usize].0, victim);
-                            counts[places[victim.0 as usize].1].1 += 1;
-                            queue.push(place, ticket);
+                            queue.remove(places[victim].0, victim);
+                            counts[places[victim].1].1 += 1;
+                            queue.push(place, seat);
                         }
                     }
                 }
             }
             for _ in 0..10 {
-                let Some(ticket) = queue.next(Rank::Related, since) else { break };
-                let (place, source) = places[ticket.0 as usize];
-                queue.remove(place, ticket);
+                let Some(seat) = queue.next(Rank::Related, since) else { break };
+                let (place, source) = places[seat];
+                queue.remove(place, seat);
                 counts[source].0 += u64::from(place.since == since);
             }
         }
@@ -189,10 +193,10 @@ mod tests {
     fn an_error_goes_before_a_slow_trace_however_long_it_has_waited() {
         for now in [DEADLINE - 1, DEADLINE, 3 * DEADLINE] {
             let mut queue = Queue::default();
-            queue.push(Place { class: Class::Error, kind: 1, since: 0 }, Ticket(0));
-            queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, Ticket(1));
-            assert_eq!(queue.next(Rank::Related, now), Some(Ticket(0)));
-            assert_eq!(queue.next(Rank::Error, now), Some(Ticket(0)));
+            queue.push(Place { class: Class::Error, kind: 1, since: 0 }, 0);
+            queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, 1);
+            assert_eq!(queue.next(Rank::Related, now), Some(0));
+            assert_eq!(queue.next(Rank::Error, now), Some(0));
         }
     }
 

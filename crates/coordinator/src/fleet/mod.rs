@@ -272,8 +272,12 @@ impl Fleet {
         if link.outbox.is_empty() {
             self.to_flush[id.0 as usize % PHASES].push(index);
         }
-        link.is_urgent |= !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Covered { .. });
-        link.outbox.push(message);
+        link.is_urgent |=
+            !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Covered { .. } | ToAgent::Queued(_));
+        match (link.outbox.last_mut(), message) {
+            (Some(ToAgent::Queued(batch)), ToAgent::Queued(more)) => batch.extend(more),
+            (_, message) => link.outbox.push(message),
+        }
         fetch_end(&link.outbox);
     }
 

@@ -1,6 +1,6 @@
 //! What happens to a part's collections as time passes and room comes free.
 
-use backtrail_model::{Rank, RefusalReason, Ticket};
+use backtrail_model::Ticket;
 
 use super::Turn;
 use crate::ids::PARTS;
@@ -13,31 +13,6 @@ pub(super) const DECISIONS_PER_TURN: usize = 1500;
 impl Turn<'_> {
     fn memory(&self) -> u64 {
         self.shared.settings.memory / PARTS as u64
-    }
-
-    /// Errors may take the work in hand to twice the limit. Otherwise slow traces that had started would keep them waiting
-    /// whenever the limit shrank.
-    fn lowest_rank_to_start(&self) -> Option<Rank> {
-        let limits_in_hand = self.shared.stats.in_hand_bytes / self.limit_bytes.max(1);
-        [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied()
-    }
-
-    /// Starts the traces whose turn it is. Half the room stays for those that wait, so that a trace of a higher class can
-    /// always displace one.
-    pub(super) fn start_queued(&mut self) {
-        let most_started = self.shared.settings.max_traces.div_ceil(2 * PARTS);
-        while let Some(lowest) = self.lowest_rank_to_start()
-            && self.shared.stats.held_bytes < self.memory()
-            && self.table.len() - self.budget.queue.len() < most_started
-            && let Some(ticket) = self.budget.queue.next(lowest, self.shared.now)
-        {
-            let collection = self.table.touch(ticket).expect("a queued trace has a collection");
-            let Phase::Queued(place) = collection.phase else { unreachable!("only a waiting trace is queued") };
-            self.budget.queue.remove(place, ticket);
-            collection.start(&mut self.shared);
-            self.recharge(ticket, Charge { all: self.budget.usual_bytes, bulk: 0 });
-        }
-        self.budget.was_blocked |= self.budget.queue.len() > 0;
     }
 
     /// Large traces share half the limit, so neither they nor the others can be starved.
@@ -75,12 +50,6 @@ impl Turn<'_> {
     fn advance(&mut self, ticket: Ticket) {
         let Some(collection) = self.table.get(ticket) else { return };
         collection.is_dirty = false;
-        if let Phase::Queued(place) = collection.phase
-            && collection.is_due_first_hold(self.shared.now)
-            && !self.budget.holds.take(place, self.shared.fleet.len(), self.shared.now)
-        {
-            return self.refuse(ticket, RefusalReason::Overload);
-        }
         let next = collection.decide(&mut self.shared);
         if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.is_in_line, true) {
             self.budget.line.push_back(ticket);
@@ -99,7 +68,7 @@ impl Turn<'_> {
         self.recently.stored.age(self.shared.now);
         self.recently.refused.age(self.shared.now);
         let (free, room) = self.room();
-        self.budget.slow_share = self.budget.queue.slow_share(free, room);
+        self.budget.slow_share = self.backlog.queue.slow_share(free, room);
         if has_new_links {
             let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {

@@ -1,8 +1,10 @@
 //! One share of the traces. Parts have no state in common that they change, so they can take their turns side by side.
 //! Each has an equal share of the memory, of the room for traces and of the limit on work in hand.
 
+mod admit;
 mod advance;
 mod arrivals;
+mod backlog;
 mod outcomes;
 mod recent;
 mod table;
@@ -14,10 +16,11 @@ use backtrail_model::{Rank, RefusalReason, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
 use self::advance::DECISIONS_PER_TURN;
+use self::backlog::Backlog;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AT_ONCE, Table};
-use crate::admission::{Holds, Offers, Queue};
+use crate::admission::{Holds, Offers};
 use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::{HostIndex, PARTS};
 use crate::intake::Share;
@@ -94,7 +97,6 @@ fn refusal_key(trace: TraceId, rank: Rank, reason: RefusalReason) -> u64 {
 pub(crate) struct Budget {
     /// Each with the time at which it came.
     offers: Offers<(Sender, Time)>,
-    queue: Queue,
     holds: Holds,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
@@ -112,6 +114,7 @@ pub(crate) struct Budget {
 #[derive(Debug)]
 #[repr(align(128))]
 pub(crate) struct Part {
+    backlog: Backlog,
     table: Table,
     recently: Memory,
     pub budget: Budget,
@@ -122,6 +125,7 @@ pub(crate) struct Part {
 
 /// A part at work.
 struct Turn<'a> {
+    backlog: &'a mut Backlog,
     table: &'a mut Table,
     recently: &'a mut Memory,
     budget: &'a mut Budget,
@@ -136,9 +140,9 @@ struct Turn<'a> {
 
 impl Part {
     pub(crate) fn new(number: usize) -> Self {
-        let (recently, input, output, stats) = Default::default();
+        let (backlog, recently, input, output, stats) = Default::default();
         let budget = Budget { usual_bytes: USUAL_BYTES, slow_share: 1.0, ..Budget::default() };
-        Self { table: Table::new(number), recently, budget, input, output, stats }
+        Self { backlog, table: Table::new(number), recently, budget, input, output, stats }
     }
 
     /// About how many things its next turn will do.
@@ -148,19 +152,31 @@ impl Part {
     }
 
     pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
+        if let Some(waiting) = self.backlog.find(trace) {
+            let (class, since_trigger_ms) =
+                (waiting.place.class, (common.now - waiting.admitted.fired_at) as u64 / 1000);
+            return Some(Progress {
+                state: "queued",
+                class,
+                since_trigger_ms,
+                pulling_from: Vec::new(),
+                open: Vec::new(),
+            });
+        }
         Some(self.table.get(self.table.ticket_of(trace)?)?.progress(common))
     }
 
     pub(crate) fn hosts_in_use(&mut self) -> impl Iterator<Item = HostIndex> {
-        self.table.iter_mut().flat_map(|collection| collection.walk.iter().map(|stream| stream.host))
+        let asked = self.table.iter_mut().flat_map(|collection| collection.walk.iter().map(|stream| stream.host));
+        asked.chain(self.backlog.iter().flat_map(|waiting| waiting.origins()))
     }
 
     /// Takes its input, and then if `decides` advances the collections that are due.
     pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, most_queued: usize, decides: bool) {
-        let Self { table, recently, budget, input, output, stats } = self;
+        let Self { backlog, table, recently, budget, input, output, stats } = self;
         let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
         let (most_queued, offers_left) = (most_queued.div_ceil(PARTS), DECISIONS_PER_TURN);
-        let mut turn = Turn { table, recently, budget, limit_bytes, most_queued, offers_left, shared };
+        let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
         input.items = 0;
         input.errands.retain(|errand| !turn.take_early_hit(errand));
         let mut shares = input.shares.drain(..);
@@ -181,11 +197,11 @@ impl Part {
         );
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
-            turn.start_queued();
+            turn.serve_backlog();
             turn.advance_due();
             turn.grant_in_line();
         }
-        (stats.traces, stats.backlog) = (table.len() as u64, budget.queue.len() as u64);
+        (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.len() as u64);
         let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
         assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");
     }

@@ -29,7 +29,8 @@ impl Turn<'_> {
             StoreReply::IsPending { query, trace } => {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());
-                let pending = pending.or(self.budget.offers.has_trigger_for(trace).then(Vec::new));
+                let is_queued = self.backlog.find(trace).is_some_and(|waiting| waiting.rank.is_some());
+                let pending = pending.or((is_queued || self.budget.offers.has_trigger_for(trace)).then(Vec::new));
                 match pending.is_none() && !shared.fleet.is_listening(shared.now) {
                     true => shared.defer(Effect::Unanswered(query, trace)),
                     false => shared.output.to_store.push(StoreRequest::Pending { query, pending }),
@@ -162,9 +163,6 @@ impl Turn<'_> {
         self.recharge(ticket, Charge::default());
         let Some(mut collection) = self.table.close(ticket) else { return };
         let (shared, trace) = (&mut self.shared, collection.trace);
-        if let Phase::Queued(place) = collection.phase {
-            self.budget.queue.remove(place, ticket);
-        }
         collection.spool.close(shared);
         let unmade = collection.revisit.filter(|_| outcome(HostId::API, 0) == Outcome::Later);
         if let Some(revisit) = unmade.max(collection.next_revisit) {

@@ -17,7 +17,7 @@ use super::spool::{CHUNK_BYTES, Spool};
 use super::triggers::Triggers;
 use super::walk::{Stream, Walk};
 use super::{Common, Shared, USUAL};
-use crate::admission::Place;
+use crate::admission::Admitted;
 use crate::fleet::{Fleet, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::{Arrival, Contents};
@@ -29,8 +29,6 @@ const MAX_FACTS: usize = 8_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
-    /// Waiting its turn, pinned by its fingerprint.
-    Queued(Place),
     /// Waiting for the store to say what it has of the trace. No further bytes are asked for meanwhile.
     Reading,
     Collecting,
@@ -59,7 +57,7 @@ pub(crate) struct Collection {
     pub(super) began_by: Time,
     pub triggers: Triggers,
     pub walk: Walk,
-    /// Crumbs that came while it waited its turn, or that named no known host before the roster was read.
+    /// Crumbs that named no known host before the roster was read.
     pub(super) unplaced_crumbs: Vec<Crumb>,
     pub(super) facts: Facts,
     /// The facts' weight when they were last judged, and when it last grew.
@@ -133,13 +131,15 @@ pub(crate) struct Collection {
 }
 
 impl Collection {
-    pub(crate) fn new(trace: TraceId, attempt: Attempt, place: Place, fired_at: Time) -> Self {
-        Self {
+    /// The trace's turn has come. It asks no host before [`Self::start`].
+    pub(crate) fn begin(admitted: Admitted, attempt: Attempt, shared: &Shared) -> Self {
+        let Admitted { trace, fired_at, queued_at, is_known_stored, is_held, hold_at, revisit } = admitted;
+        let mut new = Self {
             trace,
             attempt,
-            phase: Phase::Queued(place),
+            phase: Phase::Reading,
             fired_at,
-            started_at: NEVER,
+            started_at: shared.now,
             born_at: fired_at,
             began_by: NEVER,
             triggers: Triggers::new(),
@@ -147,7 +147,7 @@ impl Collection {
             unplaced_crumbs: Vec::new(),
             facts: Facts::default(),
             weight: 0,
-            changed_at: place.since,
+            changed_at: queued_at,
             has_uncounted_spans: false,
             last_records: None,
             ended_by: None,
@@ -157,12 +157,12 @@ impl Collection {
             whole: Vec::new(),
             has_stale_whole: false,
             base: None,
-            is_known_stored: false,
+            is_known_stored,
             read_at: None,
-            is_recheck: false,
-            revisit: None,
+            is_recheck: revisit.is_some(),
+            revisit,
             next_revisit: None,
-            search_until: LONG_AGO,
+            search_until: if revisit == Some(Revisit::Search) { shared.now } else { LONG_AGO },
             is_sought_after_watch: false,
             skips_export_wait: false,
             before_export: None,
@@ -175,8 +175,8 @@ impl Collection {
             closing: None,
             has_called_past_deadline: false,
             awaited_hosts: Vec::new(),
-            hold_at: fired_at,
-            is_held: false,
+            hold_at,
+            is_held,
             awaited: None,
             pace: Pace::default(),
             sealed: Sealed::default(),
@@ -186,19 +186,20 @@ impl Collection {
             is_dirty: false,
             was_pulling: false,
             asks_open: 0,
-        }
+        };
+        new.walk.reserve_usual();
+        new.facts.visits.reserve(USUAL);
+        new.facts.calls.reserve(USUAL);
+        new
     }
 
-    /// The trace's turn has come.
+    /// Call it once the trace has all that came while it waited. An origin that was told to wait counts on an ask.
     pub(crate) fn start(&mut self, shared: &mut Shared) {
-        assert!(matches!(self.phase, Phase::Queued(_)), "a collection starts once");
-        (self.phase, self.started_at) = (Phase::Collecting, shared.now);
-        self.walk.reserve_usual();
-        self.facts.visits.reserve(USUAL);
-        self.facts.calls.reserve(USUAL);
+        self.phase = Phase::Collecting;
         if self.is_known_stored || self.triggers.first.is_none() {
             self.read_store(shared);
         }
+        self.ask_wanted(shared);
     }
 
     pub(crate) fn read_store(&mut self, shared: &mut Shared) {
@@ -240,15 +241,19 @@ impl Collection {
         stream
     }
 
-    /// An offer is answered with an ask, at the next decision, even while the trace waits. Otherwise it would be repeated.
-    pub(crate) fn offered_by(&mut self, index: HostIndex, holds_records: bool, shared: &mut Shared) {
+    /// An offer is answered with an ask, at the next decision. Otherwise it would be repeated. `holder` is the
+    /// epoch tag of the pool that made it, if that held records.
+    pub(crate) fn offered_by(&mut self, index: HostIndex, holder: Option<u32>, shared: &mut Shared) {
         let host = &shared.common().fleet[index];
         let is_closing = self.closing.is_some();
         let stream = self.stream(index, shared);
         // An open stream brings what is new unasked, so an offer on it says nothing more. A host repeats its offers on each
         // new link, and after the last call its answer to that says whether it has more.
-        if holds_records && !stream.is_subscribed(host) && !(is_closing && stream.generation != 0) {
-            stream.lead.claim(host.info.epoch.tag());
+        if let Some(epoch_tag) = holder
+            && !stream.is_subscribed(host)
+            && !(is_closing && stream.generation != 0)
+        {
+            stream.lead.claim(epoch_tag);
             if is_closing {
                 stream.make_due();
             }
@@ -271,15 +276,8 @@ impl Collection {
         }
     }
 
-    pub(crate) fn revisit(&mut self, revisit: Revisit, now: Time) {
-        if !matches!(self.phase, Phase::Queued(_)) {
-            self.next_revisit = self.next_revisit.max(Some(revisit));
-            return;
-        }
-        (self.is_recheck, self.revisit) = (true, self.revisit.max(Some(revisit)));
-        if revisit == Revisit::Search {
-            self.search_until = now;
-        }
+    pub(crate) fn revisit(&mut self, revisit: Revisit) {
+        self.next_revisit = self.next_revisit.max(Some(revisit));
     }
 
     pub(crate) fn lose_late_work(&mut self, index: HostIndex, shared: &Shared) {
@@ -367,10 +365,6 @@ impl Collection {
     }
 
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
-        if matches!(self.phase, Phase::Queued(_)) {
-            let known = &mut self.unplaced_crumbs;
-            return crumbs.iter().for_each(|crumb| known.extend((!known.contains(crumb)).then_some(crumb)));
-        }
         for &crumb in crumbs {
             if self.walk.has_followed(crumb) {
                 continue;

@@ -19,7 +19,7 @@ use super::reasons::{Finding, Reasons};
 use super::skeleton::Base;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
-use crate::admission::RENEW_HOLDS_EVERY;
+use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::time::{
@@ -27,8 +27,6 @@ use crate::time::{
     next_beat,
 };
 
-/// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
-const HOLD_AFTER: Time = WALK_LIMIT / 2;
 /// A first revision that is past its deadline is looked at this often.
 const LATE_BEAT: Time = LONGEST_ROUND_INTERVAL / 4;
 /// From the trigger. Of the promised 10 s, it leaves 1.5 for the commit.
@@ -37,7 +35,7 @@ const TAKEOVER_DEADLINE: Time = DELIVERY - SILENCE * 3 / 2;
 pub(crate) enum Next {
     /// Hosts or the store have work to do for it. Look again at this time, if nothing has arrived.
     Work(Time),
-    /// It waits for its turn, its request, a roll call or a silent host.
+    /// It waits for its request, a roll call or a silent host.
     Wait(Time),
     /// The stored revision already has all that was found.
     Unchanged,
@@ -48,16 +46,13 @@ impl Collection {
     pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
         self.was_pulling = false;
         self.place_triggers(shared);
-        if !matches!(self.phase, Phase::Queued(_)) {
-            let crumbs = std::mem::take(&mut self.unplaced_crumbs);
-            self.follow(&crumbs, shared);
-        }
+        let crumbs = std::mem::take(&mut self.unplaced_crumbs);
+        self.follow(&crumbs, shared);
         if self.phase == Phase::Collecting && self.is_known_stored && self.read_at.is_none() {
             self.read_store(shared);
         }
         self.ask_wanted(shared);
         match self.phase {
-            Phase::Queued(_) => Next::Wait(self.keep_pinned(shared)),
             Phase::Reading => Next::Work(self.keep_pinned(shared)),
             Phase::Sealing => Next::Work(NEVER),
             Phase::Collecting if self.has_lost_pin => self.salvage(shared),
@@ -65,14 +60,7 @@ impl Collection {
         }
     }
 
-    /// Whether it is a new trace that has waited so long for its turn that it must now be pinned.
-    pub(crate) fn is_due_first_hold(&self, now: Time) -> bool {
-        let is_new = !self.is_known_stored && self.triggers.first.is_some();
-        matches!(self.phase, Phase::Queued(_)) && is_new && !self.is_held && now >= self.fired_at + HOLD_AFTER
-    }
-
-    /// Bytes may be delayed, but pins may not. Returns when to do this again: soon at first, for the visits of a request
-    /// that is still running.
+    /// Bytes may be delayed, but pins may not. Returns when to do this again.
     fn keep_pinned(&mut self, shared: &mut Shared) -> Time {
         if self.triggers.notes.is_empty() && self.triggers.unplaced.is_empty() {
             return NEVER;
@@ -81,11 +69,7 @@ impl Collection {
         if now < due_at {
             return due_at;
         }
-        let fingerprint = shared.settings.cluster_key.fingerprint(self.trace);
-        shared.defer(Effect::Roll(Entrant { fingerprint, rank: self.triggers.rank(), ticket: None, watched: None }));
-        (shared.stats.held, self.is_held) = (shared.stats.held + 1, true);
-        // On a beat, so that a long queue needs few timers.
-        self.hold_at = next_beat(now + (8 * (now - self.fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL);
+        (self.is_held, self.hold_at) = (true, shared.hold(self.trace, self.triggers.rank(), self.fired_at));
         self.hold_at
     }
 

@@ -2,7 +2,7 @@
 
 use backtrail_wire::link::{MAX_PIECE_BYTES, ToAgent};
 
-use super::collection::{Charge, Collection, Phase};
+use super::collection::{Charge, Collection};
 use super::walk::Stream;
 use super::{Common, Next, Shared};
 use crate::fleet::Fleet;
@@ -31,8 +31,8 @@ impl Collection {
         };
         let granted = if self.was_pulling { self.walk.iter().filter(is_flowing).map(Stream::granted).sum() } else { 0 };
         let bulk = granted + self.spool.on_its_way();
-        let own = match (self.phase, next) {
-            (Phase::Queued(_), _) | (_, Next::Wait(_)) => 0,
+        let own = match next {
+            Next::Wait(_) => 0,
             _ => usual_bytes.max(self.spool.buffered),
         };
         Charge { all: own + bulk, bulk }

@@ -23,6 +23,7 @@ pub(crate) use decide::Next;
 pub use progress::Progress;
 pub(crate) use shared::{Common, Effect, Output, Shared};
 pub(crate) use spool::CHUNK_BYTES;
+pub(crate) use triggers::Triggers;
 
 /// A trace usually has at most this many hosts, visits or calls.
 const USUAL: usize = 16;

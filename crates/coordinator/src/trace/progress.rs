@@ -23,7 +23,6 @@ impl Collection {
     pub(crate) fn progress(&mut self, common: &Common) -> Progress {
         let round = self.last_round(common);
         let state = match self.phase {
-            Phase::Queued(_) => "queued",
             Phase::Reading => "reading_store",
             Phase::Sealing => "committing",
             Phase::Collecting if self.was_pulling => "pulling",

@@ -1,15 +1,16 @@
 //! The state that all of a coordinator's collections share, and how a collection sees it during its part's turn.
 
-use backtrail_model::{Crumb, HostId, Refusal, TraceId, TriggerId};
+use backtrail_model::{Crumb, HostId, Rank, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
 
+use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
 use crate::rulings::Silent;
 use crate::settings::Settings;
 use crate::stats::Stats;
-use crate::time::Time;
+use crate::time::{LONGEST_ROUND_INTERVAL, Time, next_beat};
 
 #[derive(Debug, Default)]
 pub(crate) struct Common {
@@ -82,6 +83,15 @@ impl<'a> Shared<'a> {
 
     pub(crate) fn defer(&mut self, effect: Effect) {
         self.output.effects.push(effect);
+    }
+
+    /// Pins a trace on every host by its fingerprint. Returns when to do that again: soon at first, for the visits of a
+    /// request that is still running.
+    pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Time) -> Time {
+        let fingerprint = self.settings.cluster_key.fingerprint(trace);
+        self.defer(Effect::Roll(Entrant { fingerprint, rank, ticket: None, watched: None }));
+        self.stats.held += 1;
+        next_beat(self.now + (8 * (self.now - fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL)
     }
 
     pub(crate) fn send(&mut self, host: HostIndex, message: ToAgent) {

@@ -55,6 +55,7 @@ impl World<'_> {
             ToAgent::Release { trace, ticket, outcome } if *trace == follow.trace => {
                 format!("Release {ticket:?} {outcome:?}")
             }
+            ToAgent::Queued(traces) if traces.contains(&follow.trace) => "Queued".into(),
             ToAgent::Tier(tier) if host == 0 && self.now > 2 * SECOND => {
                 format!("Weights {:?}", tier.members.iter().map(|&(_, weight)| weight).collect::<Vec<_>>())
             }

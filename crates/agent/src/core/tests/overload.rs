@@ -105,3 +105,34 @@ fn shedding_spares_errors_rare_kinds_and_traces_that_are_being_collected() {
     let offered: Vec<_> = rig.offers().into_iter().map(|(_, offer)| offer.trace).collect();
     assert_eq!(offered, [id(101), id(102), id(103)]);
 }
+
+fn queued(trace: u64) -> ToAgent {
+    ToAgent::Queued([id(trace)][..].into())
+}
+
+#[test]
+fn a_queued_trace_draws_no_piece_and_no_further_offer_until_it_is_asked_for() {
+    let mut rig = with_one_coordinator();
+    rig.record(&[span(1, 0, 30)]);
+    rig.fire(1, Class::Error);
+    rig.receive(0, queued(1));
+    rig.record(&[span(1, 1, 30)]);
+    rig.wait(40_000);
+    assert_eq!((rig.offered_to(), rig.pieces()), (vec![0], vec![]));
+    rig.ask(0, 1, Class::Error);
+    assert_eq!(sorted_records(&rig.pull(0, 1).0).len(), 2);
+}
+
+#[test]
+fn a_queued_trace_ends_with_a_release_that_has_no_ticket_and_outlives_its_coordinator() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let [first, second, _] = owners(1);
+    rig.fire(1, Class::Slow);
+    rig.receive(first, queued(1));
+    rig.agent.link_down(rig.now, first);
+    rig.wait(100);
+    assert_eq!(rig.offered_to(), [first, second]);
+    rig.receive(second, queued(1));
+    rig.answer_offer(second, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
+    assert_eq!((rig.refused(Class::Slow, RefusalReason::Overload), rig.is_pinned(1)), (1, false));
+}

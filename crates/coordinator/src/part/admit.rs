@@ -1,0 +1,164 @@
+//! A trace's way through the backlog: it is admitted or refused, kept pinned while it waits, and begun in its turn.
+
+use backtrail_model::{Attempt, Class, HostId, Rank, Refusal, RefusalReason, TraceId};
+use backtrail_wire::link::{Outcome, ToAgent};
+use backtrail_wire::store::ManualOutcome;
+use smallvec::smallvec;
+
+use super::backlog::{Claim, Waiting};
+use super::{LASTING_REASONS, Turn, refusal_key};
+use crate::admission::{Admission, Admitted, Place, Seat, most_held};
+use crate::ids::PARTS;
+use crate::time::Time;
+use crate::trace::{Charge, Collection, Effect};
+
+/// Work on stored traces queues as one more kind of slow trace.
+const LATE_WORK: (Class, u32) = (Class::Slow, 0);
+/// Errors alone may fill the queue's room this many times. An overload's first seconds store little, and that must delay
+/// errors without refusing them.
+const ERRORS_ROOMS: usize = 4;
+
+impl Turn<'_> {
+    /// Gives the claim to its trace's collection or entry, or makes an entry. The error answers a claim that gets none.
+    pub(super) fn claim(&mut self, trace: TraceId, claim: Claim, fired_at: Time) -> Result<(), Outcome> {
+        if let Some(ticket) = self.table.ticket_of(trace) {
+            return self.join(ticket, claim, fired_at);
+        }
+        let trigger = claim.trigger();
+        let (class, kind) = trigger.map_or(LATE_WORK, |trigger| (trigger.class, trigger.kind));
+        let place = Place { class, kind, since: self.shared.now };
+        let seat = match self.backlog.seat_of(trace) {
+            Some(seat) => seat,
+            None => {
+                let is_stored = self.recently.stored.contains(trace.spread(0));
+                if !matches!(claim, Claim::Restart { .. }) {
+                    self.make_room(trace, place, trigger.is_some() && !is_stored)?;
+                }
+                self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place)
+            }
+        };
+        self.backlog.add(seat, claim, place, fired_at);
+        Ok(())
+    }
+
+    /// Only a trace that `is_new` is refused. Work on a stored one is put off.
+    fn make_room(&mut self, trace: TraceId, place: Place, is_new: bool) -> Result<(), Outcome> {
+        let was_refused = |&reason: &RefusalReason| {
+            let mut ranks = Rank::ALL[place.rank() as usize..].iter();
+            is_new && ranks.any(|&rank| self.recently.refused.contains(refusal_key(trace, rank, reason)))
+        };
+        if let Some(reason) = LASTING_REASONS.into_iter().find(was_refused) {
+            return Err(Outcome::Refused { class: place.class, reason });
+        }
+        match self.admit(trace, place) {
+            Admission::Admit => {}
+            Admission::Displace(victim) => self.refuse_waiting(victim, RefusalReason::Overload),
+            Admission::Refuse if is_new => {
+                self.note_refusal(trace, place.rank(), RefusalReason::Overload);
+                return Err(Outcome::Refused { class: place.class, reason: RefusalReason::Overload });
+            }
+            Admission::Refuse => return Err(Outcome::Later),
+        }
+        Ok(())
+    }
+
+    /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
+    pub(super) fn room(&self) -> (usize, usize) {
+        self.room_within(self.most_queued)
+    }
+
+    fn room_within(&self, most_queued: usize) -> (usize, usize) {
+        let of = |room: usize, used: usize| (room.saturating_sub(used), room);
+        let in_memory = of(self.shared.settings.max_traces.div_ceil(PARTS), self.table.len() + self.backlog.len());
+        in_memory.min(of(most_queued.min(most_held(self.shared.fleet.len())), self.backlog.len()))
+    }
+
+    /// An error first takes the place of a lower trace. Only where none waits does it use the further room that errors have.
+    fn admit(&mut self, trace: TraceId, place: Place) -> Admission {
+        let (free, room) = self.room();
+        let admission = self.backlog.queue.admit(trace, place, free, room);
+        if admission != Admission::Refuse || place.rank() < Rank::Error {
+            return admission;
+        }
+        let (free, room) = self.room_within(ERRORS_ROOMS * self.most_queued);
+        self.backlog.queue.admit(trace, place, free, room)
+    }
+
+    /// Work on a stored trace is never refused: its hosts keep their pins and offer again.
+    pub(super) fn refuse_waiting(&mut self, seat: Seat, reason: RefusalReason) {
+        let waiting @ &Waiting { admitted: Admitted { trace, is_known_stored, .. }, rank, .. } = &self.backlog[seat];
+        let Some(rank) = rank.filter(|_| !is_known_stored) else { return self.dismiss(seat, Outcome::Later) };
+        let class = rank.class();
+        if waiting.manual_triggers().next().is_some() {
+            self.shared.defer(Effect::Refusal(Refusal { trace, class, reason, host: HostId::API }));
+        }
+        self.note_refusal(trace, rank, reason);
+        self.dismiss(seat, Outcome::Refused { class, reason });
+    }
+
+    /// Ends a trace that has not begun, as refused or put aside.
+    pub(super) fn dismiss(&mut self, seat: Seat, outcome: Outcome) {
+        let waiting = self.backlog.remove(seat);
+        let Admitted { trace, revisit, .. } = waiting.admitted;
+        for host in waiting.origins() {
+            self.shared.send(host, ToAgent::Release { trace, ticket: None, outcome });
+        }
+        let manual = waiting.manual_triggers().map(|id| match outcome {
+            Outcome::Refused { reason, .. } => Effect::Manual(id, ManualOutcome::Refused(reason)),
+            _ => Effect::PutBack(id),
+        });
+        self.shared.output.effects.extend(manual.chain(revisit.map(|revisit| Effect::Revisit(trace, revisit))));
+    }
+
+    /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
+    pub(super) fn serve_backlog(&mut self) {
+        while let Some(lowest) = self.lowest_rank_to_begin()
+            && let Some(seat) = self.backlog.queue.next(lowest, self.shared.now)
+        {
+            self.begin(seat);
+        }
+        self.budget.was_blocked |= self.backlog.len() > 0;
+        self.backlog.end_turn(|origin, trace| {
+            if !origin.is_replaced(&self.shared.fleet) {
+                self.shared.send(origin.host, ToAgent::Queued(smallvec![trace]));
+            }
+        });
+        self.hold_due();
+    }
+
+    /// Errors may take the work in hand to twice the limit. Otherwise slow traces that had begun would keep them waiting
+    /// whenever the limit shrank. Half the room for traces stays for those that wait, so that one of a higher class can
+    /// always displace another.
+    fn lowest_rank_to_begin(&self) -> Option<Rank> {
+        let (settings, stats) = (&self.shared.settings, &self.shared.stats);
+        let has_room = stats.held_bytes < settings.memory / PARTS as u64
+            && self.table.len() < settings.max_traces.div_ceil(2 * PARTS);
+        let limits_in_hand = stats.in_hand_bytes / self.limit_bytes.max(1);
+        [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied().filter(|_| has_room)
+    }
+
+    fn begin(&mut self, seat: Seat) {
+        let Waiting { admitted, claims, .. } = self.backlog.remove(seat);
+        let (sealer, shared) = (self.shared.settings.sealer, &mut self.shared);
+        let ticket =
+            self.table.open(admitted.trace, |ticket| Collection::begin(admitted, Attempt { sealer, ticket }, shared));
+        let collection = self.table.touch(ticket).expect("it was just opened");
+        claims.into_iter().for_each(|claim| claim.apply(collection, shared));
+        collection.start(shared);
+        self.recharge(ticket, Charge { all: self.budget.usual_bytes, bulk: 0 });
+    }
+
+    /// Bytes may be delayed, but pins may not. So a new trace that cannot be held is refused.
+    fn hold_due(&mut self) {
+        while let Some((seat, rank)) = self.backlog.next_to_hold(self.shared.now) {
+            let Waiting { admitted, place, .. } = self.backlog[seat];
+            let is_first = !admitted.is_held && !admitted.is_known_stored;
+            if is_first && !self.budget.holds.take(place, self.shared.fleet.len(), self.shared.now) {
+                self.refuse_waiting(seat, RefusalReason::Overload);
+            } else {
+                let renew_at = self.shared.hold(admitted.trace, rank, admitted.fired_at);
+                self.backlog.note_held(seat, renew_at);
+            }
+        }
+    }
+}
