@@ -2,10 +2,11 @@
 //! panic the coordinator's readers.
 #![no_main]
 
+use backtrail_model::version::Version;
 use backtrail_digest::{Clocks, Merger};
 use backtrail_model::{Crumb, HostId};
 use backtrail_wire::facts;
-use backtrail_wire::frame::{Codec, VERSION};
+use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 use backtrail_wire::uplink::{Parcel, Received, Sender, Shared, receive};
 
@@ -28,7 +29,7 @@ fn messages(codec: &mut Codec, input: &[u8]) -> Vec<ToCoordinator> {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let framed = [&(bytes.len() as u32).to_le_bytes()[..], &[VERSION, 0, 0, 0, 0], bytes].concat();
+    let framed = [&(bytes.len() as u32).to_le_bytes()[..], &[Version::NEWEST.0, 0, 0, 0, 0], bytes].concat();
     for input in [bytes, &framed] {
         let codec = &mut Codec::default();
         let (mut first, mut frames, mut second) = (Vec::<ToAgent>::new(), Vec::new(), Vec::<ToAgent>::new());

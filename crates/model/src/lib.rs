@@ -22,6 +22,7 @@ pub mod tier;
 pub mod trail;
 mod trigger;
 mod trigger_count;
+pub mod version;
 pub mod work;
 
 pub use by_reason::ByReason;

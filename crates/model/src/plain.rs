@@ -4,6 +4,11 @@ use serde::Serialize;
 
 /// Appends a value as postcard. Postcard's own writers call `memcpy` for each byte of an ID.
 pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+    try_append(value, out).expect("the version in scope has each of the value's variants");
+}
+
+/// As [`append`], but fails part of the way if the value holds a variant of a later [version](crate::version).
+pub fn try_append<T: Serialize>(value: &T, out: &mut Vec<u8>) -> postcard::Result<()> {
     struct Appender<'a>(&'a mut Vec<u8>);
 
     impl postcard::ser_flavors::Flavor for Appender<'_> {
@@ -29,5 +34,5 @@ pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
         }
     }
 
-    postcard::serialize_with_flavor(value, Appender(out)).expect("the value is plain data and a Vec never fills");
+    postcard::serialize_with_flavor(value, Appender(out))
 }

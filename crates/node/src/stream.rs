@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use backtrail_model::version::{Version, Versions};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,19 +36,19 @@ impl Stream {
         }
     }
 
-    /// Sends a frame with one small message.
-    pub async fn send_one<T: Serialize>(&mut self, message: T) -> io::Result<()> {
+    /// Sends a frame with the versions that this program speaks, and one small message.
+    pub async fn send_greeting<T: Serialize>(&mut self, message: T) -> io::Result<()> {
         let mut frame = Vec::new();
-        Codec::default().encode(&[message], false, &mut frame);
+        Codec::default().writing(Version::FIRST).encode(&[(Versions::OURS, message)], false, &mut frame);
         self.write_all(&frame).await?;
         self.flush().await
     }
 
-    /// Reads what [`Self::send_one`] sent, and not a byte more.
-    pub async fn receive_one<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    /// Reads what [`Self::send_greeting`] sent, and not a byte more.
+    pub async fn receive_greeting<T: DeserializeOwned>(&mut self) -> io::Result<(Versions, T)> {
         let (mut codec, mut frame, mut message) = (Codec::default(), vec![0; HEADER_LEN], None);
         self.read_exact(&mut frame).await?;
-        // The header alone shows a peer of another version.
+        // The header alone shows a peer from before 0.6.0.
         codec.decode(&frame, drop::<T>).map_err(io::Error::other)?;
         let len = u32::from_le_bytes([frame[0], frame[1], frame[2], frame[3]]) as usize;
         if len <= LONGEST_LONE_FRAME {

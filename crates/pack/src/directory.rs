@@ -7,7 +7,7 @@ use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch, plain};
 use serde::{Deserialize, Serialize};
 
 use crate::format_3;
-use crate::section::{self, PackError, VERSION};
+use crate::section::{self, PackError};
 
 const MAGIC: [u8; 3] = *b"BTP";
 /// The first format whose directory ends with each entry's filing.
@@ -133,10 +133,10 @@ impl Directory {
     fn parse_with_end(pack: &[u8]) -> Result<(Self, usize), PackError> {
         let (version, extent) = Self::locate(pack)?;
         let content = section::open(extent.of(pack)?)?;
-        let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = postcard::take_from_bytes(content)?;
+        let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = section::take(version, content)?;
         let ((stored_by, watches), rest) =
-            if version > format_3::VERSION { postcard::take_from_bytes(rest)? } else { Default::default() };
-        let filings: Vec<Filing> = if version >= FILINGS_FROM { postcard::from_bytes(rest)? } else { Vec::new() };
+            if version > format_3::VERSION { section::take(version, rest)? } else { Default::default() };
+        let filings: Vec<Filing> = if version >= FILINGS_FROM { section::take(version, rest)?.0 } else { Vec::new() };
         entries.iter_mut().zip(filings).for_each(|(entry, filing)| entry.filing = filing);
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
         for Entry { location, .. } in &mut entries {
@@ -157,7 +157,7 @@ pub(crate) fn join(
 ) -> Vec<u8> {
     let mut pack = Vec::with_capacity(32 + entries.len() * 112 + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
-    pack.extend_from_slice(&[VERSION, 0, 0, 0, 0]);
+    pack.extend_from_slice(&[section::format_in_scope(), 0, 0, 0, 0]);
     let filings: Vec<Filing> = entries.iter().map(|entry| entry.filing).collect();
     let content = (notes.len() as u32, entries, stored_by, watches, filings);
     let extent = section::write(&mut pack, |out| plain::append(&content, out));

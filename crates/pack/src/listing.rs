@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item, format_3, format_4, format_5, format_6};
+use crate::{Content, Evidence, Item, format_3, format_4, format_5, format_6, section};
 
 #[derive(Deserialize)]
 pub struct Listing<E = Evidence> {
@@ -30,7 +30,7 @@ impl Listing {
             format_4::VERSION => Self::take_former::<format_4::Evidence>(bytes),
             format_5::VERSION => Self::take_former::<format_5::Evidence>(bytes),
             format_6::VERSION => Self::take_former::<format_6::Evidence>(bytes),
-            _ => postcard::take_from_bytes(bytes).ok(),
+            _ => section::take(version, bytes).ok(),
         }
     }
 

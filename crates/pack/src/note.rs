@@ -157,7 +157,7 @@ impl<'a> Note<'a> {
                 let (outline, filter) = postcard::take_from_bytes::<Option<format_6::Outline>>(content)?;
                 (outline.map(Outline::from), filter)
             }
-            _ => postcard::take_from_bytes(content)?,
+            _ => section::take(version, content)?,
         };
         let is_whole = !filter.is_empty() && filter.len().is_multiple_of(FILTER_BLOCK);
         if is_whole { Ok(Self { outline, filter, is_outdated }) } else { Err(PackError::Corrupt) }

@@ -1,6 +1,7 @@
 //! Building packs.
 
 use backtrail_model::fetch::fetch;
+use backtrail_model::version::Version;
 use backtrail_model::{Chunk, Seal, SpanBuffer, TraceId};
 
 use crate::block::BlockWriter;
@@ -70,6 +71,8 @@ impl<'a> Item<'a> {
 /// Builds packs. Keep one for each thread: it reuses its buffers and its compressor.
 #[derive(Default)]
 pub struct Packer {
+    /// The cluster version, which chooses the packs' format.
+    pub version: Version,
     block_writer: BlockWriter,
     note_writer: NoteWriter,
     notes: Vec<u8>,
@@ -79,6 +82,10 @@ pub struct Packer {
 impl Packer {
     /// Packs the items in order. Each size must be at most 256 MiB, and their sum less than 2 GiB.
     pub fn pack(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
+        self.version.scope(|| self.pack_in_scope(items, effort))
+    }
+
+    fn pack_in_scope(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
         self.notes.clear();
         self.blocks.clear();
         let mut entries = Vec::<Entry>::with_capacity(items.len());

@@ -290,7 +290,7 @@ mod tests {
     async fn packs_wait_while_a_few_are_on_their_way_and_a_small_call_passes_them() {
         let (listener, mut streams, mut parts) = (called_node(), Vec::new(), Vec::new());
         for _ in 0..=MOST_IN_TRANSIT {
-            let (mut stream, mut greeting) = (listener.accept().await.handshake().await.unwrap().0, [0; 12]);
+            let (mut stream, mut greeting) = (listener.accept().await.handshake().await.unwrap().0, [0; 13]);
             stream.read_exact(&mut greeting).await.unwrap();
             // An empty address follows the greeting.
             stream.write_all(&[&greeting[..], &[0; 2]].concat()).await.unwrap();

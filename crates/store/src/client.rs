@@ -286,6 +286,7 @@ impl Shared {
         let _share = OptionFuture::from(is_giant.then(|| self.chunk_packers.acquire())).await;
         let _turn = self.packers.acquire().await;
         let mut packer = self.idle_packers.lock().pop().unwrap_or_default();
+        packer.version = self.view.cluster_version();
         let (pack, packer) =
             crate::blocking(move || (packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort), packer))
                 .await;

@@ -1,10 +1,11 @@
 //! The types with which the Raft library is used.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::{fmt, io};
 
 use backtrail_model::TraceId;
 use backtrail_model::ruling::Decree;
+use backtrail_model::version::Version;
 use backtrail_wire::store::Sync;
 use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
@@ -35,22 +36,38 @@ pub fn node_id(address: &str) -> u64 {
 pub struct Command {
     /// The time that the store nodes agreed on, or zero for an entry that needs no date.
     pub unix_us: u64,
-    /// An encoded [`Note`].
+    /// A [`Note`], [stamped](Version::stamp) with a version that every replica knows. No replica skips any part of it.
     pub note: Bytes,
     pub pack: Bytes,
 }
 
 impl Command {
+    /// A command whose bytes are the same whichever release makes it. The note must be one that 0.6.0 has.
     pub fn new(note: &Note, pack: Bytes, unix_us: u64) -> Self {
-        Self { unix_us, note: crate::encode(note).into(), pack }
+        Self::in_version(Version::FIRST, note, pack, unix_us).expect("the first version has the note")
+    }
+
+    /// `None` if the note needs a later version.
+    pub fn in_version(version: Version, note: &Note, pack: Bytes, unix_us: u64) -> Option<Self> {
+        Some(Self { unix_us, note: version.stamp(note).ok()?.into(), pack })
+    }
+
+    pub fn read_note(&self) -> io::Result<Note> {
+        let (version, note) = Version::unstamp(&self.note).map_err(io::Error::other)?;
+        version.scope(|| postcard::from_bytes(note)).map_err(io::Error::other)
+    }
+
+    /// Whether its note is of the same variant. Nothing more is decoded.
+    pub fn is_like(&self, note: &Note) -> bool {
+        Version::unstamp(&self.note).is_ok_and(|(_, own)| own.first() == crate::encode(note).first())
     }
 
     pub fn is_lost(&self) -> bool {
-        self.note == crate::encode(&Note::Lost)
+        self.is_like(&Note::Lost)
     }
 
     pub fn is_decree(&self) -> bool {
-        self.pack.is_empty() && self.note.first() == crate::encode(&Note::Decree(Box::default(), 0)).first()
+        self.pack.is_empty() && self.is_like(&Note::Decree(Box::default(), 0))
     }
 
     pub fn of(entry: &Entry) -> Option<&Self> {

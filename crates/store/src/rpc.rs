@@ -1,14 +1,15 @@
 //! Calls between nodes: many at a time on one connection, with packs passed beside the message and never copied.
 //!
 //! ```text
-//! greeting  "BTS", version: u8, the cluster key's check: u64 LE        from each side
+//! greeting  "BTS", newest version: u8, the cluster key's check: u64 LE,
+//!           oldest version: u8                                         from each side
 //! address   length: u16 LE, the node's advertised address              from the node that is called
 //! purpose   1 if the calls are readers', and otherwise 0: u8           from the caller
 //! frame     call: u64 LE, parts: u32 LE, each part's length: u32 LE, the parts
 //! ```
 //!
 //! A call's first part is the caller's cluster ID, if it has one, and its second is the request. An answer's first part is
-//! the result. These are in postcard.
+//! the result. These are [`tagged`].
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
@@ -16,7 +17,9 @@ use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use backtrail_model::ClusterKey;
+use backtrail_model::version::{Version, Versions};
 use backtrail_node::{Role, Security, Stream};
+use backtrail_wire::tagged;
 use bytes::{BufMut, Bytes};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -33,7 +36,6 @@ use crate::addressee::Addressee;
 use crate::cluster_id::ClusterId;
 use crate::unavailable;
 
-const VERSION: u8 = 9;
 pub const MAX_FRAME: usize = 256 << 20;
 const MAX_PARTS: usize = 4096;
 /// A connection is not read while this many of its calls are being answered, and a caller waits while this many of
@@ -48,7 +50,7 @@ pub struct Message(Vec<Bytes>);
 
 impl Message {
     pub fn new<T: Serialize>(value: &T, packs: impl IntoIterator<Item = Bytes>) -> Self {
-        Self([crate::encode(value).into()].into_iter().chain(packs).collect())
+        Self([tagged::encode(value).into()].into_iter().chain(packs).collect())
     }
 
     pub fn answer<T: Serialize>(value: T, packs: impl IntoIterator<Item = Bytes>) -> Self {
@@ -68,7 +70,7 @@ impl Message {
     }
 
     pub fn open<T: DeserializeOwned>(mut self) -> Result<(T, Vec<Bytes>), Unavailable> {
-        let value = postcard::from_bytes(&self.0.remove(0)).map_err(|_| unavailable("a message is corrupt"))?;
+        let value = tagged::decode(&self.0.remove(0)).map_err(unavailable)?;
         Ok((value, self.0))
     }
 }
@@ -132,15 +134,22 @@ async fn write_frames(
 }
 
 async fn greet(stream: &mut Stream, key: ClusterKey) -> io::Result<()> {
-    let ours = [&b"BTS"[..], &[VERSION], &key.check().to_le_bytes()].concat();
-    stream.write_all(&ours).await?;
+    let (ours, own_check) = (Versions::OURS, key.check().to_le_bytes());
+    stream.write_all(&[&b"BTS"[..], &[ours.newest.0], &own_check, &[ours.oldest.0]].concat()).await?;
     stream.flush().await?;
     let mut theirs = [0; 12];
     timeout(GREETING_PATIENCE, stream.read_exact(&mut theirs)).await??;
     let problem = match theirs {
-        _ if theirs[..] == ours => return Ok(()),
-        [b'B', b'T', b'S', VERSION, ..] => "the peer has another --cluster-key".into(),
-        [b'B', b'T', b'S', other, ..] => format!("the peer speaks store protocol {other}, and this node {VERSION}"),
+        [b'B', b'T', b'S', newest, check @ ..] => {
+            // Releases before 0.6.0 speak one version, and their greeting ends here.
+            let has_range = Version(newest) >= Version::FIRST;
+            let oldest = if has_range { timeout(GREETING_PATIENCE, stream.read_u8()).await?? } else { newest };
+            match ours.agree(Versions { oldest: Version(oldest), newest: Version(newest) }) {
+                Ok(_) if check == own_check => return Ok(()),
+                Ok(_) => "the peer has another --cluster-key".into(),
+                Err(too_far_apart) => too_far_apart.to_string(),
+            }
+        }
         _ => "the peer does not speak the store's protocol".into(),
     };
     Err(io::Error::new(ErrorKind::InvalidData, problem))

@@ -4,13 +4,14 @@
 //! 0 payload length: u32 LE    4 version: u8    5 length before compression, or zero if stored: u32 LE    9 payload
 //! ```
 //!
-//! The payload is postcard messages end to end, as one LZ4 block if it is compressed.
+//! The payload is postcard messages end to end, as one LZ4 block if it is compressed. Both sides write the [`Version`] that
+//! their greetings agreed on.
 
-use backtrail_model::plain::append;
+use backtrail_model::plain::try_append;
+use backtrail_model::version::{TooFarApart, Version, Versions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const VERSION: u8 = 10;
 pub const HEADER_LEN: usize = 9;
 /// The most bytes in a payload, before or after compression. It leaves room for the largest record.
 pub const MAX_PAYLOAD: usize = 32 << 20;
@@ -20,8 +21,8 @@ const SMALLEST_WORTH_COMPRESSING: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
-    #[error("the peer speaks wire version {0}, and this node speaks {VERSION}")]
-    Version(u8),
+    #[error(transparent)]
+    Version(#[from] TooFarApart),
     #[error("a frame of {0} bytes is over the limit of {MAX_PAYLOAD}")]
     TooLarge(usize),
     #[error("a frame is corrupt")]
@@ -29,9 +30,17 @@ pub enum FrameError {
 }
 
 /// Encodes and decodes frames, reusing one scratch buffer.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Codec {
     scratch: Vec<u8>,
+    /// Of the frames that it writes.
+    version: Version,
+}
+
+impl Default for Codec {
+    fn default() -> Self {
+        Self { scratch: Vec::new(), version: Version::NEWEST }
+    }
 }
 
 /// Messages on their way into frames.
@@ -43,8 +52,12 @@ pub(crate) struct Batch<'a> {
 }
 
 impl Batch<'_> {
+    /// A message that the link's version lacks is left out.
     pub(crate) fn push(&mut self, message: &impl Serialize) {
-        append(message, &mut self.codec.scratch);
+        let before = self.codec.scratch.len();
+        if try_append(message, &mut self.codec.scratch).is_err() {
+            self.codec.scratch.truncate(before);
+        }
         if self.codec.scratch.len() >= TARGET_PAYLOAD {
             self.flush();
         }
@@ -59,6 +72,12 @@ impl Batch<'_> {
 }
 
 impl Codec {
+    /// Sets the version to write. Links share a codec, so each sets its own before it writes.
+    pub fn writing(&mut self, version: Version) -> &mut Self {
+        self.version = version;
+        self
+    }
+
     /// Appends the messages to `out`, as one frame or several.
     pub fn encode<T: Serialize>(&mut self, messages: &[T], compress: bool, out: &mut Vec<u8>) {
         self.batch(out, |batch| {
@@ -71,7 +90,7 @@ impl Codec {
     pub(crate) fn batch(&mut self, out: &mut Vec<u8>, fill: impl FnOnce(&mut Batch<'_>)) {
         self.scratch.clear();
         let mut batch = Batch { codec: self, out, compress: false };
-        fill(&mut batch);
+        batch.codec.version.scope(|| fill(&mut batch));
         batch.flush();
     }
 
@@ -81,7 +100,7 @@ impl Codec {
         let payload = compressed.as_ref().unwrap_or(&self.scratch);
         let raw_len = if compress { self.scratch.len() as u32 } else { 0 };
         out.extend_from_slice(&(payload.len() as u32).to_le_bytes());
-        out.push(VERSION);
+        out.push(self.version.0);
         out.extend_from_slice(&raw_len.to_le_bytes());
         out.extend_from_slice(payload);
         self.scratch.clear();
@@ -105,8 +124,9 @@ impl Codec {
         let mut rest = input;
         while let Some((&[a, b, c, d, version, e, f, g, h], body)) = rest.split_first_chunk::<HEADER_LEN>() {
             let (len, raw_len) = (u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes([e, f, g, h]) as usize);
-            if version != VERSION {
-                return Err(FrameError::Version(version));
+            let version = Version(version);
+            if version != Version::FIRST {
+                Versions::OURS.agree(Versions { oldest: version, newest: version })?;
             }
             if len.max(raw_len) > MAX_PAYLOAD {
                 return Err(FrameError::TooLarge(len.max(raw_len)));
@@ -120,7 +140,7 @@ impl Codec {
                 payload = &self.scratch[..written.ok().filter(|&len| len == raw_len).ok_or(FrameError::Corrupt)?];
             }
             while !payload.is_empty() {
-                payload = take(payload).ok_or(FrameError::Corrupt)?;
+                payload = version.scope(|| take(payload)).ok_or(FrameError::Corrupt)?;
             }
             rest = after;
         }
@@ -150,6 +170,21 @@ mod tests {
     #[test]
     fn a_frame_from_another_version_is_named() {
         let error = Codec::default().decode::<u8>(&[1, 0, 0, 0, 99, 0, 0, 0, 0, 1], drop).unwrap_err();
-        assert!(matches!(error, FrameError::Version(99)));
+        assert!(error.to_string().starts_with("the peer speaks version 99, and this node version"), "{error}");
+    }
+
+    #[test]
+    fn a_message_of_a_later_version_is_left_out() {
+        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        enum Message {
+            Ping,
+            #[serde(serialize_with = "backtrail_model::version::Since::<200>::variant")]
+            Pause(u32),
+        }
+
+        let (mut codec, mut stream, mut got) = (Codec::default(), Vec::new(), Vec::<Message>::new());
+        codec.encode(&[Message::Ping, Message::Pause(1), Message::Ping], false, &mut stream);
+        codec.decode(&stream, |message| got.push(message)).unwrap();
+        assert_eq!(got, [Message::Ping, Message::Ping]);
     }
 }

@@ -5,4 +5,5 @@ pub mod frame;
 pub mod in_flight;
 pub mod link;
 pub mod store;
+pub mod tagged;
 pub mod uplink;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use backtrail_model::ruling::{Change, Decree};
 use backtrail_model::tier::{Identity, Tier};
+use backtrail_model::version::Version;
 use backtrail_model::{
     Attempt, Chunk, Class, Epoch, HostId, HostInfo, HostStatus, OpenTriggers, Refusal, RefusalReason, RosterEntry,
     SavedThresholds, Seal, Text, ThresholdsToSave, Ticket, TraceId, Trigger, TriggerId, Watch,
@@ -188,6 +189,7 @@ pub struct Synced {
     /// The hosts whose goodbyes in this sync were ignored, since they have joined again.
     pub rejoined: Vec<HostId>,
     pub thresholds: SavedThresholds,
+    pub cluster_version: Version,
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.

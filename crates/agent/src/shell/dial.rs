@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use backtrail_model::tier::Identity;
+use backtrail_model::version::{Version, Versions};
 use backtrail_model::{HostId, Text};
 use backtrail_node::{Role, Security, Stream};
 use backtrail_wire::link::Opening;
@@ -26,6 +27,7 @@ pub enum Way {
 pub struct Greeted {
     pub stream: Stream,
     pub identity: Identity,
+    pub version: Version,
 }
 
 pub type Attempt = BoxFuture<'static, io::Result<Greeted>>;
@@ -43,13 +45,14 @@ async fn greet(security: &Security, way: &Way) -> io::Result<Greeted> {
     let (Way::Direct(address) | Way::Relayed { via: address, .. }) = way;
     let mut stream = security.connect(address, Role::Coordinator).await?;
     if let Way::Relayed { to, .. } = *way {
-        stream.send_one(Opening::Relay(to)).await?;
+        stream.send_greeting(Opening::Relay(to)).await?;
         stream = security.tunnel(stream, Role::Coordinator).await?;
     }
-    stream.send_one(Opening::Link).await?;
-    let identity = stream.receive_one().await.map_err(|error| match error.kind() {
+    stream.send_greeting(Opening::Link).await?;
+    let (versions, identity) = stream.receive_greeting().await.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the coordinator hung up; its log says why"),
         _ => error,
     })?;
-    Ok(Greeted { stream, identity })
+    let version = Versions::OURS.agree(versions).map_err(io::Error::other)?;
+    Ok(Greeted { stream, identity, version })
 }

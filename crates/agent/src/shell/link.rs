@@ -4,6 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use backtrail_model::version::Version;
 use backtrail_model::{HostId, Text};
 use backtrail_node::Stream;
 use backtrail_wire::frame::Codec;
@@ -39,6 +40,7 @@ pub struct Link {
     /// The transaction to tell of in the next frame.
     pub progress: Option<u64>,
     stream: Stream,
+    version: Version,
     shared: Shared,
     received: Vec<u8>,
     unsent: Vec<u8>,
@@ -48,7 +50,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(Greeted { stream, identity }: Greeted, way: Way, now_ms: u64) -> Self {
+    pub fn new(Greeted { stream, identity, version }: Greeted, way: Way, now_ms: u64) -> Self {
         Self {
             id: identity.id(),
             name: identity.name,
@@ -60,6 +62,7 @@ impl Link {
             beat: Beat::default(),
             progress: None,
             stream,
+            version,
             shared: Shared::default(),
             received: Vec::new(),
             unsent: Vec::new(),
@@ -94,7 +97,7 @@ impl Link {
         let before = self.unsent.len();
         if (self.beat.lets_out(messages, now_ms) || is_streaming) && !messages.is_empty() {
             messages.extend(self.progress.take().map(|transaction| ToCoordinator::Progress { transaction }));
-            sender.encode(codec, &mut self.shared, messages, &mut self.unsent);
+            sender.encode(codec.writing(self.version), &mut self.shared, messages, &mut self.unsent);
             self.flushed = false;
         }
         (self.unsent.len() - before) as u64

@@ -298,8 +298,8 @@ mod tests {
 
         async fn greet(door: &Listener, identity: Option<&Identity>) -> Option<Stream> {
             let (mut stream, _) = door.accept().await.handshake().await.unwrap();
-            let _: Opening = stream.receive_one().await.unwrap();
-            stream.send_one(identity?).await.unwrap();
+            stream.receive_greeting::<Opening>().await.unwrap();
+            stream.send_greeting(identity?).await.unwrap();
             Some(stream)
         }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::proto::{self, Fields};
 use backtrail_model::record::{Body, Header, Record};
 use backtrail_model::tier::Identity;
+use backtrail_model::version::Versions;
 use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_span::{Template, group};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
@@ -160,8 +161,8 @@ pub fn coordinator_of(
 
 pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
     let mut greeting = Vec::new();
-    socket.read_exact(&mut [0; HEADER_LEN + 1])?;
-    codec.encode(&[Identity::default()], false, &mut greeting);
+    socket.read_exact(&mut [0; HEADER_LEN + 3])?;
+    codec.encode(&[(Versions::OURS, Identity::default())], false, &mut greeting);
     socket.write_all(&greeting)
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
 use backtrail_pack::CLOCK_SLACK_NS;
+use backtrail_wire::tagged;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,6 @@ use super::terms::Terms;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
-const VERSION: u8 = 6;
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
 
@@ -74,12 +74,11 @@ pub(super) struct Candidates {
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(&(VERSION, message)).expect("messages are plain data").into()
+    tagged::encode(message).into()
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unavailable> {
-    let message = bytes.strip_prefix(&[VERSION]).and_then(|message| postcard::from_bytes(message).ok());
-    message.ok_or_else(|| Unavailable("another store node speaks a different version of search".into()))
+    tagged::decode(bytes).map_err(|error| Unavailable(error.to_string()))
 }
 
 /// The error of a shard that had not answered by the deadline.

@@ -176,7 +176,9 @@ impl Coordinator {
         self.parts[part].input.replies.push(reply);
     }
 
-    fn handle_synced(&mut self, Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds }: Synced) {
+    fn handle_synced(&mut self, synced: Synced) {
+        let Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds, cluster_version } = synced;
+        self.common.cluster_version = cluster_version;
         self.merger.load(thresholds, unix_ms);
         self.to_store.extend(self.inherited.succeed(succession));
         if tier.version > self.tier.version {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use backtrail_model::HostId;
 use backtrail_model::tier::Identity;
+use backtrail_model::version::{Version, Versions};
 use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Node, Security, Stream};
 use backtrail_wire::link::Opening;
@@ -32,9 +33,9 @@ impl Door {
         Self { identity, security: node.security.clone(), inbox: Arc::clone(inbox), relays }
     }
 
-    /// Returns the stream if it is to be a link. A relayed one is served here until it ends.
-    pub(super) async fn admit(&self, mut stream: Stream) -> anyhow::Result<Option<Stream>> {
-        let opening = match timeout(OPENING_WAIT, stream.receive_one()).await? {
+    /// Returns the stream and its version if it is to be a link. A relayed one is served here until it ends.
+    pub(super) async fn admit(&self, mut stream: Stream) -> anyhow::Result<Option<(Stream, Version)>> {
+        let (versions, opening) = match timeout(OPENING_WAIT, stream.receive_greeting()).await? {
             // A dialler may hang up because another way was quicker.
             Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => return Ok(None),
             opening => opening?,
@@ -43,8 +44,8 @@ impl Door {
             Opening::Link => {
                 // The answer tells the agent that this way to the coordinator works.
                 ensure!(self.inbox.is_attended(), "this coordinator is stalled");
-                stream.send_one(&self.identity).await?;
-                Ok(Some(stream))
+                stream.send_greeting(&self.identity).await?;
+                Ok(Some((stream, Versions::OURS.agree(versions)?)))
             }
             Opening::Relay(peer) => self.relay(stream, peer).await.map(|()| None),
         }

@@ -126,8 +126,8 @@ impl Lane {
         let admitted = self.door.admit(stream).await.inspect_err(|error| {
             throttled!(warn, %address, error = %format!("{error:#}"), "turned an agent's connection away");
         });
-        let Ok(Some(stream)) = admitted else { return };
-        let link = Rc::new(RefCell::new(Link::new(id, stream, peer, self.traffic.clone())));
+        let Ok(Some((stream, version))) = admitted else { return };
+        let link = Rc::new(RefCell::new(Link::new(id, stream, version, peer, self.traffic.clone())));
         self.links.borrow_mut().insert(id, Rc::clone(&link));
         self.inbox.push(Event::Opened(id));
         let _open = Open(&self, id);

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
+use backtrail_model::version::Version;
 use backtrail_node::prometheus::IntCounter;
 use backtrail_node::{Metrics, Peer, Stream};
 use backtrail_wire::frame::Codec;
@@ -71,6 +72,7 @@ impl Traffic {
 pub(super) struct Link {
     id: LinkId,
     stream: Stream,
+    version: Version,
     peer: Peer,
     traffic: Traffic,
     intake: LinkIntake,
@@ -88,11 +90,25 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(id: LinkId, stream: Stream, peer: Peer, traffic: Traffic) -> Self {
+    pub(super) fn new(id: LinkId, stream: Stream, version: Version, peer: Peer, traffic: Traffic) -> Self {
         let (intake, partial, unsent) = Default::default();
         let waker = Waker::noop().clone();
         let (is_flushed, owes_pong, ponged_at, end) = (true, false, Instant::now(), None);
-        Self { id, stream, peer, traffic, intake, partial, unsent, is_flushed, owes_pong, ponged_at, end, waker }
+        Self {
+            id,
+            stream,
+            version,
+            peer,
+            traffic,
+            intake,
+            partial,
+            unsent,
+            is_flushed,
+            owes_pong,
+            ponged_at,
+            end,
+            waker,
+        }
     }
 
     /// Reads, and finishes the writes that had to wait, until the link ends.
@@ -109,7 +125,7 @@ impl Link {
         let waker = std::mem::replace(&mut self.waker, Waker::noop().clone());
         let written = SCRATCH.with_borrow_mut(|Scratch { codec, bytes, .. }| {
             bytes.clear();
-            codec.encode(&messages, false, bytes);
+            codec.writing(self.version).encode(&messages, false, bytes);
             self.traffic.sent.inc_by(bytes.len() as u64);
             self.write(&mut Context::from_waker(&waker), bytes)
         });

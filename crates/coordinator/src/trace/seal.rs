@@ -303,7 +303,7 @@ impl Collection {
             watched_until_unix_us: as_of_unix_us + watch as u64,
             round: self.round,
             filing,
-            skeleton: head.encode(&self.facts.above(Prior::parent(base + 1))),
+            skeleton: head.encode(shared.cluster_version, &self.facts.above(Prior::parent(base + 1))),
         });
         (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));
         shared.output.to_store.push(StoreRequest::Seal(seal));

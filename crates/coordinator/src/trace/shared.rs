@@ -1,5 +1,6 @@
 //! The state that all of a coordinator's collections share, and how a collection sees it during its part's turn.
 
+use backtrail_model::version::Version;
 use backtrail_model::{Crumb, HostId, Rank, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{ManualOutcome, StoreRequest};
@@ -20,6 +21,8 @@ pub(crate) struct Common {
     pub rounds: Rounds,
     /// The time of day that the store's nodes agree on. A coordinator's own wall clock dates nothing.
     pub store_clock: RemoteClock,
+    /// The version of the formats in which everything is stored.
+    pub cluster_version: Version,
 }
 
 /// A change to what the parts share, which is made once they have all had their turn.

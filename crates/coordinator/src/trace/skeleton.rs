@@ -1,6 +1,6 @@
 //! What a revision keeps of its proof, so that any coordinator can make the next one.
 //!
-//! A skeleton is a version byte, a [`Head`] as postcard, and the [`facts`] that the revisions up to
+//! A skeleton is the cluster [`Version`], a [`Head`] as postcard, and the [`facts`] that the revisions up to
 //! [`Prior::parent`] lack.
 
 use std::borrow::Cow;
@@ -9,6 +9,7 @@ use backtrail_digest::Digest;
 use backtrail_model::identity::{Identifier, SpanIdentity};
 use backtrail_model::proto::{self, Fields, Value};
 use backtrail_model::record::kind;
+use backtrail_model::version::Version;
 use backtrail_model::{Class, Crumb, Epoch, Gap, GroupHead, Headline, HostId, Trigger, TriggerId, plain};
 use backtrail_proof::{FRESH, Facts, Lead, Search, Since, VisitId};
 use backtrail_wire::facts;
@@ -21,7 +22,8 @@ use super::Shared;
 use super::collection::Collection;
 use crate::time::{LONG_AGO, Time, millis};
 
-const VERSION: u8 = 3;
+/// What 0.5.0 wrote in place of a version. Earlier skeletons are not read.
+const UNNUMBERED_MARK: u8 = 3;
 /// Half of what the store takes in one seal. Larger facts are left out, and later revisions say so in a gap.
 const MOST_BYTES: usize = 64 << 20;
 
@@ -51,9 +53,9 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub(super) fn encode(&self, facts: &Facts) -> Vec<u8> {
+    pub(super) fn encode(&self, version: Version, facts: &Facts) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(768 + 24 * facts.len());
-        plain::append(&(VERSION, self), &mut bytes);
+        version.scope(|| plain::append(&(version, self), &mut bytes));
         let head_len = bytes.len();
         facts::write(facts, Default::default(), &mut bytes);
         if bytes.len() > MOST_BYTES {
@@ -63,7 +65,12 @@ impl Head {
     }
 
     fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
-        let (head, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+        let (version, bytes) = match bytes.split_first()? {
+            (&UNNUMBERED_MARK, rest) => (Version::UNNUMBERED, rest),
+            (&number, rest) if Version(number) >= Version::FIRST => (Version(number).known().ok()?, rest),
+            _ => return None,
+        };
+        let (head, rest) = version.scope(|| postcard::take_from_bytes(bytes)).ok()?;
         let (nobody, mut stored) = (Crumb { host: HostId(0), epoch_tag: 0 }, Facts::default());
         Some((head, facts::read(rest, nobody, 0, &mut stored).ok().map(|_| stored)))
     }

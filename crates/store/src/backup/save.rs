@@ -76,7 +76,7 @@ async fn copy(view: &View, group: Group, log: &Arc<Log>, whole_through: u64, thr
 }
 
 fn blank_unless_body(entry: &mut Entry) {
-    if Command::of(entry).is_some_and(|command| command.note != crate::encode(&Note::Body)) {
+    if Command::of(entry).is_some_and(|command| !command.is_like(&Note::Body)) {
         entry.payload = EntryPayload::Blank;
     }
 }

@@ -77,6 +77,7 @@ impl Dispatcher {
         let version = fleet.roster_version();
         Synced {
             thresholds: Default::default(),
+            cluster_version: Default::default(),
             unix_ms: fleet.synced_unix_ms,
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),

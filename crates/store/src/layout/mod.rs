@@ -8,6 +8,7 @@ mod zone_tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use backtrail_model::version::Version;
 use serde::{Deserialize, Serialize};
 
 pub use self::former::{FormerLayout, UnzonedLayout};
@@ -59,12 +60,29 @@ pub struct Layout {
     pub in_earlier_era: BTreeSet<String>,
     /// The zone that each member last gave as its own.
     pub zones: Zones,
+    /// The version of the formats in which everything is stored.
+    pub cluster_version: Version,
+    /// A program that lacks this version must stop. It becomes the cluster version once every member has it on disk.
+    pub required_version: Version,
 }
 
 impl Layout {
     fn new(cluster: ClusterId, version: u64, members: BTreeMap<String, Standing>, places: Vec<Vec<String>>) -> Self {
         let (bars, retention, unnamed, in_earlier_era, zones) = <_>::default();
-        Self { cluster, version, members, places, bars, retention, unnamed, in_earlier_era, zones }
+        let (cluster_version, required_version) = (Version::FIRST, Version::FIRST);
+        Self {
+            cluster,
+            version,
+            members,
+            places,
+            bars,
+            retention,
+            unnamed,
+            in_earlier_era,
+            zones,
+            cluster_version,
+            required_version,
+        }
     }
 
     #[cfg(test)]
@@ -77,6 +95,7 @@ impl Layout {
         let cluster = ClusterId::founded(&members.keys().collect::<Vec<_>>(), shards);
         let mut layout = Self::new(cluster, 1, members, vec![Vec::new(); shards as usize + 1]);
         layout.zones = zones.clone();
+        (layout.cluster_version, layout.required_version) = (Version::NEWEST, Version::NEWEST);
         layout.place(&Space::empty(addresses, shards as usize + 1));
         layout
     }

@@ -197,6 +197,6 @@ impl Context {
         }
         let now_ms = self.started.elapsed().as_millis() as u64;
         let synced = self.dispatcher.lock().answer(&replica.fleet.lock().fleet, &sync, now_ms);
-        Ok(Synced { unix_ms: self.now_us() / 1000, thresholds, ..synced })
+        Ok(Synced { unix_ms: self.now_us() / 1000, thresholds, cluster_version: self.view.cluster_version(), ..synced })
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, bail, ensure};
+use backtrail_model::version::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::log::{Limits, Log};
@@ -106,7 +107,11 @@ impl Owner {
             stamped((Self { joined, declared, sightings, ..Self::founder(address, &layout.into()) }, stamp))
         };
         let owner = match version {
-            small::VERSION => postcard::from_bytes(&bytes).map(stamped),
+            small::VERSION => {
+                let (required, rest) = postcard::take_from_bytes::<Version>(&bytes).map_err(io::Error::other)?;
+                let too_new = |error| io::Error::new(ErrorKind::Unsupported, format!("{}: {error}", path.display()));
+                required.known().map_err(too_new)?.scope(|| postcard::from_bytes(rest)).map(stamped)
+            }
             3 => postcard::from_bytes(&[&bytes[..], &[0; 2]].concat()).map(unzoned),
             _ => postcard::from_bytes(&bytes).map(former),
         };
@@ -114,8 +119,11 @@ impl Owner {
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let stamped = |file: &Metadata| (self, Some(if self.is_copy { Stamp::default() } else { Stamp::of(file) }));
-        FILES.iter().try_for_each(|file| small::save_with(&dir.join(file), stamped))
+        // The required version comes first, so that an older program refuses the folder before it opens a log.
+        let required = self.layout.required_version;
+        let stamped =
+            |file: &Metadata| (required, self, Some(if self.is_copy { Stamp::default() } else { Stamp::of(file) }));
+        required.scope(|| FILES.iter().try_for_each(|file| small::save_with(&dir.join(file), stamped)))
     }
 }
 

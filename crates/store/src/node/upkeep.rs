@@ -190,9 +190,7 @@ impl Context {
                     let bytes: usize = entries.iter().map(|entry| entry_len(entry).max(4096)).sum();
                     next += entries.len().max(1) as u64;
                     for entry in entries.iter().filter(|_| replica.leadership().is_ok()) {
-                        let note = Command::of(entry)
-                            .filter(|it| !it.pack.is_empty())
-                            .map(|it| postcard::from_bytes(&it.note));
+                        let note = Command::of(entry).filter(|it| !it.pack.is_empty()).map(Command::read_note);
                         if let Some(Ok(Note::WrittenHead(_, body))) = note {
                             replica.void_if_lost(entry.log_id.index, body).await;
                         }

@@ -106,7 +106,12 @@ impl Replica {
 
     /// A command with the agreed date.
     pub fn command(&self, note: &Note, pack: Bytes) -> Result<Command, Unavailable> {
-        Ok(Command::new(note, pack, self.agreement()?.unix_us))
+        self.command_at(note, pack, self.agreement()?.unix_us)
+    }
+
+    fn command_at(&self, note: &Note, pack: Bytes, unix_us: u64) -> Result<Command, Unavailable> {
+        let command = Command::in_version(self.context.view.cluster_version(), note, pack, unix_us);
+        command.ok_or_else(|| self.problem("cannot store that until the cluster version is raised"))
     }
 
     pub fn horizon(&self) -> Horizon {
@@ -197,7 +202,7 @@ impl Replica {
         *examined = Instant::now();
         let Some(horizon) = self.next_horizon(agreement).await else { return Ok(()) };
         // The entry has no date, so it never calls for another.
-        let command = Command::new(&Note::Expire(horizon), Bytes::new(), 0);
+        let command = self.command_at(&Note::Expire(horizon), Bytes::new(), 0)?;
         let committing = tokio::time::timeout(COMMIT_PATIENCE, self.propose_as(leader, command));
         committing.await.map_err(|_| self.problem("has no quorum"))?.map(drop)
     }

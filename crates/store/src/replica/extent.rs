@@ -111,7 +111,7 @@ impl Replica {
 
 fn find_in(entry: &Entry, extent: Extent) -> Option<Found> {
     let command = Command::of(entry)?;
-    match (extent.of(&command.pack), postcard::from_bytes(&command.note)) {
+    match (extent.of(&command.pack), command.read_note()) {
         (Ok(part), _) => is_intact(part).then(|| Found::Here(Bytes::copy_from_slice(part))),
         (Err(_), Ok(Note::WrittenHead(_, body))) => Some(Found::Elsewhere(body)),
         (Err(_), _) => None,

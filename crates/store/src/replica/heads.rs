@@ -60,7 +60,7 @@ pub fn entered(decree: Decree, after: u64, command: &Command, position: u64) -> 
 
 fn commit_of(entry: &Entry) -> Option<Commit> {
     let command = Command::of(entry)?;
-    let mut written = match postcard::from_bytes(&command.note).ok()? {
+    let mut written = match command.read_note().ok()? {
         Note::Written(written) | Note::WrittenHead(written, _) => written,
         Note::Decree(decree, after) => return Some(entered(*decree, after, command, entry.log_id.index).into()),
         _ => return None,

@@ -31,6 +31,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use backtrail_api::Unavailable;
+use backtrail_model::version::Version;
 use backtrail_pack::Directory;
 pub use catch_up::CatchUp;
 pub use life::keep;
@@ -101,22 +102,21 @@ pub struct FleetState {
 }
 
 impl FleetState {
-    /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
+    /// A snapshot is in the cluster version, as the entries that it stands for were.
     fn encode(&self) -> Vec<u8> {
         let (Self { fleet, layout, thresholds }, former, unzoned) = (self, None::<FormerLayout>, None::<UnzonedLayout>);
-        crate::encode(&(
-            fleet,
-            former,
-            &fleet.books,
-            unzoned,
-            &fleet.books.unnamed,
-            layout,
-            &fleet.inventory,
-            thresholds,
-        ))
+        let parts = (fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory, thresholds);
+        let version = layout.as_ref().map_or(Version::FIRST, |layout| layout.cluster_version);
+        version.stamp(&parts).expect("the state holds only what its entries held")
     }
 
-    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let (version, parts) = Version::unstamp(bytes).map_err(io::Error::other)?;
+        version.scope(|| Self::decode_parts(parts)).map_err(io::Error::other)
+    }
+
+    /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
+    fn decode_parts(bytes: &[u8]) -> postcard::Result<Self> {
         let ((fleet, former), mut rest) = postcard::take_from_bytes::<(Fleet, Option<FormerLayout>)>(bytes)?;
         let mut state = Self { fleet, layout: former.map(Layout::from), ..Self::default() };
         if !rest.is_empty() {
@@ -202,7 +202,7 @@ impl Replica {
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
         if let Some(command) = Command::of(entry) {
-            let note = postcard::from_bytes(&command.note).map_err(io::Error::other)?;
+            let note = command.read_note()?;
             is_kept = !command.pack.is_empty()
                 || matches!(note, Note::Refusals(_) | Note::Decree(..) | Note::Lost | Note::Refounded);
             self.apply_command(note, command, entry.log_id.index)?;
@@ -278,7 +278,7 @@ impl Replica {
         if !state.is_empty() && self.index.is_some() {
             self.follow_horizon(postcard::from_bytes(state).map_err(io::Error::other)?);
         } else if !state.is_empty() {
-            let state = FleetState::decode(state).map_err(io::Error::other)?;
+            let state = FleetState::decode(state)?;
             state.layout.iter().for_each(|layout| self.context.view.offer(layout));
             *self.fleet.lock() = state;
         }

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::Class;
+use backtrail_model::version::Version;
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
@@ -201,6 +202,10 @@ impl View {
 
     pub fn layout(&self) -> Option<Arc<Layout>> {
         self.layout.borrow().clone()
+    }
+
+    pub fn cluster_version(&self) -> Version {
+        self.layout.borrow().as_ref().map(|layout| layout.cluster_version).unwrap_or_default()
     }
 
     pub async fn wait_for_layout(&self) -> Arc<Layout> {

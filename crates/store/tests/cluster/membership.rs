@@ -414,11 +414,11 @@ async fn a_shard_whose_nodes_have_long_been_dead_is_given_up_with_them_across_a_
 #[tokio::test]
 async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is_abandoned_or_removed() {
     let mut cluster = Cluster::start(5, |config| config.rebuild_after = Duration::from_secs(3)).await;
-    // Until the cluster's ID is closed, places do move. After its checksum and version, the file has the node's address,
+    // Until the cluster's ID is closed, places do move. After its checksum and versions, the file has the node's address,
     // the version at which it joined, and the ID.
     let is_closed = async || {
         let file = std::fs::read(cluster.data(0).join("cluster")).unwrap();
-        postcard::from_bytes::<(String, u64, u64, Option<u64>, bool)>(&file[9..]).unwrap().4
+        postcard::from_bytes::<(String, u64, u64, Option<u64>, bool)>(&file[10..]).unwrap().4
     };
     until("the ID is closed", is_closed).await;
     let places = cluster.places().await;
