@@ -159,6 +159,13 @@ impl Fingerprint {
         let (fingerprints, _) = batch.as_chunks::<{ Self::BYTES }>();
         fingerprints.iter().map(|&[a, b, c, d, e]| Self(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])))
     }
+
+    /// Where a sorted batch has this fingerprint.
+    pub fn places_in(self, batch: &[u8]) -> std::ops::Range<usize> {
+        let (listed, _) = batch.as_chunks::<{ Self::BYTES }>();
+        let first = listed.partition_point(|one| Self::read_all(one).next() < Some(self));
+        first..first + Self::read_all(listed[first..].as_flattened()).take_while(|&one| one == self).count()
+    }
 }
 
 /// A node's score for a trace, before [weights](crate::tier::claim).

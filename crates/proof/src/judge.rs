@@ -3,13 +3,13 @@
 use backtrail_model::trail::is_marked;
 use backtrail_model::{Crumb, Doubt, Epoch, HostId};
 
-use crate::Moment;
 use crate::facts::{Facts, Sent};
 use crate::lead::Lead;
 use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
 use crate::search::{MOST_LISTED, Search};
 use crate::shape::{Edge, Shape};
+use crate::{Closing, Moment};
 
 /// Everything that a verdict depends on.
 #[derive(Clone, Copy)]
@@ -35,6 +35,8 @@ pub struct Case<'a> {
     pub earlier: Option<&'a Search>,
     /// The latest roll call that had the trace in it.
     pub roll: Option<&'a RollCall>,
+    /// Where the trace only stood in that one: the earlier roll call that named it.
+    pub named: Option<&'a RollCall>,
     /// The operator's word that every call is traced, and that a direct reply comes from its call's only receiver.
     pub all_calls_direct: bool,
     /// The operator's word that none of these calls can reach the stock SDKs of this host.
@@ -152,8 +154,13 @@ impl Case<'_> {
             !self.facts.has_work() && (self.earlier.is_some() || open.iter().any(|it| it.named_host().is_some()));
         let began_by =
             if is_undated || is_stored_empty { self.began_by.min(self.newcomers_since) } else { self.began_by };
-        new_hosts.extend(self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by)));
-        let mut search = self.search(if lists_all { Since::EVER } else { since }, evicting, &new_hosts);
+        let lacks_a_part = open.iter().any(is_missing_part);
+        let is_waived = |host: &HostId| !lacks_a_part && self.closing().is_some_and(|it| it.is_newcomer(*host));
+        let younger = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(began_by));
+        new_hosts.extend(younger.filter(|host| !is_waived(host)));
+        let mut search = self.search(if lists_all { Since::EVER } else { since }, lacks_a_part);
+        search.doubts.extend(new_hosts.iter().map(|&host| (host, Doubt::Crashed)));
+        search.doubt_for_good(evicting);
         if only_edges_are_open && self.routes_answer_all(&search, &shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
@@ -170,20 +177,26 @@ impl Case<'_> {
         Verdict { open, search: Some(search), since: Some(since) }
     }
 
-    fn search(&self, since: Since, evicting: impl Iterator<Item = HostId>, new_hosts: &[HostId]) -> Search {
+    fn closing(&self) -> Option<Closing<'_>> {
+        Some(Closing { named: self.named?, last: self.roll? })
+    }
+
+    fn search(&self, since: Since, lacks_a_part: bool) -> Search {
         let mut search = match self.earlier {
             Some(earlier) if earlier.reaches_back_to(since) => earlier.clone().narrowed_to(since),
             Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
             None => Search::new(since),
         };
-        if let Some(roll) = self.roll {
+        if let Some(closing) = self.closing().filter(|_| search.until < self.changed_at) {
+            search.clear_silent(closing.named);
+            search.extend(closing.named);
+            search.close(closing, lacks_a_part);
+        } else if let Some(roll) = self.roll {
             search.clear_silent(roll);
             if search.until < self.changed_at {
                 search.extend(roll);
             }
         }
-        search.doubts.extend(new_hosts.iter().map(|&host| (host, Doubt::Crashed)));
-        search.doubt_for_good(evicting);
         search
     }
 
@@ -201,6 +214,12 @@ impl Case<'_> {
             && (!search.has_many_stock_sdks
                 || (has_list && self.roll.is_some_and(|roll| roll.stock_hosts().all(is_off_route))))
     }
+}
+
+/// Whether the obligation is for a part of the request that any host may have had, even one that has only just joined.
+fn is_missing_part(obligation: &Obligation) -> bool {
+    use Obligation::{Caller, Entry, Named, Receiver, Span, UnknownCaller};
+    matches!(obligation, Entry | Caller(_) | UnknownCaller(_) | Named(_) | Receiver { .. } | Span(..))
 }
 
 /// A call that ended with no trail in its reply may have left the fleet, so the roll call alone answers for it.

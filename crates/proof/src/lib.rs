@@ -18,6 +18,7 @@
 //!
 //! The crate has no clock, timer, queue or link. It does not know why an obligation is open, or how long to wait.
 
+mod closing;
 mod facts;
 mod judge;
 mod lead;
@@ -26,6 +27,7 @@ mod roll_call;
 mod search;
 mod shape;
 
+pub use closing::Closing;
 pub use facts::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
 pub use judge::{Case, Verdict};
 pub use lead::Lead;

@@ -30,6 +30,10 @@ pub struct Answer {
     pub joined_at: Option<Moment>,
     /// A stock SDK on the host may hold a visit that its agent knows nothing of.
     pub has_stock_sdk: bool,
+    /// It has watched each trace that only stands in this roll call, and no record has come for any. So it has forgotten none.
+    pub has_nothing_new: bool,
+    /// It has left the fleet, and its goodbye answers in its place.
+    pub has_said_goodbye: bool,
 }
 
 /// The losses that count against a trace: those from these moments on.
@@ -134,6 +138,12 @@ impl RollCall {
     /// The hosts whose first known pool was made then or later.
     pub(crate) fn first_pools_since(&self, moment: Moment) -> impl Iterator<Item = HostId> + '_ {
         self.first_pools.range((moment, HostId(0))..).map(|&(_, host)| host)
+    }
+
+    /// The hosts that have lost anything then or later, or may have joined since. One may come more than once.
+    pub(crate) fn changed_since(&self, moment: Moment) -> impl Iterator<Item = HostId> + '_ {
+        let lists = [&self.lost, &self.forgot, &self.joined].into_iter();
+        lists.flat_map(move |list| list.range((moment, HostId(0))..)).map(|&(_, host)| host)
     }
 
     /// The losses of any age that its hosts have told of: up to two for each.

@@ -3,8 +3,8 @@
 use backtrail_model::{Doubt, HostId};
 use serde::{Deserialize, Serialize};
 
-use crate::Moment;
 use crate::roll_call::{RollCall, Since};
+use crate::{Closing, Moment};
 
 /// More hosts with a stock SDK than this are not listed one by one: in a fleet of them that would dwarf every trace.
 pub const MOST_LISTED: usize = 64;
@@ -76,6 +76,22 @@ impl Search {
     /// Extends the search to the moment of a later roll call.
     pub(crate) fn extend(&mut self, roll: &RollCall) {
         self.doubts.extend(roll.unable(self.since, self.until));
+        self.reach(roll);
+    }
+
+    /// Extends a search that has reached the roll call which named the trace to the one that closed it.
+    pub fn close(&mut self, closing: Closing<'_>, lacks_a_part: bool) {
+        let Closing { named, last } = closing;
+        self.doubts
+            .retain(|&(host, doubt)| doubt != Doubt::Unreachable || !named.awaits(host) || last.answer(host).is_none());
+        self.doubts.extend(last.awaited().map(|host| (host, Doubt::Unreachable)));
+        self.doubts.extend(closing.losses(self.since, lacks_a_part));
+        self.reach(last);
+        self.doubt_for_good(std::iter::empty());
+    }
+
+    /// Takes the roll call's hosts with a stock SDK, and its moment.
+    fn reach(&mut self, roll: &RollCall) {
         let stock: Vec<_> = roll.stock_hosts().take(MOST_LISTED + 1).collect();
         match stock.len() > MOST_LISTED {
             true => self.has_many_stock_sdks = true,

@@ -90,8 +90,13 @@ impl Meter {
     pub fn going_down(&mut self, messages: &[ToAgent], now: Time) {
         for message in messages {
             if let ToAgent::RollCall(call) = message {
-                self.fingerprints +=
-                    call.asked.iter().chain(&call.held).flat_map(|batch| Fingerprint::read_all(batch)).count() as u64;
+                self.fingerprints += call
+                    .asked
+                    .iter()
+                    .chain(&call.standing)
+                    .chain(&call.held)
+                    .flat_map(|batch| Fingerprint::read_all(batch))
+                    .count() as u64;
             }
         }
         self.codec.encode(messages, false, &mut self.frame);

@@ -153,8 +153,7 @@ pub struct Goodbye {
 
 impl Goodbye {
     pub fn lists(&self, wanted: Fingerprint) -> bool {
-        let (listed, _) = self.fingerprints.as_chunks::<{ Fingerprint::BYTES }>();
-        listed.binary_search_by_key(&Some(wanted), |one| Fingerprint::read_all(one).next()).is_ok()
+        !wanted.places_in(&self.fingerprints).is_empty()
     }
 }
 
@@ -251,6 +250,9 @@ pub struct RollCall {
     /// The host says which of these it has, and watches them all for one horizon. If no `Ask` follows a hit, or a
     /// watched trace arrives, it makes a `Late` offer. So an old round that is sent again needs nothing but its answer.
     pub asked: [Bytes; Class::ALL.len()],
+    /// An earlier round has asked about these, and the host's [notes](RollAnswer::notes) cannot answer for the time since. It
+    /// says which it has, at the places after `asked`, and does not watch them a second time.
+    pub standing: [Bytes; Class::ALL.len()],
     /// These traces wait their turn at the coordinator. Their pins end after [`HOLD_MS`], unless they are renewed.
     pub held: [Bytes; Rank::ALL.len()],
     /// Where the host stands in the sender's log once it has answered.
@@ -277,6 +279,9 @@ pub struct Cursor {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollAnswer {
     pub round: u64,
+    /// The [`Fingerprint`]s that this coordinator had it watch, and for which a record has come since the link's last answer,
+    /// while the link had no subscription. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
+    pub notes: Bytes,
     /// The places, among all of [`RollCall::asked`] in order, of the traces that the host holds or remembers evicting.
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
     pub hits: Vec<u32>,

@@ -243,7 +243,7 @@ impl Agent {
     #[inline]
     fn start_run(&mut self, trace: TraceId) -> Run {
         let hash = self.settings.key.hash(trace);
-        Run { trace, hash, pinned: self.pins.get(hash).is_some() || self.pin_if_watched(trace, hash) }
+        Run { trace, hash, pinned: self.pin_if_watched(trace, hash) }
     }
 
     /// A record that the pool cannot take counts as evicted at once, so that its trace is never called complete.
@@ -255,6 +255,7 @@ impl Agent {
         if !pool.evicted.contains(&pool.memory, hash) {
             pool.evicted.extend(&mut pool.memory, [hash], self.now.ms);
         }
+        self.note_record(hash);
         self.pins.mark_evicted(hash);
         self.doubt_ending(hash);
     }

@@ -72,6 +72,8 @@ pub struct Link {
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
     pub roll_calls: Vec<Owed>,
     pub pings: usize,
+    /// For the next answer to a roll call.
+    pub notes: std::collections::BTreeSet<backtrail_model::Fingerprint>,
     pub out: Vec<ToCoordinator>,
 }
 

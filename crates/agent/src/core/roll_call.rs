@@ -16,7 +16,8 @@ impl Agent {
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
         let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
         let is_watched = !call.is_last_look && self.has_room_to_watch(&call.asked);
-        for (class, batch) in Class::ALL.into_iter().zip(&call.asked).filter(|(_, batch)| !batch.is_empty()) {
+        let batches = [&call.asked, &call.standing].into_iter().flat_map(|batches| Class::ALL.into_iter().zip(batches));
+        for (class, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
                 if self.has_news(link, called, call.since_ms) {
                     answer.hits.push(before + place);
@@ -28,10 +29,13 @@ impl Agent {
                     answer.stored.push(before + place);
                 }
             }
-            if is_watched {
-                self.watch(link, batch);
-            }
             before += (batch.len() / Fingerprint::BYTES) as u32;
+        }
+        call.asked.iter().filter(|_| is_watched).for_each(|batch| self.watch(link, batch));
+        if call.round < RollCall::INHERITED {
+            let mut notes = Vec::new();
+            std::mem::take(&mut self.links[link].notes).into_iter().for_each(|note| note.append_to(&mut notes));
+            answer.notes = notes.into();
         }
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };

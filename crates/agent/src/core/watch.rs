@@ -187,13 +187,34 @@ impl Agent {
         self.links.iter().position(|link| (link.id.0 ^ newest) & CALLER_BITS == 0 && is_fit(link))
     }
 
-    /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether it did.
+    /// Has each coordinator that called the roll for the trace told of a new record: by a note, unless a piece will do
+    /// that. Returns whether any has called it.
+    #[inline]
+    pub(super) fn note_record(&mut self, hash: u64) -> bool {
+        let mut was_called = false;
+        for call in self.pool.called.matches(&self.pool.memory, fingerprint(hash)) {
+            was_called = true;
+            let links = self.links.iter_mut().enumerate();
+            for (place, link) in links.filter(|(_, link)| link.up && (link.id.0 ^ call) & CALLER_BITS == 0) {
+                if self.pins.get(hash).is_none_or(|pin| pin.subscription(place).is_none()) {
+                    link.notes.insert(fingerprint(hash));
+                }
+            }
+        }
+        was_called
+    }
+
+    /// Pins a watched trace for a `Late` offer, as its next record arrives. Returns whether the trace has a pin.
     #[inline]
     pub(super) fn pin_if_watched(&mut self, trace: TraceId, hash: u64) -> bool {
+        let was_called = self.note_record(hash);
+        if self.pins.get(hash).is_some() {
+            return true;
+        }
         let class = match self.ending(hash) {
             Some(Ending::Closed) => return false,
             Some(Ending::Stored(class)) => class,
-            None if !self.was_called(hash) && !self.pins.put_off.contains_key(&hash) => return false,
+            None if !was_called && !self.pins.put_off.contains_key(&hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
         // Late work never takes the place of a flagged trace that has no revision yet.

@@ -8,6 +8,7 @@ use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 
 use super::PROMPT;
 use super::clock::RemoteClock;
+use super::closing::{Notes, Standing};
 use super::inherited::Replay;
 use super::looks::Watching;
 use crate::ids::LinkId;
@@ -44,6 +45,7 @@ pub(crate) struct Link {
     slow_at: Time,
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
+    pub(super) notes: Notes,
     /// How many lost entries this coordinator had declared when it last told the host of them.
     pub losses_told: u64,
 }
@@ -55,6 +57,7 @@ pub(crate) struct SentRound {
     pub at: Time,
     /// Where the pool has answered the round before: the time from which it is asked again.
     pub look_since: Option<Time>,
+    pub standing: Standing,
 }
 
 impl Link {
@@ -74,6 +77,7 @@ impl Link {
             ponged_at: now,
             slow_at: LONG_AGO,
             rounds,
+            notes: Notes::default(),
             losses_told: 0,
         }
     }
@@ -326,6 +330,8 @@ impl Host {
             // Another coordinator may have learnt of the host later, but it must hear from the store to deliver a trace.
             joined_at: Some(self.admitted_at + DELIVERY),
             has_stock_sdk: self.info.uncounted,
+            has_nothing_new: false,
+            has_said_goodbye: self.departure.as_ref().is_some_and(|departure| departure.is_orderly),
         }
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct Watching {
     pub(super) looks_unsent: BTreeSet<u64>,
     /// The rounds that it had no room to watch, and when it was last asked about each.
     unwatched: BTreeMap<u64, Time>,
+    /// When it last said that of a round.
+    pub(super) declined_at: Time,
     looked_at: Time,
     /// It has kept every watch that ended before then.
     pub(super) vouched_at: Time,
@@ -53,6 +55,7 @@ impl Default for Watching {
         Self {
             looks_unsent: BTreeSet::new(),
             unwatched: BTreeMap::new(),
+            declined_at: LONG_AGO,
             looked_at: LONG_AGO,
             vouched_at: LONG_AGO,
             answered_at: LONG_AGO,
@@ -127,6 +130,9 @@ impl Rounds {
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
+        }
+        if answer.watch_ms == 0 {
+            watching.declined_at = now;
         }
         let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {

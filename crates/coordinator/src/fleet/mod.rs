@@ -2,6 +2,7 @@
 
 mod absences;
 mod clock;
+mod closing;
 mod host;
 mod inherited;
 mod links;

@@ -5,14 +5,16 @@
 //! cannot gets [looks](super::looks). If this coordinator dies, [another](super::inherited) does the same from the store.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
-use backtrail_proof::RollCall as Tally;
+use backtrail_proof::{Answer, RollCall as Tally};
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 use bytes::Bytes;
 
+use super::closing::{Note, Standing};
 use super::host::SentRound;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
@@ -40,6 +42,8 @@ pub(crate) struct Entrant {
     /// To be judged again if a host loses work during the watch. `None` where the trace is only being judged again, or
     /// each such revision would start a watch that could cause the next.
     pub watched: Option<TraceId>,
+    /// The earlier round that named it, where this one only [closes](super::closing) that.
+    pub standing: Option<u64>,
 }
 
 /// A pool's word that it holds a trace of a round.
@@ -64,6 +68,10 @@ pub(crate) struct Round {
     pub(super) traces: Vec<Option<TraceId>>,
     /// The fingerprints of those that are only watched. A look asks about them too, before the rest.
     pub(super) unasked: Bytes,
+    /// For each standing trace, the round that named it. Kept as long as the tickets.
+    named_in: Vec<u64>,
+    /// From the first of those rounds to the last.
+    pub(super) stands_on: Option<RangeInclusive<u64>>,
     /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
     /// Every host has answered, or is not worth waiting for.
@@ -77,9 +85,30 @@ impl Round {
         self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Bytes::len).sum()
     }
 
+    /// In the order of the tickets. Each is sorted.
+    fn batches(&self) -> impl Iterator<Item = &Bytes> {
+        self.call.asked.iter().chain(&self.call.standing)
+    }
+
+    fn standing_bytes(&self) -> usize {
+        self.call.standing.iter().map(Bytes::len).sum()
+    }
+
+    /// The places of the standing traces for which a note is a hit.
+    fn noted(&self, note: Note) -> impl Iterator<Item = u32> {
+        let (asked, mut before) = (self.call.asked.iter().map(Bytes::len).sum::<usize>() / Fingerprint::BYTES, 0);
+        let places = self.call.standing.iter().flat_map(move |batch| {
+            let (found, first) = (note.fingerprint.places_in(batch), before);
+            before += batch.len() / Fingerprint::BYTES;
+            first + found.start..first + found.end
+        });
+        let is_news = move |&place: &usize| self.named_in.get(place).is_none_or(|&named| named <= note.after_round);
+        places.filter(is_news).map(move |place| (asked + place) as u32)
+    }
+
     /// Each trace whose watch the round keeps.
     pub(super) fn watched(&self) -> impl Iterator<Item = (Fingerprint, TraceId)> {
-        let batches = self.call.asked.iter().chain([&self.unasked]);
+        let batches = self.batches().chain([&self.unasked]);
         let all = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&self.traces);
         all.filter_map(|(fingerprint, &trace)| Some((fingerprint, trace?)))
     }
@@ -91,7 +120,7 @@ impl Round {
     }
 
     fn bytes(&self) -> usize {
-        self.fingerprint_bytes() + size_of_val(&self.traces[..])
+        self.fingerprint_bytes() + self.standing_bytes() + size_of_val(&self.traces[..])
     }
 }
 
@@ -182,13 +211,15 @@ impl Rounds {
     fn start(&mut self, fleet: &mut Fleet, now: Time) {
         let (number, mut tickets, mut traces) = (self.next_number(), Vec::new(), Vec::new());
         let (mut asked, mut held): ([Vec<u8>; Class::ALL.len()], [Vec<u8>; Rank::ALL.len()]) = Default::default();
-        self.filling.sort_by_key(|entrant| entrant.rank);
-        for Entrant { fingerprint, rank, ticket, watched } in self.filling.drain(..) {
-            fingerprint.append_to(if ticket.is_some() {
-                &mut asked[rank.class() as usize]
-            } else {
-                &mut held[rank as usize]
+        let (mut standing, mut named_in): ([Vec<u8>; Class::ALL.len()], Vec<u64>) = Default::default();
+        self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
+        for Entrant { fingerprint, rank, ticket, watched, standing: named } in self.filling.drain(..) {
+            fingerprint.append_to(match (ticket, named) {
+                (Some(_), None) => &mut asked[rank.class() as usize],
+                (Some(_), Some(_)) => &mut standing[rank.class() as usize],
+                (None, _) => &mut held[rank as usize],
             });
+            named_in.extend(ticket.and(named));
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
         }
@@ -200,6 +231,7 @@ impl Rounds {
         let call = RollCall {
             round: number,
             asked: asked.map(Bytes::from),
+            standing: standing.map(Bytes::from),
             held: held.map(Bytes::from),
             ..RollCall::default()
         };
@@ -210,6 +242,8 @@ impl Rounds {
             tickets,
             traces,
             unasked: unasked.into(),
+            stands_on: named_in.iter().min().zip(named_in.iter().max()).map(|(&first, &last)| first..=last),
+            named_in,
             tally,
             is_settled: false,
             watch: HORIZON,
@@ -254,7 +288,7 @@ impl Rounds {
             && round.is_settled
             && now - round.asked_at > DELIVERY.max(2 * (fleet.overdue_at(now) - now))
         {
-            (round.tally, round.tickets) = (None, Vec::new());
+            (round.tally, round.tickets, round.named_in) = Default::default();
             self.tallied_from += 1;
         }
         fleet.hosts.iter_mut().filter(|host| host.departure.is_some()).for_each(|host| self.end_watch_of(host));
@@ -325,7 +359,13 @@ impl Rounds {
             if look_since.is_some() && !round.unasked.is_empty() {
                 call.asked[0] = [&round.unasked[..], &call.asked[0]].concat().into();
             }
-            let sent = SentRound { number, bytes: ROUND_BYTES + round.fingerprint_bytes(), at: now, look_since };
+            let standing = look_since.map_or_else(|| self.standing_for(host, number, now), |_| Standing::LeftOut);
+            let mut bytes = ROUND_BYTES + round.fingerprint_bytes();
+            match standing {
+                Standing::Sent => bytes += round.standing_bytes(),
+                Standing::Covered | Standing::LeftOut => call.standing = Default::default(),
+            }
+            let sent = SentRound { number, bytes, at: now, look_since, standing };
             unanswered += sent.bytes;
             host.link.iter_mut().for_each(|link| link.rounds.push_back(sent));
             fleet.send(index, ToAgent::RollCall(call));
@@ -341,7 +381,8 @@ impl Rounds {
         for place in numbers.into_iter().filter_map(|number| number.checked_sub(self.first)) {
             let Round { call, tickets, tally: Some(tally), .. } = &mut self.log[place as usize] else { continue };
             if let Some(goodbye) = departure.farewell.as_ref().filter(|goodbye| !goodbye.fingerprints.is_empty()) {
-                let asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
+                let batches = call.asked.iter().chain(&call.standing);
+                let asked = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
                 let hits = asked.filter(|&(fingerprint, _)| goodbye.lists(fingerprint));
                 let epoch_tag = host.info.epoch.tag();
                 self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));
@@ -354,10 +395,16 @@ impl Rounds {
         let host = &mut fleet[index];
         let Some(link) = &mut host.link else { return };
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
+        link.notes.take(answer, sent, now);
+        let mut hits = answer.hits.clone();
+        if let Some(round) = self.get(sent.number).filter(|_| sent.standing == Standing::Covered) {
+            let notes = round.stands_on.iter().flat_map(|named| link.notes.after(*named.start()));
+            hits.extend(notes.flat_map(|note| round.noted(note)).collect::<BTreeSet<_>>());
+        }
         self.note_watch(host, sent, answer, now);
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
             let (epoch_tag, is_look) = (host.info.epoch.tag(), sent.look_since.is_some());
-            for (places, is_stored) in [(&answer.hits, false), (&answer.stored, true)] {
+            for (places, is_stored) in [(&hits, false), (&answer.stored, true)] {
                 let tickets = places.iter().filter_map(|&place| round.tickets.get(round.place(place, is_look)));
                 self.hits.extend(tickets.map(|&ticket| Hit { host: index, epoch_tag, ticket, is_stored }));
             }
@@ -366,9 +413,12 @@ impl Rounds {
             if answer.watch_ms > 0 {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }
-            round.tally.iter_mut().for_each(|tally| tally.hear(host.id, host.answer(answer.losses, now)));
+            if let Some(tally) = &mut round.tally {
+                let has_nothing_new = sent.standing == Standing::Covered && hits.len() == answer.hits.len();
+                tally.hear(host.id, Answer { has_nothing_new, ..host.answer(answer.losses, now) });
+            }
             if !is_look && self.rulings.awaits(host.id, answer.round) {
-                let places = answer.hits.iter().chain(&answer.stored);
+                let places = hits.iter().chain(&answer.stored);
                 let held = places.filter_map(|&place| *round.traces.get(place as usize)?).collect();
                 let batch = Batch { sealer: self.sealer, number: answer.round, asked_at: round.asked_at };
                 self.rulings.note_answer(host.id, batch, host.answer(answer.losses, now), held);

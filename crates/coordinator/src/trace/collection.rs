@@ -104,6 +104,8 @@ pub(crate) struct Collection {
     /// The last round that the trace was asked about in, and an earlier one to use until that has settled.
     pub(super) round: Option<u64>,
     pub(super) round_before: Option<u64>,
+    /// The last round that sent its fingerprint to every host. It only stood in any later one.
+    pub(super) named_round: Option<u64>,
     /// A loss during the last round's watch has the trace judged again.
     pub(super) is_round_watched: bool,
     /// When the last call was made.
@@ -171,6 +173,7 @@ impl Collection {
             has_lost_pin: false,
             round: None,
             round_before: None,
+            named_round: None,
             is_round_watched: false,
             closing: None,
             has_called_past_deadline: false,

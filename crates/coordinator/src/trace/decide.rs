@@ -440,6 +440,7 @@ impl Collection {
             began_inside: began_inside(self.trace),
             earlier: self.base.as_ref().and_then(|base| base.search.as_ref()),
             roll,
+            named: roll.and_then(|roll| self.named_before(roll.asked_at(), common)?.tally.as_deref()),
             all_calls_direct: common.settings.all_calls_direct && !self.may_have_lost_late_work(common),
             is_off_route: &is_off_route,
         };
@@ -531,10 +532,12 @@ impl Collection {
                 (shared.settings.cluster_key.fingerprint(self.trace), Some(self.attempt.ticket));
             // Late work never takes the place of a trace that has no revision yet.
             let rank = if self.base.is_some() { Rank::Slow } else { self.triggers.rank() };
+            let standing = self.round_to_stand_on(shared.common());
+            self.name_in(standing.unwrap_or(number));
             self.is_round_watched = !self.is_only_judged_again();
             let watched = self.is_round_watched.then_some(self.trace);
-            shared.defer(Effect::Roll(Entrant { fingerprint, rank, ticket, watched }));
-            shared.stats.rolled += 1;
+            shared.defer(Effect::Roll(Entrant { fingerprint, rank, ticket, watched, standing }));
+            shared.stats.rolled += u64::from(standing.is_none());
         }
     }
 }

@@ -11,7 +11,7 @@ use super::collection::Collection;
 use super::decide::is_held_up_only_by;
 use super::walk::Stream;
 use super::{Common, Shared};
-use crate::fleet::Host;
+use crate::fleet::{Host, Round};
 use crate::ids::PARTS;
 use crate::time::{DEADLINE, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis};
 
@@ -75,6 +75,31 @@ impl Collection {
         let (round, changed_at) = (self.round.filter(|_| is_covering), self.facts_changed_at());
         self.before_export = Some(BeforeExport { round, weight: self.weight, changed_at });
         self.search_until = ended_at;
+    }
+
+    /// The round that named the trace, if the next one need only close it: nothing has been recorded since, so its watch
+    /// is the one that the revision will state.
+    pub(super) fn round_to_stand_on(&self, common: &Common) -> Option<u64> {
+        let round = common.rounds.get(self.named_round?).filter(|round| round.is_settled && round.tally.is_some())?;
+        let searched_until = self.base.as_ref().and_then(|base| Some(base.search.as_ref()?.until));
+        let changes = [Some(self.facts_changed_at()), self.last_records.map(|(at, _)| at), searched_until];
+        let is_fresh = common.now - round.asked_at < DEADLINE && changes.into_iter().max()? <= Some(round.asked_at);
+        self.named_round.filter(|_| is_fresh && self.is_round_watched != self.is_only_judged_again())
+    }
+
+    /// A round in which the trace only stood counts for nothing once another has named it.
+    pub(super) fn name_in(&mut self, number: u64) {
+        let former = self.named_round.replace(number);
+        if former != Some(number) {
+            self.round_before = self.round_before.min(former);
+            self.before_export.iter_mut().for_each(|before| before.round = before.round.min(former));
+        }
+    }
+
+    /// The round that named the trace, if it only stood in the one that was called at that time.
+    pub(super) fn named_before<'a>(&self, asked_at: Time, common: &'a Common) -> Option<&'a Round> {
+        let is_closing = self.round > self.named_round;
+        common.rounds.get(self.named_round?).filter(|named| is_closing && named.asked_at < asked_at)
     }
 
     fn unchanged_since_wait(&self) -> Option<BeforeExport> {

@@ -145,7 +145,9 @@ impl Collection {
         self.walk.iter_mut().filter(|stream| !stream.has_lost_pin).for_each(|stream| stream.taken = stream.received);
         // With no roll call at all, the verdict has a gap for that, and speaks only of what was pulled.
         let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
-        let mut as_of = searched_until.unwrap_or(shared.now);
+        // A closing round renews no watch, so the revision holds as of the round that named the trace.
+        let named = searched_until.and_then(|until| self.named_before(until, common));
+        let mut as_of = named.map(|round| round.asked_at).or(searched_until).unwrap_or(shared.now);
         // A host tells of an eviction after storing only until its release, so that must be kept now.
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         let has_news = |base: &Base| {
@@ -174,7 +176,8 @@ impl Collection {
             // A revision states no watch but one that is kept, so it holds as of its base, whose watch goes on.
             None if let Some(base) = self.base.as_ref().filter(|_| !is_watched) => as_of = base.as_of,
             None if verdict.search.is_none() => {
-                self.round = Some(shared.rounds.next_number());
+                self.named_round = Some(shared.rounds.next_number());
+                self.round = self.named_round;
                 shared.defer(Effect::Watch(self.trace));
             }
             None => {}
@@ -301,7 +304,7 @@ impl Collection {
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + watch as u64,
-            round: self.round,
+            round: self.named_round,
             filing,
             skeleton: head.encode(shared.cluster_version, &self.facts.above(Prior::parent(base + 1))),
         });

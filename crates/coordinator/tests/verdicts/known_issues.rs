@@ -125,37 +125,6 @@ fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_wi
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a newcomer")]
-fn known_issue_a_host_that_joins_during_the_wait_for_a_first_export_casts_no_doubt() {
-    let mut rig = Rig::on_defaults(4);
-    rig.kill(3);
-    rig.roster.retain(|entry| entry.info.name != "host-3");
-    rig.replace_coordinator();
-    rig.run(5000);
-    rig.pair(Via::Direct);
-    rig.collect(0, 3000);
-    rig.hosts[3].pool_born_ms = rig.now_ms;
-    rig.start(3);
-    rig.run(20_000);
-    let verdict = rig.verdicts().pop().unwrap();
-    assert!(verdict != "2 spans, host-3 unverified", "KNOWN ISSUE: a newcomer is in doubt for a request that was over");
-    assert_eq!(verdict, "2 spans");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a host that has said no")]
-fn known_issue_a_host_that_forgets_a_request_during_the_wait_for_a_first_export_casts_no_doubt() {
-    let mut rig = Rig::on_defaults(4);
-    rig.pair(Via::Direct);
-    rig.collect(0, 5000);
-    rig.hosts[3].forgot_ms = Some(rig.now_ms - 2000);
-    rig.run(20_000);
-    let verdict = rig.verdicts().pop().unwrap();
-    assert!(verdict != "2 spans, host-3 unverified", "KNOWN ISSUE: a host that has said no is in doubt again");
-    assert_eq!(verdict, "2 spans");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: no coordinator remembers")]
 fn known_issue_a_visit_that_has_hung_for_long_stops_running_with_its_pool_though_the_coordinators_have_restarted() {
     let mut rig = Rig::new(4);

@@ -2,6 +2,7 @@
 
 mod ages;
 mod causes;
+mod closing;
 mod deadline;
 mod doubts;
 mod duties;

@@ -94,6 +94,8 @@ pub struct Host {
     /// The record bytes that it was last allowed in all.
     pub allowed: u64,
     cursors: Vec<Cursor>,
+    /// A record has come since its last answer, while it had no stream.
+    has_note: bool,
 }
 
 /// How a visit was called.
@@ -222,6 +224,7 @@ impl Rig {
         let (link, _) = self.hosts[host].link.take().unwrap();
         self.hosts[host].stream = None;
         self.hosts[host].unread.clear();
+        self.hosts[host].has_note = false;
         self.core.handle_link_closed(self.now(), link);
     }
 
@@ -313,6 +316,7 @@ impl Rig {
         self.hosts[host].records.extend_from_slice(records);
         self.hosts[host].oldest_ms.get_or_insert(self.now_ms);
         self.hosts[host].newest_ms = Some(self.now_ms);
+        self.hosts[host].has_note |= self.hosts[host].stream.is_none() && self.hosts[host].rolls_heard > 0;
     }
 
     /// Records a stock SDK's span.
@@ -519,7 +523,7 @@ impl Rig {
                 self.send_piece(index);
             }
             ToAgent::RollCall(call) => {
-                let mut asked = call.asked.iter().flat_map(|batch| Fingerprint::read_all(batch));
+                let mut asked = call.asked.iter().chain(&call.standing).flat_map(|batch| Fingerprint::read_all(batch));
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(self.trace));
                 host.rolls_heard += usize::from(ours.is_some());
                 host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
@@ -542,12 +546,17 @@ impl Rig {
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
                 let (is_short_of_pins, has_kept_watches) =
                     (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
+                let mut notes = Vec::new();
+                if call.round < RollCall::INHERITED && std::mem::take(&mut host.has_note) && !is_full {
+                    ClusterKey::default().fingerprint(self.trace).append_to(&mut notes);
+                }
                 let dropped_links_at_ms = host.dropped_links_ms;
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
                     ToCoordinator::RollAnswer(RollAnswer {
                         round: call.round,
+                        notes: notes.into(),
                         hits,
                         losses,
                         watch_ms: if is_full { 0 } else { 60_000 },

@@ -24,10 +24,13 @@ pub type PoolLosses = [u8; HOSTS];
 pub enum Input {
     Piece(usize, Piece, PoolLosses),
     Ask(Moment),
+    /// A roll call in which the trace only stands.
+    Close(Moment),
     Answer {
         host: usize,
         losses: Losses,
         is_hit: bool,
+        has_nothing_new: bool,
     },
     /// Stores a revision, and starts a new collection that has yet to read it.
     Seal,
@@ -55,6 +58,7 @@ pub struct Collector {
     /// The first moment after the last roll call. The proof compares a fact's arrival with nothing else.
     now: Moment,
     pub roll: Option<RollCall>,
+    named: Option<RollCall>,
     stored: Stored,
     /// The hosts of which the store is known to have a piece.
     is_stored: [bool; HOSTS],
@@ -83,6 +87,7 @@ impl Collector {
             changed_at: 0,
             now: 0,
             roll: None,
+            named: None,
             stored: Stored { born_at: TRIGGERED_AT, ..Stored::default() },
             is_stored: [false; HOSTS],
         }
@@ -104,6 +109,7 @@ impl Collector {
             began_inside: false,
             earlier: self.stored.search.as_ref(),
             roll: self.roll.as_ref(),
+            named: self.named.as_ref(),
             all_calls_direct: request.all_calls_direct,
             is_off_route: &is_off_route,
         };
@@ -113,11 +119,12 @@ impl Collector {
     pub fn take(&mut self, input: Input, request: &Request, bug: Option<Bug>) {
         match input {
             Input::Piece(host, piece, pool_losses) => self.take_piece(host, piece, pool_losses, request, bug),
-            Input::Ask(at) => {
+            Input::Ask(at) | Input::Close(at) => {
+                self.named = self.roll.take().filter(|_| input == Input::Close(at));
                 let roster = (0..HOSTS - usize::from(bug == Some(Bug::RosterLacksAHost))).map(host_id);
                 (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + 1);
             }
-            Input::Answer { host, losses, is_hit } => {
+            Input::Answer { host, losses, is_hit, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
                     self.leads[host].claim(losses.epoch.into());
                 }
@@ -131,6 +138,8 @@ impl Collector {
                     forgot_at: told(losses.forgot_at, Bug::AnswerHidesForgetting),
                     vanished_at: told(losses.vanished_at, Bug::AnswerHidesVanishing),
                     joined_at: None,
+                    has_nothing_new,
+                    has_said_goodbye: false,
                     has_stock_sdk: request.stock_host == Some(host) && bug != Some(Bug::AnswerHidesStockSdk),
                 };
                 self.roll.as_mut().expect("it was asked").hear(host_id(host), answer);

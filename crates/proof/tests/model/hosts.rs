@@ -39,12 +39,17 @@ pub struct Host {
     /// It has been told that a revision has all that it recorded.
     is_stored: bool,
     pub losses: Losses,
+    /// It has answered the roll call that named the trace, on its present link.
+    pub is_covered: bool,
+    /// A record has come since then.
+    pub has_note: bool,
 }
 
 impl Host {
     pub fn write(&mut self, records: Records) {
         self.held |= records;
         self.is_stored &= records == 0;
+        self.has_note |= self.is_covered && records != 0;
     }
 
     /// The applications go on, and write to the new pool.
@@ -70,6 +75,7 @@ impl Host {
     /// The next piece starts again from the first record.
     pub fn reconnect(&mut self, bug: Option<Bug>) {
         (self.sent, self.has_told_eviction) = (0, false);
+        (self.is_covered, self.has_note) = (self.is_covered && bug == Some(Bug::NewLinkStaysCovered), false);
         self.stream += u8::from(bug != Some(Bug::RepeatKeepsItsStream));
     }
 

@@ -27,6 +27,8 @@ struct Scope {
     /// For each revision.
     roll_calls: u8,
     revisions: u8,
+    /// A revision's second roll call only closes its first.
+    closes: bool,
 }
 
 /// A false witness, which the check must notice.
@@ -52,14 +54,19 @@ enum Bug {
     RouteIsFalse,
     RevisionDropsLeads,
     RevisionDropsDoubts,
+    NoteIsLost,
+    NewLinkStaysCovered,
+    NotedHostMayForget,
 }
 
 /// No limit, and so no count that would tell equal states apart.
 const ANY: u8 = 9;
-const ONE_REVISION: Scope = Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1 };
-const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2 };
+const ONE_REVISION: Scope =
+    Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1, closes: false };
+const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2, closes: false };
 /// No answer is late, and the request moves only between collections.
 const IN_TURN: Scope = Scope { silences: 0, overlaps: 0, ..TWO_REVISIONS };
+const CLOSING: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 2, revisions: 1, closes: true };
 
 fn check(requests: Vec<Request>, scope: Scope) {
     let mut violations = Vec::new();
@@ -83,7 +90,7 @@ fn every_request_gets_true_verdicts_in_any_order() {
         let Some(&[faults, silences, overlaps, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
             panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3): 1,1,1,1,2");
         };
-        Scope { faults, silences, overlaps, roll_calls, revisions }
+        Scope { faults, silences, overlaps, roll_calls, revisions, closes: false }
     });
     check(Request::all(), scope);
 }
@@ -118,6 +125,11 @@ fn verdicts_are_true_after_two_faults_and_two_roll_calls() {
 }
 
 #[test]
+fn a_closing_roll_call_gives_true_verdicts() {
+    check(vec![Request::named("redelivery"), Request::named("retry")], CLOSING);
+}
+
+#[test]
 fn each_false_witness_is_caught() {
     let planted = [
         (Bug::OutsideParentIsIgnored, "client's retry", ONE_REVISION),
@@ -140,6 +152,9 @@ fn each_false_witness_is_caught() {
         (Bug::RouteIsFalse, "stock replica", ONE_REVISION),
         (Bug::RevisionDropsLeads, "retry", TWO_REVISIONS),
         (Bug::RevisionDropsDoubts, "retry", TWO_REVISIONS),
+        (Bug::NoteIsLost, "redelivery", CLOSING),
+        (Bug::NewLinkStaysCovered, "redelivery", CLOSING),
+        (Bug::NotedHostMayForget, "redelivery", CLOSING),
     ];
     let is_missed = |&(bug, name, scope): &(Bug, &str, Scope)| {
         let found = explore(World::new(Request::named(name), scope, Some(bug))).violation;

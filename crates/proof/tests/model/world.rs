@@ -137,7 +137,7 @@ impl World {
             moves.extend((unsent != 0 && !host.has_news()).then_some(Move::Repeat(index)));
             moves.extend(prefixes(unsent).map(|part| Move::Send(index, part)));
             moves.extend((may_revise && host.held | host.evicted != 0).then_some(Move::SealThenSend(index)));
-            moves.extend((host.sent != 0).then_some(Move::Reconnect(index)));
+            moves.extend((host.sent != 0 || host.is_covered).then_some(Move::Reconnect(index)));
             moves.extend((state.pool_losses[index] >> state.steps == 0).then_some(Move::LosePool(index)));
             // A host outside the roster is beyond the proof, so one that has left it serves no more.
             moves.extend((host.held != 0 && to_come.iter().all(|step| step.0 != index)).then_some(Move::Vanish(index)));
@@ -171,15 +171,19 @@ impl World {
                 (state.now, state.roll_calls) = (state.now + 2, state.roll_calls + 1);
                 state.silences += if self.scope.silences == ANY { 0 } else { late.count_ones() as u8 };
                 let asked_at = (state.now - 1).into();
-                self.tell(&mut state, Input::Ask(asked_at));
+                let is_closing = self.scope.closes && state.roll_calls == 2;
+                self.tell(&mut state, if is_closing { Input::Close(asked_at) } else { Input::Ask(asked_at) });
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
                 return prompt.fold(state, |state, index| self.after(state, Move::Answer(index)));
             }
             Move::Answer(index) => {
                 let host = &mut state.hosts[index];
-                let (losses, is_hit) = (host.losses, host.has_news());
+                let is_covered = std::mem::replace(&mut host.is_covered, self.scope.closes && state.roll_calls == 1);
+                let has_note = std::mem::take(&mut host.has_note) && self.bug != Some(Bug::NoteIsLost);
+                let (losses, is_hit) = (host.losses, if is_covered { has_note } else { host.has_news() });
                 host.is_pinned |= is_hit;
-                self.tell(&mut state, Input::Answer { host: index, losses, is_hit });
+                let has_nothing_new = is_covered && (!has_note || self.bug == Some(Bug::NotedHostMayForget));
+                self.tell(&mut state, Input::Answer { host: index, losses, is_hit, has_nothing_new });
             }
             Move::Seal | Move::SealUnheard | Move::SealThenSend(_) => {
                 self.tell(&mut state, Input::Seal);

@@ -82,6 +82,8 @@ pub struct Revision {
     pub sealer: usize,
     pub class: Class,
     /// The time that the revision states, or its trigger's if that is later.
+    pub named_at: Time,
+    /// The same, or the time of its closing round if it had one. The revision must be true as of then too.
     pub as_of: Time,
     pub watched_until: Time,
     pub sealed: Time,
@@ -115,6 +117,8 @@ pub struct Oracle {
     /// Traces that some node said it had refused.
     pub refused: BTreeSet<TraceId>,
     pub store_was_full: BTreeSet<TraceId>,
+    /// When each coordinator process first sent each of its rounds.
+    rounds: BTreeMap<(u64, u64), Time>,
     pub violations: Vec<Violation>,
 }
 
@@ -155,8 +159,11 @@ impl Oracle {
         }
     }
 
-    pub fn sent_down(&mut self, message: &ToAgent) {
+    pub fn sent_down(&mut self, message: &ToAgent, now: Time) {
         match *message {
+            ToAgent::RollCall(ref call) if let Some(cursor) = call.cursor => {
+                self.rounds.entry((cursor.sealer, call.round)).or_insert(now);
+            }
             ToAgent::Release { trace, outcome: Outcome::Refused { reason, .. }, .. } => {
                 self.refused.insert(trace);
                 self.store_was_full.extend((reason == RefusalReason::StoreFull).then_some(trace));
@@ -182,11 +189,17 @@ impl Oracle {
         spans.extend(revisions.last().into_iter().flat_map(|base| &base.spans));
         let stated = |unix_us: u64| unix_us.saturating_sub(UNIX_US);
         let (stated_as_of, watched_until) = (stated(seal.as_of_unix_us), stated(seal.watched_until_unix_us));
+        let named_at = stated_as_of.max(trace.flagged);
+        let closing = seal.filing.cohort.map(|cohort| cohort.batch).filter(|&batch| Some(batch) > seal.round);
+        let closed_at =
+            closing.and_then(|batch| self.rounds.get(&(seal.attempt.sealer, batch))).filter(|&&at| at <= sealed);
+        let kept = revisions.last().filter(|base| base.watched_until == watched_until).map(|base| base.as_of);
         revisions.push(Revision {
             is_ruled: false,
             sealer,
             class: seal.class,
-            as_of: stated_as_of.max(trace.flagged),
+            named_at,
+            as_of: closed_at.copied().max(kept).map_or(named_at, |at| at.max(named_at)),
             watched_until,
             sealed,
             committed: now,

@@ -111,7 +111,7 @@ impl World<'_> {
 
     fn send_messages_down(&mut self, link: usize, messages: Vec<ToAgent>) {
         for message in &messages {
-            self.oracle.sent_down(message);
+            self.oracle.sent_down(message, self.now);
             self.log_down(link, message);
         }
         self.meter.iter_mut().for_each(|meter| meter.going_down(&messages, self.now));

@@ -37,7 +37,10 @@ impl World<'_> {
             }
             ToCoordinator::GaveUp { trace, rank } if *trace == follow.trace => format!("GaveUp {rank:?}"),
             ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
-            ToCoordinator::RollAnswer(answer) if follow.rounds.contains(&(coordinator, answer.round)) => {
+            ToCoordinator::RollAnswer(answer)
+                if follow.rounds.contains(&(coordinator, answer.round))
+                    || !KEY.fingerprint(follow.trace).places_in(&answer.notes).is_empty() =>
+            {
                 format!("{answer:?}")
             }
             _ => return,
@@ -63,7 +66,7 @@ impl World<'_> {
                 let has = |batch: &[u8]| Fingerprint::read_all(batch).any(|one| one == KEY.fingerprint(follow.trace));
                 if call.held.iter().any(|batch| has(batch)) {
                     "Hold".into()
-                } else if call.asked.iter().any(|batch| has(batch)) {
+                } else if call.asked.iter().chain(&call.standing).any(|batch| has(batch)) {
                     follow.rounds.push((coordinator, call.round));
                     format!("RollCall {}", call.round)
                 } else {

@@ -124,6 +124,7 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
     assert_eq!(
         rig.call_roll(0, &[9, 1, 2, 3]),
         RollAnswer {
+            notes: Default::default(),
             round: 5,
             hits: vec![1, 2],
             losses: Losses::default(),
