@@ -212,7 +212,9 @@ impl Outlet {
             } else {
                 span::append(span, out)?
             } {
-                Appended::Loose => (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms)),
+                Appended::Loose | Appended::Unfit => {
+                    (accepted, delay_ms) = (accepted + 1, delay_ms.max(self.stock_delay_ms))
+                }
                 Appended::Counted { export_delay_ms } => {
                     (accepted, delay_ms) = (accepted + 1, delay_ms.max(export_delay_ms));
                     counted = true;

@@ -55,6 +55,8 @@ pub enum Appended {
     Dropped {
         failures: u32,
     },
+    /// A note that a hook of its plug-in does not fit. It is not kept.
+    Unfit,
     Nothing(Rejection),
 }
 
@@ -260,13 +262,14 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
         return Appended::Nothing(rejection);
     }
 
-    if facts.stamp == Some(stamp::COPY) {
+    let unkept = facts.stamp.and_then(|text| match text {
+        stamp::COPY => Some(Appended::Copy),
+        stamp::UNFIT => Some(Appended::Unfit),
+        _ => stamp::dropped_failures(text).map(|failures| Appended::Dropped { failures }),
+    });
+    if let Some(unkept) = unkept {
         out.truncate(start);
-        return Appended::Copy;
-    }
-    if let Some(failures) = facts.stamp.and_then(stamp::dropped_failures) {
-        out.truncate(start);
-        return Appended::Dropped { failures };
+        return unkept;
     }
     let stamp = facts.stamp.and_then(|text| stamp::append_records(text, trace, out));
     // Without a plug-in an inner service cannot be told from the entry, so each counts as one.

@@ -1,33 +1,92 @@
-//! The OTLP/JSON in a plug-in's spool file, as sources and records.
+//! The lines of a plug-in's spool file, as sources and records.
 
-use backtrail_model::Source;
-use backtrail_model::record::{HEADER_LEN, Header, Record, flag};
-use backtrail_model::schema::{RESOURCE_SPANS, SPAN};
+use std::borrow::Cow;
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{HEADER_LEN, Header, MAX_LEN, Record, flag, take};
+use backtrail_model::schema::{Message, RESOURCE_SPANS, SPAN};
+use backtrail_model::{Source, Text};
 
 use crate::span::{self, Appended};
 use crate::{export, json};
 
-/// Reads a `ResourceSpans` that has one scope and no spans.
-pub fn source(line: &[u8]) -> Option<Source> {
-    export::first_source(&json::message_to_protobuf(&RESOURCE_SPANS, line).ok()?)
+/// How a spool's lines are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    /// A line is OTLP/JSON and a newline. A source's number is decimal, and a space follows it.
+    Json,
+    /// A line is a u32 and that many bytes, which is never zero. A source's number is a u16.
+    Protobuf,
 }
 
-/// Appends the records of one stamped `Span`, under the number `source`. If the span is unusable, it appends nothing
-/// and returns false.
-pub fn append_records(line: &[u8], source: u16, out: &mut Vec<u8>) -> bool {
-    let start = out.len();
-    let appended = json::message_to_protobuf(&SPAN, line).and_then(|span| span::append(&span, out));
-    if !matches!(appended, Ok(Appended::Counted { .. })) {
-        out.truncate(start);
-        return false;
+/// What a span's line turned out to be.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Line {
+    Records,
+    /// A plug-in's word that it cannot see all that its process does, and the reason.
+    Unfit(Text),
+    Unusable,
+}
+
+impl Encoding {
+    /// Takes the first line off `bytes`, if the whole line is there. An impossible length gives an empty line.
+    pub fn take_line<'a>(self, bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+        let mut rest = *bytes;
+        let len = match self {
+            Self::Json => rest.iter().position(|&byte| byte == b'\n')? + 1,
+            Self::Protobuf => {
+                Some(u32::from_le_bytes(take(&mut rest)?) as usize).filter(|&len| len <= MAX_LEN).unwrap_or(0)
+            }
+        };
+        let line = rest.split_off(..len)?;
+        *bytes = rest;
+        Some(line)
     }
-    let mut rest = &mut out[start..];
-    while let Ok((Record { header, .. }, len)) = Record::parse(rest) {
-        // A spool is read exactly once, so nobody needs to look for repeats.
-        let header = Header { source: source.into(), flags: header.flags & !flag::REPEATABLE, ..header };
-        let bytes = header.to_bytes(rest[3], len);
-        rest[..HEADER_LEN].copy_from_slice(&bytes);
-        rest = &mut rest[len..];
+
+    /// Splits a span's line into its source's number and the span.
+    pub fn split_number(self, mut line: &[u8]) -> Option<(u16, &[u8])> {
+        let number = match self {
+            Self::Json => {
+                let digits = line.split_off(..line.iter().position(|&byte| byte == b' ')?)?;
+                str::from_utf8(digits).ok()?.parse().ok()?
+            }
+            Self::Protobuf => u16::from_le_bytes(take(&mut line)?),
+        };
+        Some((number, line))
     }
-    true
+
+    /// Reads a `ResourceSpans` that has one scope and no spans.
+    pub fn source(self, line: &[u8]) -> Option<Source> {
+        export::first_source(&self.to_protobuf(&RESOURCE_SPANS, line)?)
+    }
+
+    /// Appends the records of one stamped `Span`, under the number `source`. Any other line appends nothing.
+    pub fn append_records(self, span: &[u8], source: u16, out: &mut Vec<u8>) -> Line {
+        let Some(span) = self.to_protobuf(&SPAN, span) else { return Line::Unusable };
+        let start = out.len();
+        match span::append(&span, out) {
+            Ok(Appended::Counted { .. }) => {}
+            Ok(Appended::Unfit) => return Line::Unfit(backtrail_rules::name(SpanHead::scan(&span).name)),
+            _ => {
+                out.truncate(start);
+                return Line::Unusable;
+            }
+        }
+        let mut rest = &mut out[start..];
+        while let Ok((Record { header, .. }, len)) = Record::parse(rest) {
+            // A spool is read exactly once, so nobody needs to look for repeats.
+            let header = Header { source: source.into(), flags: header.flags & !flag::REPEATABLE, ..header };
+            let bytes = header.to_bytes(rest[3], len);
+            rest[..HEADER_LEN].copy_from_slice(&bytes);
+            rest = &mut rest[len..];
+        }
+        Line::Records
+    }
+
+    fn to_protobuf<'a>(self, schema: &'static Message, message: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        match self {
+            Self::Json => json::message_to_protobuf(schema, message).ok().map(Cow::Owned),
+            Self::Protobuf => Some(Cow::Borrowed(message)),
+        }
+    }
 }

@@ -21,6 +21,8 @@ pub const KEY: &[u8] = b"backtrail.visit";
 pub const COPY: &[u8] = b"copy";
 /// The whole stamp of a span that takes a request, from a plug-in that cannot count its visit.
 pub const LOOSE_ENTRY: &[u8] = b"entry";
+/// The whole stamp of a note whose name says why its plug-in cannot see all that its process does.
+pub const UNFIT: &[u8] = b"unfit";
 /// The start of the whole stamp of a note that counts the failed requests for which a plug-in had no room.
 const DROPPED: &[u8] = b"dropped ";
 const MAX_LINE_LEN: usize = 64 << 10;

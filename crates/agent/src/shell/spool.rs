@@ -1,16 +1,18 @@
-//! One spool: the file to which a Python or Node process appends its records. Nothing in it is trusted.
+//! One spool: the file to which a plug-in appends its records. Nothing in it is trusted.
 //!
 //! ```text
 //! 0      the magic number
 //! 8      writer: how many lines it has dropped, and how many of those were failed requests, u32 each
 //! 16     reader: the offset of the first unread line, and the drops that it has counted, u64 each
 //! 32     reader: a pool's epoch and a drain's sequence number, and those two figures once that drain is committed
-//! 128    sources: a line of OTLP/JSON `ResourceSpans` for each, then zeros
+//! 128    sources: a line with an OTLP `ResourceSpans` for each, then zeros
 //! ¾ MiB  open visits: 8,192 slots of 32 bytes, each with a trace ID and a visit's ID, or zeros
-//! 1 MiB  lines: a source's number, a space, and a stamped OTLP/JSON `Span`
+//! 1 MiB  lines: a source's number and a stamped OTLP `Span`
 //! ```
 //!
-//! Integers are little-endian. The file only grows, and a line counts once its newline is there, so a writer needs
+//! The magic number gives the lines' [`Encoding`]. A writer of protobuf writes a source's length after its bytes.
+//!
+//! Integers are little-endian. The file only grows, and a line counts once its last byte is there, so a writer needs
 //! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
 //! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file. One that
 //! may have its descriptors closed also holds an exclusive `flock` on the file.
@@ -27,8 +29,8 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use backtrail_model::record::{LOOSE_VISIT, take};
-use backtrail_model::{Epoch, Source, TraceId};
-use backtrail_otlp::spooled;
+use backtrail_model::{Epoch, Source, Text, TraceId};
+use backtrail_otlp::spooled::{Encoding, Line};
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
@@ -39,8 +41,6 @@ pub const EXTENSION: &str = "spool";
 pub const DRAFT_EXTENSION: &str = "draft";
 pub const SOCKET_EXTENSION: &str = "sock";
 
-/// The last byte is the version.
-const MAGIC: u64 = u64::from_le_bytes(*b"BTSPOOL1");
 const PLACE_AT: u64 = 16;
 const SOURCES_AT: u64 = 128;
 const OPEN_VISITS_AT: u64 = 768 << 10;
@@ -65,6 +65,8 @@ pub struct Slice {
     pub dropped: u64,
     /// The dropped lines that would have fired a trigger.
     pub dropped_failures: u64,
+    /// Why the plug-in cannot see all that its process does, if it has said so.
+    pub unfit: Option<Text>,
     /// The file's bytes, in a buffer that is used again.
     text: Vec<u8>,
 }
@@ -72,6 +74,7 @@ pub struct Slice {
 /// The file of a spool that is sound so far. After any error it must not be used again.
 pub struct Reader {
     file: File,
+    encoding: Encoding,
     pub sources: Vec<Source>,
     sources_end: u64,
     /// The reader's place, the one that the pool has committed, and the writer's at the last [`Reader::look`].
@@ -86,14 +89,15 @@ impl Reader {
     pub fn open(path: &Path, epoch: Epoch, receipt: u64) -> io::Result<Self> {
         let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
-        let [_, _, offset, dropped, staged_epoch, sequence, staged_offset, staged_dropped] = header(&file)?;
+        let (encoding, [_, _, offset, dropped, staged_epoch, sequence, staged_offset, staged_dropped]) = header(&file)?;
         let place = if staged_epoch == epoch.0 && (1..=receipt).contains(&sequence) {
             Place { offset: staged_offset, dropped: staged_dropped }
         } else {
             Place { offset: offset.max(LINES_AT), dropped }
         };
         let (sources, sources_end, punched_to) = (Vec::new(), SOURCES_AT, LINES_AT);
-        let mut reader = Self { file, sources, sources_end, place, committed: place, goal: place, punched_to };
+        let mut reader =
+            Self { file, encoding, sources, sources_end, place, committed: place, goal: place, punched_to };
         // The staged drain is settled now, before its sequence number can be used again.
         reader.commit()?;
         Ok(reader)
@@ -101,7 +105,7 @@ impl Reader {
 
     /// Notes how far the writer has come.
     pub fn look(&mut self) -> io::Result<()> {
-        let dropped = header(&self.file)?[1];
+        let (_, [_, dropped, ..]) = header(&self.file)?;
         self.goal = Place { offset: self.file.metadata()?.len(), dropped };
         // A writer acts on an offset that may be one drain old, hence the factor.
         let unread = self.goal.offset.checked_sub(self.place.offset).filter(|&unread| unread <= 2 * MAX_UNREAD_BYTES);
@@ -111,11 +115,17 @@ impl Reader {
     /// Reads on towards the last look. Returns false if there was nothing more.
     pub fn read(&mut self, slice: &mut Slice) -> io::Result<bool> {
         slice.records.clear();
-        (slice.dropped, slice.dropped_failures) = (0, 0);
-        let len = self.read_whole_lines(&mut slice.text)?;
-        for line in slice.text[..len].split_inclusive(|&byte| byte == b'\n') {
-            slice.dropped += u64::from(!self.take_line(line, &mut slice.records)?);
+        (slice.dropped, slice.dropped_failures, slice.unfit) = (0, 0, None);
+        self.read_text(&mut slice.text)?;
+        let mut rest = &slice.text[..];
+        while let Some(line) = self.encoding.take_line(&mut rest) {
+            match self.take_line(line, &mut slice.records)? {
+                Line::Records => {}
+                Line::Unfit(reason) => slice.unfit = Some(reason),
+                Line::Unusable => slice.dropped += 1,
+            }
         }
+        let len = slice.text.len() - rest.len();
         self.place.offset += len as u64;
         if len == 0 {
             // Losses are told after all the records that they may concern.
@@ -127,43 +137,52 @@ impl Reader {
         Ok(self.place != self.committed)
     }
 
-    /// Returns their length. An unfinished line at the end is left for its writer to finish.
-    fn read_whole_lines(&self, text: &mut Vec<u8>) -> io::Result<usize> {
+    /// Reads at least one whole line if there is one. An unfinished line at the end is left for its writer to finish.
+    fn read_text(&self, text: &mut Vec<u8>) -> io::Result<()> {
         let (unread, mut len) = (self.goal.offset - self.place.offset, SLICE_BYTES);
         loop {
             text.resize(len.min(unread) as usize, 0);
             self.file.read_exact_at(text, self.place.offset)?;
-            match text.iter().rposition(|&byte| byte == b'\n') {
-                Some(last) => return Ok(last + 1),
-                None if len >= unread => return Ok(0),
-                None => len *= 4,
+            if len >= unread || self.encoding.take_line(&mut &text[..]).is_some() {
+                return Ok(());
             }
+            len *= 4;
         }
     }
 
-    /// Returns whether the line was usable.
-    fn take_line(&mut self, line: &[u8], records: &mut Vec<u8>) -> io::Result<bool> {
-        let (number, span) = line.split_at(line.iter().position(|&byte| byte == b' ').unwrap_or(0));
-        let Some(source) = str::from_utf8(number).ok().and_then(|number| number.parse::<u16>().ok()) else {
-            return Ok(false);
+    fn take_line(&mut self, line: &[u8], records: &mut Vec<u8>) -> io::Result<Line> {
+        let Some((source, span)) = self.encoding.split_number(line) else {
+            // After a wrong length, nothing shows where the next line begins.
+            return if self.encoding == Encoding::Json {
+                Ok(Line::Unusable)
+            } else {
+                Err(damaged("a line has a wrong length"))
+            };
         };
         if usize::from(source) >= self.sources.len() {
-            self.read_sources()?;
+            self.read_sources(source)?;
         }
         if usize::from(source) >= self.sources.len() {
             return Err(damaged("a line names a source that is not there"));
         }
-        Ok(spooled::append_records(span, source, records))
+        Ok(self.encoding.append_records(span, source, records))
     }
 
-    /// A source is written before any line that names it.
-    fn read_sources(&mut self) -> io::Result<()> {
+    /// Reads up to the source `last`. A source is whole before any line names it, but a later one may be half written.
+    fn read_sources(&mut self, last: u16) -> io::Result<()> {
         let mut table = vec![0; (LINES_AT - self.sources_end) as usize];
         self.file.read_exact_at(&mut table, self.sources_end)?;
-        let written = table.split(|&byte| byte == 0).next().unwrap_or_default();
-        for line in written.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
-            self.sources.push(spooled::source(line).ok_or_else(|| damaged("a source is malformed"))?);
-            self.sources_end += line.len() as u64;
+        let is_written = |line: &&[u8]| line.first().is_some_and(|&byte| byte != 0);
+        let mut rest = match self.encoding {
+            Encoding::Json => table.split(|&byte| byte == 0).next().unwrap_or_default(),
+            Encoding::Protobuf => &table,
+        };
+        let end = self.sources_end + rest.len() as u64;
+        while self.sources.len() <= last.into()
+            && let Some(line) = self.encoding.take_line(&mut rest).filter(is_written)
+        {
+            self.sources.push(self.encoding.source(line).ok_or_else(|| damaged("a source is malformed"))?);
+            self.sources_end = end - rest.len() as u64;
         }
         Ok(())
     }
@@ -178,7 +197,7 @@ impl Reader {
         let visits = slots.chunks(SLOT_BYTES).filter_map(decode);
         let visits = Vec::from_iter(visits.filter(|&(trace, visit)| !trace.is_zero() && visit != LOOSE_VISIT));
         if !visits.is_empty() {
-            self.read_sources()?;
+            self.read_sources(u16::MAX)?;
         }
         Ok(visits)
     }
@@ -209,11 +228,15 @@ fn damaged(reason: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, reason)
 }
 
-fn header(file: &File) -> io::Result<[u64; 8]> {
+fn header(file: &File) -> io::Result<(Encoding, [u64; 8])> {
     let mut words = [[0; 8]; 8];
     file.read_exact_at(words.as_flattened_mut(), 0)?;
-    let words = words.map(u64::from_le_bytes);
-    if words[0] == MAGIC { Ok(words) } else { Err(damaged("it is damaged, or from a plug-in of another version")) }
+    let encoding = match &words[0] {
+        b"BTSPOOL1" => Encoding::Json,
+        b"BTSPOOL2" => Encoding::Protobuf,
+        _ => return Err(damaged("it is damaged, or from a plug-in of another version")),
+    };
+    Ok((encoding, words.map(u64::from_le_bytes)))
 }
 
 /// rustix cannot give the ID zero, which stands for a process in another namespace.

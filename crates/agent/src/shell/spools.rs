@@ -22,6 +22,8 @@ use crate::{Agent, Batch, Feed, Now};
 
 /// A draft or a socket that has no spool at this age was left by a process that died making one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// The least export delay that marks a host as one with an exporter.
+const UNFIT_DELAY_MS: u32 = 1;
 
 struct Spool {
     /// `None` if the file cannot be read. Whatever its process writes is then lost.
@@ -183,6 +185,11 @@ fn drain_one(
         let mut batch = Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) };
         batch.dropped_triggers[Class::Error as usize] = slice.dropped_failures;
         agent.ingest(now, &batch);
+        if let Some(reason) = &slice.unfit {
+            throttled!(warn, ?reason, "a plug-in's hook does not fit, so this host's answers are unverified");
+            // Like a stock SDK, the process may have visits and calls that it never tells of.
+            agent.ingest(now, &Batch { sources, ..Batch::new(Feed::Exporter { delay_ms: UNFIT_DELAY_MS }) });
+        }
         agent.set_receipt(sequence);
         agent.commit();
         reader.commit()?;

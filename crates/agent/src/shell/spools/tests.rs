@@ -35,8 +35,9 @@ impl Plugin {
         Self { file: new_file(folder), end: 1 << 20, _socket: socket, _no_spawning }
     }
 
-    fn write(&mut self, text: &str) {
-        self.file.write_all_at(text.as_bytes(), self.end).unwrap();
+    fn write(&mut self, text: &(impl AsRef<[u8]> + ?Sized)) {
+        let text = text.as_ref();
+        self.file.write_all_at(text, self.end).unwrap();
         self.end += text.len() as u64;
     }
 
@@ -333,4 +334,46 @@ os.read(0, 1)";
     assert!(!lifeline.is_cut() && !lifeline.is_cut());
     parent.kill().and_then(|()| parent.wait()).unwrap();
     assert!(lifeline.is_cut());
+}
+
+fn field(number: u8, content: &[u8]) -> Vec<u8> {
+    [&[number << 3 | 2, u8::try_from(content.len()).unwrap()], content].concat()
+}
+
+fn protobuf_line(trace: u128, stamp: &str, more_fields: &[u8]) -> Vec<u8> {
+    let stamp = [field(1, b"backtrail.visit"), field(2, &field(1, stamp.as_bytes()))].concat();
+    let span = [field(1, &trace.to_be_bytes()), field(2, &[1; 8]), field(9, &stamp), more_fields.to_vec()].concat();
+    [&(span.len() as u32 + 2).to_le_bytes()[..], &[0, 0], &span].concat()
+}
+
+impl Plugin {
+    fn start_protobuf(folder: &Path) -> Self {
+        let plugin = Self::start(folder);
+        plugin.file.write_all_at(b"BTSPOOL2", 0).unwrap();
+        plugin.file.write_all_at(&[&[2, 0, 0, 0][..], &field(2, b""), &[0; 32]].concat(), 128).unwrap();
+        plugin
+    }
+}
+
+#[test]
+fn a_protobuf_line_counts_once_when_its_last_byte_is_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut plugin, mut host) = (Plugin::start_protobuf(folder.path()), Host::start(folder.path()));
+    for byte in protobuf_line(1, "1 2a entry 0\nend 1\n.", &field(15, &[0x18, 2])) {
+        assert_eq!(host.drain(), (0, 0));
+        plugin.write(&[byte]);
+    }
+    assert_eq!([host.drain(), host.drain()], [(1, 0); 2]);
+    plugin.write(&[0; 4]);
+    assert_eq!(host.drain(), (1, 1), "a length of zero is damage");
+}
+
+#[test]
+fn a_hook_that_does_not_fit_makes_the_host_one_with_an_exporter() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut plugin, mut host) = (Plugin::start_protobuf(folder.path()), Host::start(folder.path()));
+    plugin.write(&protobuf_line(1, "1 2a note 0\nbegin entry 1 0  GET /\n.", &[]));
+    assert_eq!((host.drain(), host.agent.exported_ms()), ((0, 0), None));
+    plugin.write(&protobuf_line(1, "unfit", &field(5, b"no propagator")));
+    assert_eq!((host.drain(), host.agent.exported_ms()), ((0, 0), Some(NOW.ms)));
 }
