@@ -1,0 +1,124 @@
+package backtrail
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+	pb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/proto"
+)
+
+// fakeAgent introduces itself and takes posts, but never empties the spool.
+type fakeAgent struct {
+	t        *testing.T
+	folder   string
+	provider *sdktrace.TracerProvider
+	tracer   trace.Tracer
+	refuses  atomic.Bool
+	mu       sync.Mutex
+	posted   []*pb.Span
+}
+
+func start(t *testing.T, options ...sdktrace.TracerProviderOption) *fakeAgent {
+	return startWithFolder(t, t.TempDir(), options...)
+}
+
+func startWithFolder(t *testing.T, folder string, options ...sdktrace.TracerProviderOption) *fakeAgent {
+	agent := &fakeAgent{t: t, folder: folder}
+	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", listen(t, agent))
+	t.Setenv("BACKTRAIL_DATA_DIR", t.TempDir())
+	agent.provider = Start(options...)
+	agent.tracer = agent.provider.Tracer("test")
+	t.Cleanup(func() { assert.NoError(t, agent.provider.Shutdown(context.Background())) })
+	return agent
+}
+
+func listen(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (a *fakeAgent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet {
+		var stat syscall.Stat_t
+		_ = syscall.Stat(a.folder, &stat)
+		fmt.Fprintf(w, `{"crumb": "AVasUEJtEjRW", "rings": %q, "rings_id": "%d:%d", "trail_key": "%032d"}`, a.folder, stat.Dev, stat.Ino, 7)
+		return
+	}
+	var data pb.TracesData
+	if body, _ := io.ReadAll(r.Body); a.refuses.Load() || proto.Unmarshal(body, &data) != nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, group := range data.ResourceSpans {
+		a.posted = append(a.posted, group.ScopeSpans[0].Spans...)
+	}
+}
+
+func (a *fakeAgent) spool() []byte {
+	paths, _ := filepath.Glob(a.folder + "/*.spool")
+	if len(paths) == 0 {
+		return make([]byte, 1<<20)
+	}
+	content, err := os.ReadFile(paths[0])
+	assert.NoError(a.t, err)
+	return content
+}
+
+// spans returns those that were posted, and then those in the spool. Notes are among them.
+func (a *fakeAgent) spans() []*pb.Span {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	spans := slices.Clone(a.posted)
+	for lines := a.spool()[1<<20:]; len(lines) >= 4; {
+		span, end := &pb.Span{}, 4+int(binary.LittleEndian.Uint32(lines))
+		if end > len(lines) {
+			break
+		}
+		assert.NoError(a.t, proto.Unmarshal(lines[6:end], span))
+		spans, lines = append(spans, span), lines[end:]
+	}
+	return spans
+}
+
+// log has a line for each span: its name in brackets, and its stamp.
+func (a *fakeAgent) log() string {
+	var lines []string
+	for _, span := range a.spans() {
+		lines = append(lines, "["+span.Name+"] "+strings.ReplaceAll(span.Attributes[0].Value.GetStringValue(), "\n", "; "))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (a *fakeAgent) waitFor(pattern string) {
+	a.t.Helper()
+	require.EventuallyWithT(a.t, func(t *assert.CollectT) { assert.Regexp(t, regexp.MustCompile(pattern), a.log()) }, time.Minute, 10*time.Millisecond)
+}
+
+// last waits until a visit has ended, and returns the last span.
+func (a *fakeAgent) last() *pb.Span {
+	a.waitFor(`end \d+; \.$`)
+	spans := a.spans()
+	return spans[len(spans)-1]
+}

@@ -1,0 +1,93 @@
+// Package btgrpc traces gRPC servers and clients with otelgrpc, and carries Backtrail's trails on their responses.
+//
+//	server := grpc.NewServer(btgrpc.ServerOptions()...)
+//	connection, err := grpc.NewClient(target, append(btgrpc.DialOptions(), credentials)...)
+package btgrpc
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+
+	"go.opentelemetry.io/contrib/instrumentation/google.golang.org/grpc/otelgrpc"
+	"go.opentelemetry.io/otel/trace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"backtrail/internal/trail"
+	"backtrail/internal/visits"
+)
+
+// ServerOptions takes the place of [otelgrpc.NewServerHandler], and has the same options. Put them before other interceptors.
+func ServerOptions(options ...otelgrpc.Option) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.StatsHandler(otelgrpc.NewServerHandler(options...)),
+		grpc.ChainUnaryInterceptor(serveUnary),
+		grpc.ChainStreamInterceptor(serveStream),
+	}
+}
+
+// reply notes that the response begins, and returns the metadata that carries its trail.
+//
+// A response with no message has its trail in the trailer. A header would stop the client from retrying the call.
+func reply(ctx context.Context) metadata.MD {
+	processor := visits.Current.Load()
+	if processor == nil {
+		return nil
+	}
+	request, found := processor.RequestOf(trace.SpanContextFromContext(ctx))
+	if !found {
+		return nil
+	}
+	if ctx.Err() != nil {
+		request.Cancel()
+	}
+	address := ""
+	if from, found := peer.FromContext(ctx); found && from.LocalAddr != nil {
+		address = from.LocalAddr.String()
+	}
+	tracestate := strings.Join(metadata.ValueFromIncomingContext(ctx, "tracestate"), ",")
+	if header := request.Respond(http.StatusOK, tracestate, address); header != "" {
+		return metadata.MD{trail.ReplyHeader: {header}}
+	}
+	return nil
+}
+
+func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	if carrier := reply(ctx); err != nil || grpc.SetHeader(ctx, carrier) != nil {
+		// This fails only if the call is over.
+		_ = grpc.SetTrailer(ctx, carrier)
+	}
+	return response, err
+}
+
+func serveStream(server any, stock grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	stream := &serverStream{ServerStream: stock}
+	err := handler(server, stream)
+	stream.replying.Do(func() { stock.SetTrailer(reply(stock.Context())) })
+	return err
+}
+
+type serverStream struct {
+	grpc.ServerStream
+	replying sync.Once
+}
+
+func (s *serverStream) begin() {
+	if carrier := reply(s.Context()); s.SetHeader(carrier) != nil {
+		s.SetTrailer(carrier)
+	}
+}
+
+func (s *serverStream) SendHeader(header metadata.MD) error {
+	s.replying.Do(s.begin)
+	return s.ServerStream.SendHeader(header)
+}
+
+func (s *serverStream) SendMsg(message any) error {
+	s.replying.Do(s.begin)
+	return s.ServerStream.SendMsg(message)
+}

@@ -1,0 +1,121 @@
+package backtrail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+
+	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/visits"
+)
+
+var serverKind = trace.WithSpanKind(trace.SpanKindServer)
+
+// Handler traces the requests that next serves, and gives their responses trails.
+//
+// It makes each request's span, unless it is inside a middleware that has made one, such as otelhttp's.
+func Handler(next http.Handler) http.Handler {
+	if next == nil {
+		next = http.DefaultServeMux
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		processor := visits.Current.Load()
+		if processor == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		request, isTraced := processor.RequestOf(trace.SpanContextFromContext(r.Context()))
+		if !isTraced {
+			outer := r
+			r = r.WithContext(startRequest(processor.Tracer, r, next))
+			// The server removes a form's temporary files, and an outer middleware may read the pattern.
+			defer func() { outer.MultipartForm, outer.Pattern = r.MultipartForm, r.Pattern }()
+			var isRecording bool
+			if request, isRecording = processor.RequestOf(trace.SpanContextFromContext(r.Context())); !isRecording {
+				next.ServeHTTP(w, r)
+				return
+			}
+		}
+		serve(next, newResponse(request, w, r), r, !isTraced)
+	})
+}
+
+func startRequest(tracer trace.Tracer, r *http.Request, next http.Handler) context.Context {
+	ctx, pattern := r.Context(), r.Pattern
+	if trace.SpanContextFromContext(ctx).IsValid() {
+		// The server runs inside a span of its own, which must not gather every request.
+		ctx = trace.ContextWithSpanContext(ctx, trace.SpanContext{})
+	}
+	if mux, isMux := next.(*http.ServeMux); isMux {
+		// A request that hangs or dies is known only by the name that it began with.
+		_, pattern = mux.Handler(r)
+	}
+	ctx = otel.GetTextMapPropagator().Extract(ctx, propagation.HeaderCarrier(r.Header))
+	ctx, _ = tracer.Start(ctx, requestName(r.Method, pattern), serverKind, trace.WithAttributes(serverAttributes(r)...))
+	return ctx
+}
+
+func serve(next http.Handler, response *response, r *http.Request, ownsSpan bool) {
+	span, hasReturned := trace.SpanFromContext(r.Context()), false
+	defer func() {
+		// A panic that is raised again here keeps its stack.
+		problem := recover()
+		hasClientLeft := errors.Is(r.Context().Err(), context.Canceled)
+		switch {
+		case hasReturned:
+			if response.finish(); response.isShort() && !hasClientLeft {
+				fail(span, "ShortResponse", "the response ended before its Content-Length")
+			}
+		case problem == http.ErrAbortHandler && hasClientLeft:
+			response.noteCancellation()
+		default:
+			fail(span, "panic", fmt.Sprint(problem))
+			span.AddEvent("exception", trace.WithAttributes(
+				attribute.String("exception.type", fmt.Sprintf("%T", problem)),
+				attribute.String("exception.message", fmt.Sprint(problem)),
+				attribute.String("exception.stacktrace", string(debug.Stack())),
+			))
+		}
+		if ownsSpan {
+			endRequest(span, r, response)
+		}
+		if problem != nil {
+			panic(problem)
+		}
+	}()
+	next.ServeHTTP(response.writer(), r)
+	hasReturned = true
+}
+
+func endRequest(span trace.Span, r *http.Request, response *response) {
+	status := int(response.status.Load())
+	known := make(attributes, 0, 3).text("http.route", routeOf(r.Pattern)).number("http.response.status_code", status)
+	span.SetAttributes(known.number("http.response.body.size", int(response.written.Load()))...)
+	if r.Pattern != "" {
+		span.SetName(requestName(r.Method, r.Pattern))
+	}
+	if status >= http.StatusInternalServerError {
+		failQuietly(span)
+	}
+	span.End()
+}
+
+func fail(span trace.Span, errorType, message string) {
+	span.SetAttributes(attribute.String("error.type", errorType))
+	span.SetStatus(codes.Error, message)
+}
+
+// failQuietly sets the error status, and keeps any message that the span has.
+func failQuietly(span trace.Span) {
+	if readable, isReadable := span.(sdktrace.ReadOnlySpan); isReadable {
+		span.SetStatus(codes.Error, readable.Status().Description)
+	}
+}

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"backtrail/internal/otlp"
+)
+
+// crates/agent/src/shell/spool.rs specifies the file.
+const (
+	magic        = "BTSPOOL2"
+	droppedAt    = 8
+	readOffsetAt = 16
+	sourcesAt    = 128
+	slotsAt      = 768 << 10
+	linesAt      = 1 << 20
+	slotLen      = 32
+	slotCount    = (linesAt - slotsAt) / slotLen
+	maxUnread    = 32 << 20
+)
+
+// file is one spool file.
+type file struct {
+	*os.File
+	numbers    map[*otlp.Source]uint16
+	sources    []*otlp.Source
+	sourcesEnd int64
+	end        int64
+	readOffset int64
+	// unfinished is the rest of a line that a full file system has cut. No other line may come before it.
+	unfinished               []byte
+	dropped, droppedFailures uint32
+}
+
+// createFile makes the spool with this path, less its extension. The agent keeps a process's numbers for its sources,
+// so a file that replaces another begins with the same ones.
+func createFile(stem string, old *file) (*file, error) {
+	hasLost := makeRoom(filepath.Dir(stem)) || old != nil
+	draft, err := os.OpenFile(stem+".draft", os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{File: draft, numbers: map[*otlp.Source]uint16{}, sourcesEnd: sourcesAt, end: linesAt, readOffset: linesAt}
+	// Writing the first page of slots now makes it work on a full file system too.
+	isWritten := f.Truncate(linesAt) == nil && f.put([]byte(magic), 0) && f.put([]byte{0}, slotsAt)
+	for place := 0; old != nil && isWritten && place < len(old.sources); place++ {
+		_, isWritten = f.numberOf(old.sources[place])
+	}
+	if hasLost {
+		f.countDrop(false)
+	}
+	if !isWritten || shareWithAgent(draft.Name()) != nil || os.Rename(draft.Name(), stem+".spool") != nil {
+		return nil, errors.Join(errors.New("cannot write "+draft.Name()), draft.Close(), os.Remove(draft.Name()))
+	}
+	return f, nil
+}
+
+func (f *file) put(bytes []byte, offset int64) bool {
+	_, err := f.WriteAt(bytes, offset)
+	return err == nil
+}
+
+// append reports whether the whole line is in the file.
+func (f *file) append(line Line) bool {
+	number, isKnown := f.numberOf(line.Source)
+	length := int64(len(line.Bytes))
+	fits := f.hasRoom(length) || f.hasRoom(length-failuresRoom) && line.isFailure()
+	if !isKnown || !fits || !f.finishLine() {
+		f.countDrop(line.isFailure())
+		return false
+	}
+	binary.LittleEndian.PutUint32(line.Bytes, uint32(length-4))
+	binary.LittleEndian.PutUint16(line.Bytes[4:], number)
+	rest := f.extend(line.Bytes)
+	if len(rest) == len(line.Bytes) {
+		f.countDrop(line.isFailure())
+	} else if len(rest) > 0 {
+		f.unfinished = slices.Clone(rest)
+		f.countDrop(false)
+	}
+	return len(rest) == 0
+}
+
+func (f *file) finishLine() bool {
+	if len(f.unfinished) > 0 {
+		f.unfinished = f.extend(f.unfinished)
+	}
+	return len(f.unfinished) == 0
+}
+
+// extend returns what could not be written. WriteAt does not count the bytes of a write that ends in an error.
+func (f *file) extend(bytes []byte) []byte {
+	written, _ := syscall.Pwrite(int(f.Fd()), bytes, f.end)
+	f.end += int64(max(written, 0))
+	return bytes[max(written, 0):]
+}
+
+func (f *file) hasRoom(length int64) bool {
+	if f.end+length > f.readOffset+maxUnread {
+		f.readOffset = max(f.readOffset, int64(binary.LittleEndian.Uint64(f.word(readOffsetAt))))
+	}
+	return f.end+length <= f.readOffset+maxUnread
+}
+
+// word returns zeros for what cannot be read.
+func (f *file) word(offset int64) []byte {
+	bytes := make([]byte, 8)
+	_, _ = f.ReadAt(bytes, offset)
+	return bytes
+}
+
+func (f *file) numberOf(source *otlp.Source) (uint16, bool) {
+	if number, found := f.numbers[source]; found {
+		return number, true
+	}
+	content := source.ResourceSpans()
+	end, length := f.sourcesEnd+4+int64(len(content)), binary.LittleEndian.AppendUint32(nil, uint32(len(content)))
+	// The zeros end the table, whatever an earlier attempt has left there.
+	if end+4 >= slotsAt || !f.put(append(content, 0, 0, 0, 0), f.sourcesEnd+4) || !f.put(length, f.sourcesEnd) {
+		return 0, false
+	}
+	f.numbers[source] = uint16(len(f.sources))
+	f.sources, f.sourcesEnd = append(f.sources, source), end
+	return f.numbers[source], true
+}
+
+func (f *file) countDrop(isFailure bool) {
+	if f.dropped++; isFailure {
+		f.droppedFailures++
+	}
+	f.put(binary.LittleEndian.AppendUint64(nil, uint64(f.droppedFailures)<<32|uint64(f.dropped)), droppedAt)
+}
+
+// isSound reports that the file has been neither removed nor ruined.
+func (f *file) isSound() bool {
+	var stat syscall.Stat_t
+	return syscall.Fstat(int(f.Fd()), &stat) == nil && stat.Nlink > 0 && stat.Size == f.end && string(f.word(0)) == magic
+}

@@ -1,0 +1,232 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/otlp"
+	"backtrail/internal/trail"
+)
+
+const (
+	// Interval is how often a link lists its open visits and posts what waits.
+	Interval         = 200 * time.Millisecond
+	introductionLife = time.Second
+	timeout          = 2 * time.Second
+)
+
+var (
+	crumbPattern    = regexp.MustCompile(`^[\w-]{12}$`)
+	endpointPattern = regexp.MustCompile(`^\s*(?:\w+://)?([^/\s]*)`)
+	noteTrace       = trace.TraceID(bytes.Repeat([]byte{0xff}, 16))
+)
+
+// State is what a process knows of its agent.
+type State struct {
+	Crumb string
+	Key   trail.Key
+	// Outlet takes the lines of new visits.
+	Outlet Outlet
+	// Delivers says that there is a spool, or that an agent has answered.
+	Delivers bool
+}
+
+// Link is the way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP.
+type Link struct {
+	url, folder string
+	source      *otlp.Source
+	client      http.Client
+	outbox      *outbox
+	state       atomic.Pointer[State]
+	unfit       atomic.Pointer[string]
+
+	// mu is held across requests to the agent, so nothing on a request's path takes it.
+	mu sync.Mutex
+	// Open visits may still write to a spool that has been given up, so each is kept.
+	spools     map[string]*spool
+	introduced time.Time
+	warning    string
+}
+
+// Connect asks for the agent's introduction, and waits 2 s at most. The link's own notes have this source.
+func Connect(source *otlp.Source) *Link {
+	endpoint := cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"), os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT"), "localhost:4318")
+	folder, _ := filepath.Abs(filepath.Join(cmp.Or(os.Getenv("BACKTRAIL_DATA_DIR"), "/dev/shm/backtrail"), "rings"))
+	link := &Link{
+		url:    "http://" + endpointPattern.FindStringSubmatch(endpoint)[1],
+		folder: folder,
+		source: source,
+		// The default transport may be traced, or lead to a proxy.
+		client: http.Client{Transport: &http.Transport{}, Timeout: timeout},
+		outbox: &outbox{hurry: make(chan struct{}, 1), spans: map[*otlp.Source][][]byte{}},
+		spools: map[string]*spool{},
+	}
+	link.state.Store(&State{Crumb: trail.UnknownCrumb, Outlet: link.outbox})
+	_ = link.Flush(context.Background())
+	return link
+}
+
+// State returns the present state.
+func (link *Link) State() *State { return link.state.Load() }
+
+// Run keeps the link up until ctx ends.
+func (link *Link) Run(ctx context.Context) {
+	defer link.client.CloseIdleConnections()
+	for ticks, hurry := time.Tick(Interval), link.outbox.hurry; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		case <-hurry:
+		}
+		// While the agent is down, failures wait for the timer like the rest.
+		if hurry = link.outbox.hurry; link.Flush(context.WithoutCancel(ctx)) != nil {
+			hurry = nil
+		}
+	}
+}
+
+// Flush renews what is known of the agent, and posts what waits. It fails only if a process with no spool cannot post.
+func (link *Link) Flush(ctx context.Context) (err error) {
+	link.mu.Lock()
+	defer link.mu.Unlock()
+	if current, isSpool := link.State().Outlet.(*spool); isSpool {
+		link.attach(*link.State(), filepath.Dir(current.stem))
+	}
+	if time.Since(link.introduced) >= introductionLife {
+		err = link.meetAgent(ctx)
+	}
+	// Spans go only to an endpoint that has just shown itself to be an agent.
+	if err == nil {
+		err = link.outbox.send(link.source, func(request []byte) error {
+			_, err := link.request(ctx, http.MethodPost, "/v1/traces", request)
+			return err
+		})
+	}
+	if err == nil {
+		return nil
+	}
+	link.introduced = time.Time{}
+	link.warn("no Backtrail agent answers at " + link.url + "; still trying")
+	if state := *link.State(); !state.Delivers {
+		// An agent that has left its folder here will read that when it is back.
+		key, _ := os.ReadFile(filepath.Join(link.folder, "trail.key"))
+		state.Key = parseKey(string(key))
+		link.attach(state, link.folder)
+	}
+	if link.State().Outlet != link.outbox {
+		return nil
+	}
+	return err
+}
+
+func (link *Link) meetAgent(ctx context.Context) error {
+	var introduction struct {
+		Crumb   string `json:"crumb"`
+		Rings   string `json:"rings"`
+		RingsID string `json:"rings_id"`
+		Key     string `json:"trail_key"`
+	}
+	answer, err := link.request(ctx, http.MethodGet, "/api/v1/crumb", nil)
+	if err != nil || json.Unmarshal(answer, &introduction) != nil || !crumbPattern.MatchString(introduction.Crumb) {
+		return cmp.Or(err, errors.New(link.url+" is not a Backtrail agent"))
+	}
+	link.introduced = time.Now()
+	reachable := ""
+	for _, folder := range []string{introduction.Rings, link.folder} {
+		if id := identify(folder); id != "" && id == introduction.RingsID {
+			reachable = folder
+		}
+	}
+	link.attach(State{Crumb: introduction.Crumb, Key: parseKey(introduction.Key)}, reachable)
+	reason := link.unfit.Load()
+	if reason == nil && link.State().Outlet == link.outbox {
+		reason = new("this process cannot write to " + introduction.Rings)
+	}
+	if reason == nil {
+		link.warning = ""
+		return nil
+	}
+	link.warn("Backtrail cannot prove traces complete: " + *reason)
+	link.writeUnfit(*reason)
+	return nil
+}
+
+// attach publishes the state, with a spool in the folder if one can be had.
+func (link *Link) attach(state State, folder string) {
+	state.Outlet, state.Delivers = link.outbox, state.Crumb != trail.UnknownCrumb
+	if link.spools[folder] == nil && folder != "" {
+		// After a failure, the next introduction tries again.
+		link.spools[folder], _ = newSpool(folder)
+	}
+	if found := link.spools[folder]; found != nil && found.maintain() == nil {
+		state.Outlet, state.Delivers = found, true
+	}
+	link.state.Store(&state)
+}
+
+func (link *Link) request(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, link.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	response, err := link.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s %s answered %s", method, request.URL, response.Status)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, 1<<20))
+}
+
+// ReportUnfit tells the agent, now and once a second from now on, that the plug-in cannot see all that this process does.
+func (link *Link) ReportUnfit(reason string) {
+	if link.unfit.CompareAndSwap(nil, &reason) {
+		link.writeUnfit(reason)
+	}
+}
+
+func (link *Link) writeUnfit(reason string) {
+	note := otlp.AppendNote(make([]byte, LinePrefixLen), noteTrace, reason, []byte("unfit"))
+	link.State().Outlet.Write(Line{Bytes: note, Source: link.source})
+}
+
+// CountLoss tells the agent that some record may be missing. A process with no spool vouches for nothing as it is.
+func (link *Link) CountLoss() {
+	if current, isSpool := link.State().Outlet.(*spool); isSpool {
+		current.countLoss()
+	}
+}
+
+func (link *Link) warn(warning string) {
+	if warning != link.warning {
+		otel.Handle(errors.New(warning))
+	}
+	link.warning = warning
+}
+
+func parseKey(digits string) trail.Key {
+	if key, err := hex.DecodeString(digits); err == nil && len(key) == 16 {
+		return key
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package visits
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"strings"
+	"time"
+
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/trail"
+)
+
+// readParentKey keeps the parent that Extract has read, since a later propagator may replace it.
+type readParentKey struct{}
+
+// Propagator is W3C Trace Context with trails. Each Inject is a call.
+type Propagator struct {
+	propagation.TraceContext
+}
+
+// Extract implements [propagation.TextMapPropagator].
+func (stock Propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
+	p := Current.Load()
+	if p == nil {
+		return stock.TraceContext.Extract(ctx, carrier)
+	}
+	parent := trail.Read(allLines(carrier, "traceparent"), allLines(carrier, "tracestate"), p.Link.State().Key)
+	if !parent.IsValid() {
+		return ctx
+	}
+	return trace.ContextWithRemoteSpanContext(context.WithValue(ctx, readParentKey{}, parent), parent)
+}
+
+func allLines(carrier propagation.TextMapCarrier, key string) string {
+	if lines, hasLines := carrier.(propagation.ValuesGetter); hasLines {
+		return strings.Join(lines.Values(key), ",")
+	}
+	return carrier.Get(key)
+}
+
+// Inject implements [propagation.TextMapPropagator].
+func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
+	if asking, isProbe := carrier.(*probe); isProbe {
+		asking.isAnswered = true
+	}
+	p, span := Current.Load(), trace.SpanContextFromContext(ctx)
+	from := originOf(span)
+	if p == nil || from.visit == 0 {
+		stock.TraceContext.Inject(ctx, carrier)
+		return
+	}
+	state := p.Link.State()
+	next := from.inbound.Next(span.SpanID(), p.call(span), state.Crumb, state.Key.Sign(span.TraceID()))
+	flags := span.TraceFlags() & (trace.FlagsSampled | trace.FlagsRandom)
+	carrier.Set("traceparent", "00-"+span.TraceID().String()+"-"+span.SpanID().String()+"-"+flags.String())
+	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
+}
+
+// call records a call from the span, and returns its number.
+func (p *Processor) call(span trace.SpanContext) uint32 {
+	defer p.guard()
+	caller := p.places.get(span)
+	if caller == nil || !caller.visit.enter() {
+		caller = &place{visit: p.lateVisit(span, p.own, "", time.Now())}
+	}
+	v := caller.visit
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	open := caller.liveSpan()
+	caller.dialled, caller.hasCalled = dialledBy(open), true
+	caller.awaited = v.addCall(span.SpanID(), open != nil && open.SpanKind() == trace.SpanKindProducer, caller.dialled)
+	v.leave()
+	v.write(roleNote, v.source, nil)
+	return caller.awaited
+}
+
+// AwaitsReply reports whether the context's span is a client's, and has a call that is not yet answered.
+func (p *Processor) AwaitsReply(ctx context.Context) bool {
+	caller := p.places.get(trace.SpanContextFromContext(ctx))
+	if caller == nil {
+		return false
+	}
+	caller.visit.mu.Lock()
+	defer caller.visit.mu.Unlock()
+	open := caller.liveSpan()
+	return caller.awaited != 0 && open != nil && open.SpanKind() == trace.SpanKindClient
+}
+
+// Replied records the answer to the last call of the context's span. The header may be empty.
+func (p *Processor) Replied(ctx context.Context, header string, isProxied bool) {
+	defer p.guard()
+	caller := p.places.get(trace.SpanContextFromContext(ctx))
+	if caller == nil {
+		return
+	}
+	v, own := caller.visit, p.Link.State().Crumb
+	back := trail.ParseBack(header, caller.key.trace, caller.key.span)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if caller.awaited != 0 {
+		v.addReply(caller.awaited, back, !isProxied && back.IsDirect(caller.dialled, own))
+		v.served, caller.awaited = back.AddTo(v.served, own), 0
+	}
+}
+
+// settleCalls records what an ended span shows of a call that no hook has seen.
+//
+// A request or a message that left through some other propagator is a call all the same. A response that no hook has
+// read may have had a trail, so its call stays unanswered, and the trace is complete only with the receiver's visit.
+func (ended *place) settleCalls(span sdktrace.ReadOnlySpan) {
+	kind, awaited := span.SpanKind(), ended.awaited
+	ended.awaited = 0
+	if kind != trace.SpanKindClient && kind != trace.SpanKindProducer || ended.hasCalled && awaited == 0 {
+		return
+	}
+	var isRequest, isQuery bool
+	for _, pair := range span.Attributes() {
+		switch pair.Key {
+		case "http.request.method", "http.method":
+			isRequest = true
+		case "rpc.system", "rpc.system.name":
+			isRequest = isRequest || pair.Value.AsString() == "grpc"
+		case "db.system", "db.system.name":
+			isQuery = true
+		}
+	}
+	switch isMessage := kind == trace.SpanKindProducer; {
+	case isQuery && awaited != 0 && span.Status().Code != codes.Error:
+		// An SQL commenter makes a query a call.
+		ended.visit.addReply(awaited, trail.Back{}, false)
+	case !isQuery && !ended.hasCalled && span.ChildSpanCount() == 0 && (isRequest || isMessage):
+		ended.visit.addCall(ended.key.span, isMessage, dialledBy(span))
+	}
+}
+
+func dialledBy(span sdktrace.ReadOnlySpan) string {
+	// The address on a server's or a consumer's span is where its own work came in.
+	if span == nil || span.SpanKind() == trace.SpanKindServer || span.SpanKind() == trace.SpanKindConsumer {
+		return ""
+	}
+	var address, port, usualPort string
+	for _, pair := range span.Attributes() {
+		switch pair.Key {
+		case "server.address", "net.peer.name":
+			address = pair.Value.AsString()
+		case "server.port", "net.peer.port":
+			port = pair.Value.String()
+		case "url.full", "http.url":
+			usualPort = either(strings.HasPrefix(pair.Value.AsString(), "https:"), "443", "80")
+		}
+	}
+	if port = cmp.Or(port, usualPort); address != "" && port != "" {
+		address = net.JoinHostPort(address, port)
+	}
+	return either(trail.IsWord(address, 255), address, "")
+}

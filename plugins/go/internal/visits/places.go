@@ -1,0 +1,100 @@
+package visits
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/otlp"
+)
+
+type spanKey struct {
+	trace trace.TraceID
+	span  trace.SpanID
+}
+
+func keyOf(span trace.SpanContext) spanKey {
+	return spanKey{span.TraceID(), span.SpanID()}
+}
+
+// place is an open span's part in its visit.
+type place struct {
+	key    spanKey
+	visit  *visit
+	source *otlp.Source
+	// request is the span itself or its nearest ancestor that takes a request.
+	request spanKey
+	// responseStatus is the HTTP status of a request that has begun its response.
+	responseStatus atomic.Int32
+
+	// The visit's lock guards these.
+	role string
+	// awaited is the number of the span's last call, until that is answered.
+	awaited   uint32
+	hasCalled bool
+	dialled   string
+	// span gives way to weakSpan and sketch once it has been open for long.
+	span     sdktrace.ReadWriteSpan
+	weakSpan func() sdktrace.ReadOnlySpan
+	sketch   sdktrace.ReadOnlySpan
+
+	// Only the watcher uses these, once the place is in the table.
+	name     string
+	looks    int
+	isStream bool
+}
+
+// places has the open spans, in shards so that cores rarely share a lock.
+type places [16]shard
+
+type shard struct {
+	sync.Mutex
+	open map[spanKey]*place
+	_    [48]byte // The rest of a cache line.
+}
+
+func (table *places) lock(key spanKey) *shard {
+	found := &table[int(key.trace[15])%len(table)]
+	found.Lock()
+	return found
+}
+
+func (table *places) put(added *place) {
+	s := table.lock(added.key)
+	defer s.Unlock()
+	if s.open == nil {
+		s.open = map[spanKey]*place{}
+	}
+	s.open[added.key] = added
+}
+
+// get returns nil unless the span is open, and the context has not been through a propagator.
+func (table *places) get(span trace.SpanContext) *place {
+	if span.IsRemote() || !span.IsValid() {
+		return nil
+	}
+	s := table.lock(keyOf(span))
+	defer s.Unlock()
+	return s.open[keyOf(span)]
+}
+
+func (table *places) take(key spanKey) *place {
+	s := table.lock(key)
+	defer s.Unlock()
+	found := s.open[key]
+	delete(s.open, key)
+	return found
+}
+
+func (table *places) all() (found []*place) {
+	for i := range table {
+		table[i].Lock()
+		found = slices.AppendSeq(found, maps.Values(table[i].open))
+		table[i].Unlock()
+	}
+	return found
+}

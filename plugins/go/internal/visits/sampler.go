@@ -1,0 +1,84 @@
+package visits
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"go.opentelemetry.io/otel/attribute"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/otlp"
+	"backtrail/internal/trail"
+)
+
+// copyStamp tells the agent to ignore an exporter's copy of a span.
+var copyStamp = []attribute.KeyValue{attribute.String(otlp.StampKey, "copy")}
+
+// Sampler records every span, and decides which spans begin visits.
+type Sampler struct {
+	// Sampler is the application's own. It decides what the application's exporters get.
+	sdktrace.Sampler
+	Processor *Processor
+}
+
+// ShouldSample implements [sdktrace.Sampler].
+func (s Sampler) ShouldSample(span sdktrace.SamplingParameters) sdktrace.SamplingResult {
+	result := s.Sampler.ShouldSample(span)
+	result.Decision = max(result.Decision, sdktrace.RecordOnly)
+	if s.Processor.Link.State().Delivers {
+		// A slice that is full is copied by any append that adds to it.
+		result.Attributes = append(slices.Clip(copyStamp), result.Attributes...)
+	}
+	// An origin is always a valid member.
+	result.Tracestate, _ = result.Tracestate.Insert(trail.Member, s.originFor(span))
+	return result
+}
+
+func (s Sampler) originFor(span sdktrace.SamplingParameters) string {
+	parent := trace.SpanContextFromContext(span.ParentContext)
+	member := parent.TraceState().Get(trail.Member)
+	// A request that finds some other span current, such as the one that started its server, is new all the same.
+	takesRequest := span.Kind == trace.SpanKindServer && !s.Processor.IsInRequest(parent)
+	if !takesRequest && originOf(parent).visit != 0 {
+		return member
+	}
+	fresh := origin{visit: markedID()}
+	if parent.IsRemote() {
+		// A later propagator, such as b3, replaces the parent and loses its trail.
+		if read, found := span.ParentContext.Value(readParentKey{}).(trace.SpanContext); found && member == "" && keyOf(read) == keyOf(parent) {
+			member = read.TraceState().Get(trail.Member)
+		}
+		fresh.inbound, fresh.isSigned = trail.ParseDown(member).Check(s.Processor.Link.State().Key, span.TraceID)
+	}
+	return fresh.String()
+}
+
+// IDs makes IDs that show a span or a trace to be the fleet's own.
+type IDs struct {
+	// Own is the application's generator, or nil. Its trace IDs are left alone.
+	Own sdktrace.IDGenerator
+}
+
+// NewIDs implements [sdktrace.IDGenerator].
+func (ids IDs) NewIDs(ctx context.Context) (id trace.TraceID, _ trace.SpanID) {
+	if ids.Own == nil {
+		binary.BigEndian.PutUint64(id[:], rand.Uint64()<<32|trail.Mark<<16|trail.Mark)
+		binary.BigEndian.PutUint64(id[8:], rand.Uint64())
+	} else {
+		id, _ = ids.Own.NewIDs(ctx)
+	}
+	return id, ids.NewSpanID(ctx, id)
+}
+
+// NewSpanID implements [sdktrace.IDGenerator].
+func (IDs) NewSpanID(context.Context, trace.TraceID) (id trace.SpanID) {
+	binary.BigEndian.PutUint64(id[:], markedID())
+	return id
+}
+
+func markedID() uint64 {
+	return trail.Mark<<48 | rand.Uint64()>>16
+}

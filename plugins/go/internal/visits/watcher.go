@@ -1,0 +1,99 @@
+package visits
+
+import (
+	"context"
+	"time"
+
+	"go.opentelemetry.io/otel"
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/sys/unix"
+
+	"backtrail/internal/agent"
+)
+
+// youngLooks is about a second. The watcher leaves younger spans alone, so that an ordinary request costs it nothing.
+const youngLooks = int(time.Second / agent.Interval)
+
+// probe is a carrier that finds out whether a propagator includes the plug-in's.
+type probe struct {
+	propagation.MapCarrier
+	isAnswered bool
+}
+
+// watch looks after the spans that stay open, and checks that the plug-in is still installed.
+func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider) {
+	for ticks := time.Tick(agent.Interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		p.readBootClock()
+		p.checkGlobals(provider)
+		for _, open := range p.places.all() {
+			if open.looks++; open.looks > youngLooks {
+				p.lookAt(open)
+			}
+		}
+	}
+}
+
+func (p *Processor) checkGlobals(provider *sdktrace.TracerProvider) {
+	defer p.guard()
+	asking := probe{MapCarrier: propagation.MapCarrier{}}
+	if otel.GetTextMapPropagator().Inject(context.Background(), &asking); !asking.isAnswered {
+		p.Link.ReportUnfit("the global propagator lacks backtrail.Propagator")
+	}
+	// A provider of any other type is taken for a wrapper around the plug-in's.
+	if global, isSDK := otel.GetTracerProvider().(*sdktrace.TracerProvider); isSDK && global != provider {
+		p.Link.ReportUnfit("the global tracer provider is not the one that backtrail.Start made")
+	}
+}
+
+func (p *Processor) lookAt(open *place) {
+	defer p.guard()
+	if sketch := open.abandoned(); sketch != nil {
+		p.OnEnd(sketch)
+	}
+	if open.request != open.key || open.visit.origin.isSigned || open.isStream {
+		return
+	}
+	if status := open.responseStatus.Load(); status != 0 {
+		// The agent takes a request with such a span for a stream, and not for hung.
+		open.isStream = true
+		p.addChild(open.span, "http send", attribute.Int("http.response.status_code", int(status)))
+	} else if name := open.span.Name(); name != open.name {
+		open.name = name
+		p.addChild(open.span, name, namingAttributes(open.span)...)
+	}
+}
+
+// namingAttributes has the request's own, by which redaction finds a value in its name.
+func namingAttributes(request sdktrace.ReadOnlySpan) []attribute.KeyValue {
+	return append([]attribute.KeyValue{attribute.Bool("backtrail.names_request", true)}, request.Attributes()...)
+}
+
+func (p *Processor) addChild(parent trace.Span, name string, attributes ...attribute.KeyValue) {
+	ctx := trace.ContextWithSpan(context.Background(), parent)
+	_, child := p.Tracer.Start(ctx, name, trace.WithAttributes(attributes...))
+	child.End()
+}
+
+// readBootClock notes when CLOCK_BOOTTIME was zero by Go's monotonic clock, which can be read with no system call.
+func (p *Processor) readBootClock() {
+	var up unix.Timespec
+	// Linux has had this clock since before Go supported it.
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
+	boot := time.Now().Add(-time.Duration(up.Nano()))
+	// A pause between the two readings makes the boot seem later. Only a suspension moves it, and that makes it earlier.
+	if known := p.boot.Load(); known == nil || boot.Before(*known) {
+		p.boot.Store(&boot)
+	}
+}
+
+func (p *Processor) bootMs() uint64 {
+	return uint64(time.Since(*p.boot.Load()).Milliseconds())
+}
