@@ -72,6 +72,13 @@ impl Node {
         }
     }
 
+    /// Removes its data directory. That is moved away first, since an application that runs on makes its ring again at once.
+    pub fn wipe(&self) -> Result<()> {
+        let dir = self.data_dir.as_ref().context("it has no data directory")?;
+        std::fs::rename(dir, dir.with_extension("gone"))?;
+        Ok(std::fs::remove_dir_all(dir.with_extension("gone"))?)
+    }
+
     pub fn meter(&self, meter: &Meter) {
         meter.follow_process(self.pid, self.role().map_or(crate::usage::LAB, |role| role as usize));
         let port = self.flag("--listen").and_then(|address| address.rsplit_once(':')?.1.parse().ok());

@@ -86,6 +86,21 @@ fn a_run_across_machines_survives_the_loss_of_two() {
 }
 
 #[test]
+fn machines_replace_hosts_and_restart_the_tier_by_themselves() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let size = "--hosts 12 --rps 1000 --unflagged 0.05 --phases 1,1,6 --giant-spans 0 --pool-size 32MiB";
+    let (machines, _) = machines(dir.path(), &format!("{size} --fault churn --end-with-checker"));
+    machines.into_iter().for_each(|mut machine| assert!(machine.0.wait().unwrap().success()));
+
+    let report = read_json(&dir.path().join("report.json")).unwrap();
+    let faults = report["faults"].to_string();
+    for node in ["store-0", "store-2", "coordinator-1"] {
+        assert!(faults.contains(&format!("{node} on machine")), "{faults}");
+    }
+    assert!(report["gaps"]["unverified"].as_u64() > Some(0) && report["stored"].as_u64() > Some(250), "{report}");
+}
+
+#[test]
 fn a_slow_disk_holds_up_each_sync() {
     let dir = tempfile::tempdir().unwrap();
     let control = dir.path().join("control");

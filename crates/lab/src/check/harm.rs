@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::scenario::{Act, Who};
 use crate::truth::NEVER;
 
 /// How long after a host's return it may still be called unreachable, while its agent dials again.
@@ -95,6 +96,31 @@ impl Circumstances {
     /// Every host can say at any time that it holds nothing more of a request.
     pub fn leaves_no_doubt(&self) -> bool {
         self.harms.is_empty() && !self.evicts
+    }
+
+    /// Notes what a step did to these hosts, between its start and its end.
+    pub fn account(&mut self, act: Act, who: Who, hosts: Vec<u32>, from_ms: u32, until_ms: u32) {
+        let harm = match act {
+            Act::Kill if who == Who::Applications => Harm { application_died: true, ..Harm::NONE },
+            Act::Leave | Act::Join => Harm { outside: true, ..Harm::NONE },
+            Act::Kill | Act::Stop | Act::Pause | Act::CutOff => Harm::SILENT,
+            Act::ShutDown => Harm { pool_lost: true, ..Harm::SILENT },
+            Act::Slow => Harm { slow: true, ..Harm::NONE },
+            Act::Export => Harm { stock: true, ..Harm::NONE },
+            Act::Wipe => Harm { pool_lost: true, ..Harm::NONE },
+            Act::CorruptRings | Act::TruncateRings => Harm { ring_lost: true, ..Harm::NONE },
+            Act::Start | Act::Resume | Act::Reconnect => {
+                return hosts.into_iter().for_each(|host| self.mend(host, until_ms));
+            }
+            Act::RemoveHost => return self.host_removed_ms = Some(until_ms),
+            _ => return,
+        };
+        for host in hosts {
+            self.strike(host, from_ms, harm);
+            if act == Act::Join {
+                self.mend(host, until_ms);
+            }
+        }
     }
 
     /// Adds harm that begins at `from_ms` and lasts until [`Self::mend`].

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use backtrail_node::parse;
 use clap::value_parser;
 
+use super::faults::Fault;
 use super::layout::Address;
 use super::programme;
 use crate::load::Topology;
@@ -55,6 +56,10 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_parser = scenario::parser(programme::can_play))]
     #[arg(conflicts_with_all = ["phases", "storm", "giant_spans"])]
     pub scenario: Option<&'static Scenario>,
+
+    /// A fault that the machines inject into the storm, with the figures that the run must then reach
+    #[arg(long, conflicts_with = "scenario")]
+    pub fault: Option<Fault>,
 
     /// The figures that the run must reach, for the faults that you inject [default: the scenario's; for the phases
     /// healthy, or giants if it has any, or none in an overload]

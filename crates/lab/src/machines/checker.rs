@@ -15,7 +15,7 @@ use crate::check::Circumstances;
 use crate::cluster::{eventually, product};
 use crate::link::{self, Bulletin, Packet};
 use crate::report::Setting;
-use crate::scenario::Step;
+use crate::scenario::{Act, Step, WARM_UP_S, Who};
 use crate::truth::{Facts, NEVER};
 use crate::usage::Usage;
 use crate::verdict::Trial;
@@ -24,6 +24,9 @@ use crate::watch::{Stores, Subject, Watcher};
 const SKEW_MS: u32 = 100;
 /// After the load, how long a silent machine is waited for. TCP can take this long to notice a healed partition.
 const LAST_WORD_MS: u32 = 30_000;
+/// So long after its step, a killed store node no longer answers for its old disk.
+const RESTART_S: f64 = 2.0;
+const UNTIMED_REBUILD: Duration = Duration::from_secs(90);
 
 pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let Machine { args, programme, layout, credentials, clock, part } = machine;
@@ -52,16 +55,19 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
 
     let (facts, received) = unbounded_channel();
     let watcher = Watcher::start(subject.clone(), received);
-    let (presences, usage) = gather(machine, bulletins, facts).await;
+    let ((presences, usage), rebuild) =
+        tokio::join!(gather(machine, bulletins, facts), await_rebuild(machine, &subject));
     let watched = watcher.finish(!args.checking.untimed).await?;
 
     for store in layout.nodes(Role::Store) {
         let presence = &presences[store.machine as usize];
-        if !presence.is_done() || presence.deaths.iter().any(|(_, death)| death.name == store.name) {
+        let deaths = presence.deaths.iter().filter(|(_, death)| death.name == store.name).count();
+        if !presence.is_done() || deaths > programme.count(Act::Start, &store.name) {
             subject.stores.set_member(&store.url(), false);
         }
     }
-    let (circumstances, faults) = circumstances(machine, &presences);
+    let (circumstances, mut faults) = circumstances(machine, &presences);
+    faults.extend(rebuild.flatten().map(|ms| format!("{ms} ms: every replica had been rebuilt")));
     let setting = Setting {
         scenario: programme.scenario.name.into(),
         seed: part.script.seed,
@@ -85,7 +91,10 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let deaths = presences.iter().flat_map(|presence| &presence.deaths).filter(|(_, death)| !death.was_ended);
     let troubles = deaths.map(|(_, death)| ("node died by itself", format!("{}: {}", death.name, death.last_words)));
     let unheard = (1..presences.len()).filter(|&index| !presences[index].was_heard());
-    let troubles = troubles.chain(unheard.map(|index| ("machine never heard", format!("machine {index}")))).collect();
+    let troubles = troubles.chain(unheard.map(|index| ("machine never heard", format!("machine {index}"))));
+    let unbuilt =
+        (rebuild == Some(None)).then(|| ("replicas not rebuilt", "some were missing as the load ended".into()));
+    let troubles = troubles.chain(unbuilt).collect();
     let ended_s = programme.size.seconds;
     let trial =
         Trial { subject, watched, circumstances, setting, timeline, expects, delays, checking, ended_s, troubles };
@@ -117,6 +126,19 @@ async fn found_store(machine: &Machine, subject: &Subject) -> Result<()> {
     Ok(())
 }
 
+/// `None` unless a step awaits a rebuild. Otherwise it gives the time at which that ended, if it did so in time.
+async fn await_rebuild(machine: &Machine, subject: &Subject) -> Option<Option<u32>> {
+    let Machine { programme, clock, layout, args, .. } = machine;
+    let Step(at, _, who) = programme.steps.iter().find(|step| step.1 == Act::AwaitRebuilt)?;
+    let store = layout.nodes(Role::Store).find(|store| who.includes(&store.name))?.url();
+    clock.reach(at * programme.size.seconds + RESTART_S).await;
+    let storm_left = Duration::from_secs_f64(((1.0 - at) * programme.size.seconds - RESTART_S).max(0.0));
+    let patience = if args.checking.untimed { UNTIMED_REBUILD } else { storm_left };
+    let is_rebuilt =
+        || async { subject.store_api.is_ready(&store).await && subject.store_api.has_all_replicas(&store).await };
+    Some(eventually(patience, is_rebuilt).await.then(|| clock.ms()))
+}
+
 /// Takes bulletins until every machine has finished or has long been silent.
 async fn gather(
     machine: &Machine,
@@ -146,8 +168,15 @@ async fn gather(
 fn circumstances(machine: &Machine, presences: &[Presence]) -> (Circumstances, Vec<String>) {
     let (scenario, seconds) = (&machine.programme.scenario, machine.programme.size.seconds);
     let step = |Step(at, act, who): &Step| format!("{:.0} ms: {act:?} {who:?}", 1e3 * at * seconds);
-    let mut faults: Vec<String> = scenario.steps.iter().map(step).collect();
+    let mut faults: Vec<String> = machine.programme.steps.iter().map(step).collect();
     let mut circumstances = Circumstances { skew_ms: SKEW_MS, ..scenario.circumstances() };
+    circumstances.is_strained |= !faults.is_empty();
+    for &Step(at, act, who) in &machine.programme.steps {
+        if let Who::Host(host) = who {
+            let [from_ms, until_ms] = [0.0, WARM_UP_S].map(|later_s| (1e3 * (at * seconds + later_s)) as u32);
+            circumstances.account(act, who, vec![host], from_ms.saturating_sub(SKEW_MS), until_ms);
+        }
+    }
     for (index, presence) in (0..).zip(presences) {
         let Some(role) = machine.layout.role(index) else { continue };
         for (by_ms, death) in &presence.deaths {

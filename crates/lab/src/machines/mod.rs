@@ -1,15 +1,18 @@
 //! `backtrail-lab machine`: one machine's share of a run across many.
 //!
-//! Every machine gets the same flags but its index, and works out from them what to start and what to play. Faults
-//! come from outside, so the checker learns of them only by who falls silent.
+//! Every machine gets the same flags but its index, and works out from them what to start and what to play. Of faults
+//! that come from outside, the checker learns only by who falls silent.
 
 mod args;
 mod checker;
 pub mod credentials;
+mod faults;
 mod layout;
 mod presence;
 mod programme;
+mod steps;
 
+use std::cell::RefCell;
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -24,7 +27,7 @@ use self::programme::Programme;
 use crate::cluster::{Node, Site, product};
 use crate::load::{Stream, host_name};
 use crate::part::{CHECKER, Part, Script};
-use crate::scenario::{Scenario, Who};
+use crate::scenario::{Act, Scenario, ZONES};
 use crate::truth::Clock;
 use crate::usage::Meter;
 
@@ -64,13 +67,13 @@ pub async fn run(args: Args) -> Result<bool> {
         // The lab is started again after a loss of power, which no pool survives.
         std::fs::remove_dir_all(&dir).ok();
     }
-    let mut site = Site::new(dir, args.logs.clone())?;
+    let site = Site::new(dir, args.logs.clone())?;
 
     let players = layout.machines(Role::Agent);
     let script = Script {
         seed,
         streams: programme.streams.clone(),
-        absences: Vec::new(),
+        absences: programme.changes.absences.clone(),
         placement: layout.placement.clone(),
         addresses: layout.addresses.iter().map(|address| address.dialled(0)).collect(),
         stop_s: programme.stop_s,
@@ -92,7 +95,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let machine = Machine { credentials: Credentials::open(&args.credentials)?, args, programme, layout, clock, part };
     match role {
         None => checker::run(&machine, listener).await,
-        Some(role) => machine.serve(role, &mut site, listener).await,
+        Some(role) => machine.serve(role, site, listener).await,
     }
 }
 
@@ -103,6 +106,7 @@ impl Machine {
         let mut node = Node { role: role.name().into(), name: name.clone(), command, ..Node::default() };
         let common = [("--name", name), ("--http", http)].into_iter().chain(self.credentials.of_node(role));
         common.chain(flags.iter().cloned()).for_each(|(flag, value)| node.set_flag(flag, &value));
+        node.data_dir = node.flag("--data-dir").map(Into::into);
         let of_scenario = self.programme.scenario.node_flags(&self.programme.size);
         let of_scenario = of_scenario.iter().filter(|(of, _)| *of == role).map(|(_, flags)| flags);
         let further = of_scenario.chain([[agent_flags, coordinator_flags, store_flags][role as usize]]);
@@ -115,8 +119,9 @@ impl Machine {
         if role == Role::Agent {
             return self.part.script.hosts_of(index).into_iter().map(|host| self.agent(host)).collect();
         }
-        let node = |Place { name, address, node_port, http_port, .. }: Place<'_>| {
-            let mut flags = vec![("--listen", address.bound(node_port))];
+        let node = |(Place { name, address, node_port, http_port, .. }, number): (Place<'_>, u32)| {
+            let mut flags =
+                vec![("--listen", address.bound(node_port)), ("--zone", format!("zone-{}", number % ZONES))];
             match role {
                 Role::Store => flags.extend([
                     ("--advertise", address.dialled(node_port)),
@@ -127,7 +132,7 @@ impl Machine {
             }
             self.node(role, name, address.bound(http_port), &flags)
         };
-        self.layout.nodes(role).filter(|place| place.machine == index).map(node).collect()
+        self.layout.nodes(role).zip(0..).filter(|(place, _)| place.machine == index).map(node).collect()
     }
 
     fn agent(&self, host: u32) -> Result<Node> {
@@ -142,23 +147,25 @@ impl Machine {
         self.node(Role::Agent, host_name(host), address.bound(port), &flags)
     }
 
-    async fn serve(&self, role: Role, site: &mut Site, listener: TcpListener) -> Result<bool> {
-        let (meter, mut nodes) = (Meter::default(), self.nodes(role, site)?);
-        for node in &mut nodes {
+    async fn serve(&self, role: Role, mut site: Site, listener: TcpListener) -> Result<bool> {
+        let (meter, mut nodes) = (Meter::default(), self.nodes(role, &site)?);
+        let starts_now = |name: &str| self.programme.count(Act::Join, name) == 0;
+        for node in nodes.iter_mut().filter(|node| starts_now(&node.name)) {
             site.start(node)?;
             node.meter(&meter);
         }
         let player = self.part.player()?;
-        let is_attached = player.attach(|_| true).await;
-        for node in nodes.iter().filter(|node| !node.is_running()) {
+        let is_attached = player.attach(|host| starts_now(&host_name(host))).await;
+        for node in nodes.iter().filter(|node| starts_now(&node.name) && !node.is_running()) {
             eprintln!("{} has ended:\n{}", node.name, site.last_words(&node.name));
         }
         ensure!(is_attached, "the agents did not find the applications' rings");
         let ahead_s = -self.clock.signed_us() / 1_000_000;
         println!("Started {} {role} processes on {}, {ahead_s} s before the load.", nodes.len(), site.medium());
         let usage = meter.start(self.clock, self.programme.size.seconds as u32 + 2);
-        let played = self.part.play_and_report(&player, self.clock, listener, usage, || site.deaths());
-        tokio::join!(played, self.strike(role, &nodes)).0?;
+        let site = RefCell::new(site);
+        let played = self.part.play_and_report(&player, self.clock, listener, usage, || site.borrow_mut().deaths());
+        tokio::try_join!(played, self.take_steps(&mut nodes, &site, &meter))?;
         if !self.args.end_with_checker {
             println!("The load is over. Stop this process once machine {CHECKER} has its report.");
             return std::future::pending().await;
@@ -168,19 +175,5 @@ impl Machine {
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
         Ok(true)
-    }
-
-    /// Takes the scenario's steps that concern this machine's nodes.
-    async fn strike(&self, role: Role, nodes: &[Node]) {
-        for step in self.programme.scenario.steps {
-            self.clock.reach(step.0 * self.programme.size.seconds).await;
-            let is_meant = |node: &&Node| match step.2 {
-                Who::One(of, number) => node.name == format!("{of}-{number}"),
-                who => who == Who::Every(role),
-            };
-            for node in nodes.iter().filter(is_meant) {
-                programme::signal(step).into_iter().for_each(|signal| node.signal(signal));
-            }
-        }
     }
 }

@@ -1,11 +1,10 @@
 //! What a run across machines plays and must show: a scenario, or three phases that end in a storm.
 
 use anyhow::{Result, ensure};
-use rustix::process::Signal;
 
 use super::Args;
 use crate::load::{Mix, Shape, Stream};
-use crate::scenario::{self, Act, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHARE, Scenario, Size, Step, Who};
+use crate::scenario::{self, Act, Changes, Gate, PEAK_SHARE, REAL_RPS_PER_HOST, STORM_SHARE, Scenario, Size, Step};
 
 /// After the last request begins: time for it to end, even if every call behind it is lost.
 const TAIL_S: f64 = 12.0;
@@ -14,27 +13,17 @@ const THINNED_POOLS_BUDGET: u64 = 8 << 30;
 const PHASES: Scenario =
     Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "384MiB", ..scenario::STORM };
 
-/// A machine can take a step by itself only if that is a signal to a coordinator or a store node.
-pub fn signal(&Step(_, act, who): &Step) -> Option<Signal> {
-    match (act, who) {
-        (_, Who::Agents | Who::Applications | Who::IdleAgent) => None,
-        (Act::Pause, _) => Some(Signal::STOP),
-        (Act::Resume, _) => Some(Signal::CONT),
-        (Act::Kill, _) => Some(Signal::KILL),
-        _ => None,
-    }
-}
-
 pub fn can_play(scenario: &Scenario) -> bool {
-    scenario.retention_s.is_none()
-        && scenario.changes.is_none()
-        && scenario.steps.iter().all(|step| signal(step).is_some())
+    scenario.retention_s.is_none() && scenario.changes.is_none() && scenario.steps.iter().all(super::steps::is_signal)
 }
 
 pub struct Programme {
     pub scenario: Scenario,
     pub size: Size,
     pub streams: Vec<Stream>,
+    pub changes: Changes,
+    /// In order.
+    pub steps: Vec<Step>,
     pub stop_s: f64,
     pub pool_size: u64,
 }
@@ -50,6 +39,7 @@ impl Programme {
             (false, _) => Gate::Giants,
         };
         let of_phases = Scenario { seconds, gate, refuses: is_overload, delays: is_overload, ..PHASES };
+        let of_phases = args.fault.map_or(of_phases, |fault| fault.judged(of_phases));
         let scenario = args.scenario.copied().unwrap_or(of_phases).with_export_wait(args.checking.export_wait);
         let scenario = args.gate.map_or(scenario, |gate| scenario.with_gate(gate));
         let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
@@ -57,13 +47,24 @@ impl Programme {
         let machines = (args.addresses.len() as u32).saturating_sub(1 + args.stores + args.coordinators).max(1);
         let budget = if args.unflagged < 1.0 { THINNED_POOLS_BUDGET } else { u64::MAX };
         let pool_size = scenario.pool_size_for(&streams, args.hosts.div_ceil(machines), budget)?;
+        let storm = seconds - f64::from(args.phases[2])..seconds;
+        let changes = args.fault.map(|fault| fault.changes(args, &size, storm)).unwrap_or_default();
+        let mut steps: Vec<Step> = scenario.steps.iter().copied().chain(changes.steps(&size)).collect();
+        steps.sort_by(|one, other| one.0.total_cmp(&other.0));
         Ok(Self {
+            changes,
+            steps,
             streams: streams.into_iter().flat_map(|stream| fitted(args, stream)).collect(),
             stop_s: size.seconds + (scenario.tail_s)(&size).max(TAIL_S),
             pool_size: args.pool_size.unwrap_or(pool_size),
             scenario,
             size,
         })
+    }
+
+    /// How many of the steps do this to the node of that name.
+    pub fn count(&self, act: Act, name: &str) -> usize {
+        self.steps.iter().filter(|step| step.1 == act && step.2.includes(name)).count()
     }
 }
 

@@ -12,7 +12,7 @@ use super::files;
 use super::network::{Conditions, Network};
 use super::slowness::{Brakes, Slowness};
 use crate::api::Api;
-use crate::check::{Circumstances, Harm};
+use crate::check::Circumstances;
 use crate::cluster::{Manifest, Node, Site, eventually, product};
 use crate::load::host_name;
 use crate::random::Random;
@@ -148,28 +148,7 @@ impl<'a> Saboteur<'a> {
             _ if role == Role::Agent as usize => places.into_iter().map(|host| host as u32).collect(),
             _ => return,
         };
-        let circumstances = &mut self.circumstances;
-        let harm = match act {
-            Act::Kill if who == Who::Applications => Harm { application_died: true, ..Harm::NONE },
-            Act::Leave | Act::Join => Harm { outside: true, ..Harm::NONE },
-            Act::Kill | Act::Stop | Act::Pause | Act::CutOff => Harm::SILENT,
-            Act::ShutDown => Harm { pool_lost: true, ..Harm::SILENT },
-            Act::Slow => Harm { slow: true, ..Harm::NONE },
-            Act::Export => Harm { stock: true, ..Harm::NONE },
-            Act::Wipe => Harm { pool_lost: true, ..Harm::NONE },
-            Act::CorruptRings | Act::TruncateRings => Harm { ring_lost: true, ..Harm::NONE },
-            Act::Start | Act::Resume | Act::Reconnect => {
-                return hosts.into_iter().for_each(|host| circumstances.mend(host, until_ms));
-            }
-            Act::RemoveHost => return circumstances.host_removed_ms = Some(until_ms),
-            _ => return,
-        };
-        for host in hosts {
-            circumstances.strike(host, from_ms, harm);
-            if act == Act::Join {
-                circumstances.mend(host, until_ms);
-            }
-        }
+        self.circumstances.account(act, who, hosts, from_ms, until_ms);
     }
 
     /// Returns a note for the report.
@@ -210,11 +189,7 @@ impl<'a> Saboteur<'a> {
             Act::RemoveHost => self.remove_host(node).await?,
             Act::Export => self.api.export(node.otlp_http.as_deref().context("it takes no OTLP")?).await?,
             Act::AwaitReady => self.await_ready(node).await?,
-            Act::Wipe => {
-                // It is moved away first, since an application that runs on makes its ring again at once.
-                let gone = data_dir(node)?.with_extension("gone");
-                std::fs::rename(data_dir(node)?, &gone).and_then(|()| std::fs::remove_dir_all(gone))?
-            }
+            Act::Wipe => node.wipe()?,
             Act::Save => files::copy(&data_dir(node)?, &saved)?,
             Act::Restore => std::fs::remove_dir_all(data_dir(node)?).and(std::fs::rename(saved, data_dir(node)?))?,
             Act::FlipBits => ensure!(files::flip_bits(&data_dir(node)?, &mut self.random) > 0, "it has no large file"),

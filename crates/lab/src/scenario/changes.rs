@@ -6,7 +6,7 @@ use super::{Act, Size, Step, Who};
 use crate::load::Absence;
 
 /// A host takes requests this long after its agent has started, by when its application has found the new pool.
-const WARM_UP_S: f64 = 3.0;
+pub const WARM_UP_S: f64 = 3.0;
 /// The lab's zones, into which `backtrail up` puts each role's nodes in turn.
 pub const ZONES: u32 = 3;
 

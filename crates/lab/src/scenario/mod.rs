@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use backtrail_node::{Role, parse};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
-pub use self::changes::{Changes, ZONES};
+pub use self::changes::{Changes, WARM_UP_S, ZONES};
 use crate::check::Circumstances;
 pub use crate::check::gates::Gate;
 use crate::load::{Mix, Shape, Stream, Topology};
@@ -37,6 +37,20 @@ pub enum Who {
     /// The role's nodes in the last of the [`ZONES`].
     LastZone(Role),
     Every(Role),
+}
+
+impl Who {
+    /// Whether it means the node of this name, in any cluster.
+    pub fn includes(self, name: &str) -> bool {
+        let number = |role: Role| name.strip_prefix(role.name())?.strip_prefix('-')?.parse::<usize>().ok();
+        match self {
+            Self::Host(host) => name == crate::load::host_name(host),
+            Self::One(role, place) => number(role) == Some(place),
+            Self::LastZone(role) => number(role).is_some_and(|place| place as u32 % ZONES == ZONES - 1),
+            Self::Every(role) => number(role).is_some(),
+            Self::Agents | Self::Applications | Self::IdleAgent => false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
