@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
     let mut bytes = Vec::new();
     [0, 1, 0].into_iter().for_each(|part| write_field(&mut bytes, 2, Value::Bytes(parts[part])));
     bytes.extend(parts[2]);
-    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into(), }].into();
+    let spans = vec![SpanGroup { source: Source::default().into(), count: 3, bytes: bytes.into() }].into();
     let attempt = Attempt { sealer: 1, ticket: Ticket(1) };
     let chunk = Chunk { trace: 1.into(), attempt, class: Class::Error, index: 0, spans };
     let pack = Packer::default().pack(&[Item::Chunk(&chunk)], Effort::Fast);
@@ -28,7 +28,9 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
 
     let (codec, any) = (&block[9..10], section(VERSION, parts[0]));
     let [shape, codes, listed] = [0, 1, 3].map(|part| stream(parts[part]));
-    let _ = Block::open(&section(VERSION, &[codec, &shape, &codes, &listed, parts[2]].concat()));
+    for version in [6, VERSION] {
+        let _ = Content::read(&section(version, &[codec, &shape, &codes, &listed, parts[2]].concat()), 0);
+    }
     let _ = Block::open(&section(2, &[codec, &shape, &listed, parts[2]].concat()));
     let _ = (Block::open(&any), Note::parse(&any));
     let other = section(VERSION, parts[1]);

@@ -161,16 +161,6 @@ impl Client {
         false
     }
 
-    async fn wait_for_term_index(&self) {
-        loop {
-            tokio::time::sleep(Duration::from_secs(5)).await;
-            let metrics = self.http.get(format!("{}/metrics", self.url)).send().await.unwrap().text().await.unwrap();
-            if metrics.lines().any(|line| line == "backtrail_store_unindexed_segments 0") {
-                return;
-            }
-        }
-    }
-
     async fn reads(&self, name: &str, time: Duration) {
         let (started, mut times) = (Instant::now(), Vec::new());
         while started.elapsed() < time {
@@ -220,7 +210,7 @@ async fn drive(options: Options) {
     cluster.drain().await;
     fs::write(dir.join("traces"), traces.max(stored).to_string()).unwrap();
     let loaded = cluster.cpu();
-    client.wait_for_term_index().await;
+    cluster.wait_for_term_index().await;
     let (settling, resident_mib) = (cluster.cpu() - loaded, cluster.resident_mib());
     println!("{traces} traces; CPU {loaded:.1?} to load and {settling:.1?} to index; {resident_mib} MiB resident");
 

@@ -47,9 +47,11 @@ pub(crate) enum Wanted {
     Latest,
 }
 
+type LoadedOnce = OnceCell<Arc<Block>>;
+
 #[derive(Default)]
 struct Cache {
-    blocks: HashMap<(u32, u64, Extent), Arc<OnceCell<Block>>>,
+    blocks: HashMap<(u32, u64, Extent), Arc<LoadedOnce>>,
     bytes: usize,
 }
 
@@ -281,9 +283,10 @@ impl Reader {
                     *cache = Cache::default();
                 }
             }
-            Ok::<_, Unavailable>(block)
+            Ok::<_, Unavailable>(Arc::new(block))
         };
-        Ok(cell.get_or_try_init(load).await?.entry(location.slot)?)
+        let block = Arc::clone(cell.get_or_try_init(load).await?);
+        Ok(offload(block.entry_size(location.slot), move || block.entry(location.slot)).await?)
     }
 }
 

@@ -108,6 +108,22 @@ pub fn finish_length(out: &mut Vec<u8>, start: usize) {
     out[start..].rotate_right(extra);
 }
 
+/// Writes a field whose content `fill` appends. It is quickest for content of 128 bytes to 16 KiB, as most spans are.
+#[inline]
+pub fn write_long_field(out: &mut Vec<u8>, number: u32, fill: impl FnOnce(&mut Vec<u8>)) {
+    write_varint(out, u64::from(number << 3 | 2));
+    out.extend_from_slice(&[0; 2]);
+    let start = out.len();
+    fill(out);
+    match out.len() - start {
+        len @ 0x80..0x4000 => out[start - 2..start].copy_from_slice(&[len as u8 | 0x80, (len >> 7) as u8]),
+        _ => {
+            out.remove(start - 1);
+            finish_length(out, start - 1);
+        }
+    }
+}
+
 #[inline]
 pub fn write_field(out: &mut Vec<u8>, number: u32, value: Value<'_>) {
     let mut tag = |wire_type: u32| write_varint(out, u64::from(number << 3 | wire_type));

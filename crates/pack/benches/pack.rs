@@ -1,32 +1,39 @@
-//! The cost of packing a storm's traces, in time and bytes: `cargo bench -p backtrail-pack --bench pack`.
+//! The cost of packing traces, reading one and finding their search terms, in time and bytes.
+//!
+//! `cargo bench -p backtrail-pack --bench pack` packs a storm's. After `--` it takes files instead: a store's log, or
+//! OTLP export requests whose names end in `.otlp`.
 
+#[path = "../tests/compactor/mod.rs"]
+mod compactor;
+mod corpus;
 mod workload;
 
+use std::collections::HashMap;
 use std::hint::black_box;
 use std::time::Instant;
 
-use backtrail_model::Seal;
-use backtrail_pack::{Content, Directory, Effort, Item, Note, Packer, salted, term};
+use backtrail_model::{Seal, SpanGroup};
+use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, Packer, salted};
+use compactor::Compactor;
 use sbbf_rs_safe::Filter;
-use workload::Workload;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TRACES: usize = 20_000;
+/// Each service learns its templates from the first half of the traces, and the second half is measured.
+const TRACES: u64 = 20_000;
 const RUNS: usize = 5;
 const ABSENT_VALUES: usize = 2000;
-const STORM_TRACES_PER_S: f64 = 75_000.0;
 
-/// The median, least and greatest µs a trace.
-fn time(mut work: impl FnMut()) -> [f64; 3] {
+/// The least and the greatest µs a trace.
+fn time(traces: usize, mut work: impl FnMut()) -> String {
     let mut runs = [0.0; RUNS].map(|_| {
         let start = Instant::now();
         work();
-        start.elapsed().as_secs_f64() * 1e6 / TRACES as f64
+        start.elapsed().as_secs_f64() * 1e6 / traces as f64
     });
     runs.sort_by(f64::total_cmp);
-    [runs[RUNS / 2], runs[0], runs[RUNS - 1]]
+    format!("{:.1}–{:.1}", runs[0], runs[RUNS - 1])
 }
 
 /// How many traces in a million pass their filters for a value that none has, over many such values.
@@ -47,45 +54,64 @@ fn false_candidates(items: &[Item<'_>]) {
     println!("false candidates in a million traces: p50 {median}, p99 {p99}, most {most}");
 }
 
-fn main() {
-    let seed = rand::random();
-    let mut workload = Workload::new(seed);
-    let seals: Vec<Seal> = (0..TRACES as u64).map(|number| workload.seal(number)).collect();
-    let items: Vec<Item<'_>> = seals.iter().map(Item::Seal).collect();
-    println!("seed {seed}; {} B a trace before packing", items.iter().map(|item| item.size()).sum::<usize>() / TRACES);
-
-    let [hashing, ..] = time(|| {
-        let groups = seals.iter().flat_map(|seal| seal.spans.to_otlp());
-        groups.for_each(|group| term::of_group(&group, &mut |term| _ = black_box(term.hash())));
+/// Prints one row, and checks that every trace comes back as `expected` has it.
+fn measure(name: &str, seals: &[Seal], expected: &[Seal], (effort, per_pack): (Effort, usize)) {
+    let (mut packer, mut packs) = (Packer::default(), Vec::new());
+    let items = Vec::from_iter(seals.iter().map(Item::Seal));
+    let packing = time(seals.len(), || {
+        items.chunks(per_pack).for_each(|items| drop(black_box(packer.pack(items, effort))));
     });
-    println!("finding and hashing terms in a pass of their own: {hashing:.1} µs a trace");
-
-    false_candidates(&items);
-
+    packs.extend(items.chunks(per_pack).map(|items| packer.pack(items, effort)));
+    let entries = packs.iter().flat_map(|pack| {
+        let locations = Directory::verify(pack).unwrap().entries.into_iter().map(|entry| entry.location);
+        locations.map(|location| (location.block.of(pack).unwrap(), location))
+    });
+    let entries = Vec::from_iter(entries);
+    for ((block, location), seal) in entries.iter().zip(expected) {
+        assert!(Content::read(block, location.slot).unwrap().spans == seal.spans.to_otlp());
+    }
+    let reading = time(entries.len().div_ceil(7), || {
+        entries.iter().step_by(7).for_each(|(block, location)| drop(black_box(Content::read(block, location.slot))));
+    });
+    let terms = time(entries.len(), || {
+        for same in entries.chunk_by(|_, next| next.1.slot > 0) {
+            let block = Block::open(same[0].0).unwrap();
+            block.terms(0..same.len() as u32, &mut |hash| _ = black_box(hash)).unwrap();
+        }
+    });
+    let bytes = packs.iter().map(Vec::len).sum::<usize>() / seals.len();
+    let notes = entries.iter().map(|(_, location)| location.note.len as usize).sum::<usize>() / seals.len();
     println!(
-        "effort    traces a pack  µs a trace (range)  cores in the storm  B a trace  of which index  µs to read one"
+        "{name:22} {:8} {per_pack:6} {packing:>12} {reading:>12} {terms:>12} {bytes:6} {notes:6}",
+        format!("{effort:?}")
     );
-    let efforts = [Effort::Smallest, Effort::Small, Effort::Fast];
-    for (effort, per_pack) in efforts.into_iter().flat_map(|effort| [1, 4, 100].map(|count| (effort, count))) {
-        let (mut packer, mut packs) = (Packer::default(), Vec::new());
-        let [median, least, greatest] = time(|| {
-            packs.clear();
-            packs.extend(items.chunks(per_pack).map(|items| packer.pack(items, effort)));
-        });
-        let directories: Vec<Directory> = packs.iter().map(|pack| Directory::verify(pack).unwrap()).collect();
-        let entries =
-            || packs.iter().zip(&directories).flat_map(|(pack, all)| all.entries.iter().map(move |e| (pack, e)));
-        let [read, ..] = time(|| {
-            for ((pack, entry), seal) in entries().zip(&seals) {
-                let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
-                assert_eq!(content.spans, seal.spans.to_otlp());
-            }
-        });
-        let bytes = packs.iter().map(Vec::len).sum::<usize>() / TRACES;
-        let index = entries().map(|(_, entry)| entry.location.note.len as usize).sum::<usize>() / TRACES;
-        let (effort, cores) = (format!("{effort:?}"), median * STORM_TRACES_PER_S / 1e6);
-        println!(
-            "{effort:8}  {per_pack:13}  {median:5.1} ({least:4.1}–{greatest:4.1})  {cores:19.2}  {bytes:9}  {index:14}  {read:14.1}"
-        );
+}
+
+fn run(name: &str, plain: &[Seal]) {
+    let mut links = HashMap::<_, Compactor>::new();
+    let mut send = |group: &SpanGroup| links.entry(group.source.service.clone()).or_default().compact(group);
+    let sent = |seal: &Seal| Seal { spans: seal.spans.to_otlp().iter().map(&mut send).collect(), ..seal.clone() };
+    let (sent, plain) = (Vec::from_iter(plain.iter().map(sent)).split_off(plain.len() / 2), &plain[plain.len() / 2..]);
+    let memory = sent.iter().map(|seal| seal.spans.clone().memory()).sum::<usize>() / sent.len();
+    let size = plain.iter().map(|seal| seal.spans.size()).sum::<usize>() / plain.len();
+    println!("{name}: a trace's spans take {size} B as OTLP, and {memory} B of memory");
+    println!("spans                  effort   a pack   µs to pack      to read    for terms  bytes   note");
+    for setting in [(Effort::Smallest, 1), (Effort::Smallest, 4), (Effort::Small, 100), (Effort::Fast, 100)] {
+        measure("templates and values", &sent, plain, setting);
+    }
+    measure("OTLP", plain, plain, (Effort::Small, 100));
+    false_candidates(&Vec::from_iter(sent.iter().map(Item::Seal)));
+}
+
+fn main() {
+    let (seed, files) = (rand::random(), Vec::from_iter(std::env::args().skip(1).filter(|arg| arg != "--bench")));
+    println!("seed {seed}");
+    let bytes: Vec<u8> = files.iter().flat_map(|file| std::fs::read(file).unwrap()).collect();
+    match files.first() {
+        Some(file) if file.ends_with(".otlp") => run("exported", &corpus::exported(&bytes, seed)),
+        Some(_) => run("stored", &corpus::stored(&bytes, seed)),
+        None => [200, 2000]
+            .into_iter()
+            .for_each(|hosts| run(&format!("{hosts} hosts"), &corpus::storm(hosts, seed, TRACES))),
     }
 }

@@ -4,26 +4,27 @@
 //! block  codec: u8, shape, codes, listing and letters, noise
 //! ```
 //!
-//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are, and
-//! the other [streams](crate::spans) make up their spans, end to end.
+//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are. The codes
+//! and letters make up the [text](crate::words). The shape, text and noise hold first the [spans that are
+//! OTLP](crate::spans), and then the [rows](crate::rows). The lengths of those three first parts follow the listing.
+//! Formats before 7 have no rows, and no such lengths.
+
+use std::ops::Range;
+use std::sync::Arc;
 
 use backtrail_model::cursor::{Cursor, SLACK};
-use backtrail_model::fetch::fetch;
-use backtrail_model::{Gap, Headline, SpanGroup, TriggerCount, TriggerNote};
+use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerCount, TriggerNote};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::compress::{Compressor, decompress, take_stream};
-use crate::listing::{Lister, Listing};
+use crate::compress::{decompress, take_stream};
+use crate::listing::Listing;
+use crate::rows::{self, Table, TermsGiven};
 use crate::section::{self, PackError};
-use crate::spans::{self, Splitter};
-use crate::templates::Templates;
-use crate::{Effort, Extent, Item, format_2, words};
+use crate::{format_2, format_6, spans, term, words};
 
-/// Of spans in a block.
-pub(crate) const MOST_BYTES: usize = 256 << 20;
-
-/// Of an entry's groups or templates.
-const MOST_FETCHED: usize = 64;
+/// A block whose spans take more than this as OTLP is corrupt. An item is at most 256 MiB, and its digits may double.
+pub(crate) const MOST_BYTES: usize = 1 << 30;
 
 /// What a seal says apart from its spans.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,11 +59,25 @@ impl Content {
     }
 }
 
-/// A block, checked and decompressed.
-#[derive(Clone, Debug)]
+/// A block, checked and decompressed. An entry's spans become OTLP only when it is asked for.
+#[derive(Debug)]
 pub struct Block {
-    entries: Vec<Content>,
-    size: usize,
+    sources: Vec<Arc<Source>>,
+    slots: Vec<Slot>,
+    table: Table,
+}
+
+#[derive(Debug)]
+struct Slot {
+    evidence: Option<Evidence>,
+    groups: Vec<Group>,
+}
+
+#[derive(Debug)]
+struct Group {
+    source: usize,
+    count: u32,
+    rows: Range<usize>,
 }
 
 impl Block {
@@ -88,81 +103,97 @@ impl Block {
         let shape = decompress(version, codec, &mut rest)?;
         let codes = if version >= 3 { Some(decompress(version, codec, &mut rest)?) } else { None };
         let listed = decompress(version, codec, &mut rest)?;
-        let (listing, letters) = Listing::take(version, &listed)?;
-        let size = listing.span_bytes();
-        let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
-        let out = &mut Cursor::new(&mut spans);
-        match codes {
-            Some(codes) => spans::join(&shape, &words::decode(&codes, letters)?, rest, out)?,
-            None => format_2::join(&shape, letters, rest, out)?,
-        }
-        (out.len() == size).then_some(())?;
-        Some(Self { entries: listing.fill(spans.into())?, size })
+        let (Listing { sources, entries }, after) = Listing::take(version, &listed)?;
+        let lens = entries.iter().flat_map(|(_, groups)| groups).map(|&(.., len)| len as usize);
+        let table = match codes {
+            None => Table::of_otlp(joined(lens.clone().sum(), |out| format_2::join(&shape, after, rest, out))?, lens),
+            Some(codes) if version <= format_6::VERSION => {
+                let text = words::decode(&codes, after)?;
+                Table::of_otlp(joined(lens.clone().sum(), |out| spans::join(&shape, &text, rest, out))?, lens)
+            }
+            Some(codes) => {
+                let (parts, letters) = postcard::take_from_bytes(after).ok()?;
+                OtlpParts::read(parts, &shape, &words::decode(&codes, letters)?, rest)?
+            }
+        };
+        let mut end = 0;
+        let mut group = |(source, count, len): (u32, u32, u32)| {
+            let start = end;
+            end += if version <= format_6::VERSION { 1 } else { len as usize };
+            Some(Group { source: source as usize, count, rows: start..end }).filter(|it| it.source < sources.len())
+        };
+        let slot = |(evidence, groups): (_, Vec<_>)| {
+            Some(Slot { evidence, groups: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
+        };
+        let slots = entries.into_iter().map(slot).collect::<Option<_>>()?;
+        (end == table.len()).then_some(Self { sources, slots, table })
     }
 
-    /// The bytes of its spans.
+    /// About the bytes of its spans as OTLP, which is more than it holds.
     pub fn size(&self) -> usize {
-        self.size
+        self.table.size(0..self.table.len())
     }
 
-    /// The entry's spans share the block's memory.
+    /// About the bytes of one entry's spans as OTLP.
+    pub fn entry_size(&self, slot: u32) -> usize {
+        self.slot(slot).map_or(0, |slot| slot.groups.iter().map(|group| self.table.size(group.rows.clone())).sum())
+    }
+
+    fn slot(&self, slot: u32) -> Result<&Slot, PackError> {
+        self.slots.get(slot as usize).ok_or(PackError::Corrupt)
+    }
+
     pub fn entry(&self, slot: u32) -> Result<Content, PackError> {
-        self.entries.get(slot as usize).cloned().ok_or(PackError::Corrupt)
-    }
-}
-
-/// Writes blocks, reusing its buffers.
-#[derive(Default)]
-pub(crate) struct BlockWriter {
-    lister: Lister,
-    splitter: Splitter,
-    /// The length of each of one entry's groups as OTLP.
-    lens: Vec<usize>,
-    codes: Vec<u8>,
-    listed: Vec<u8>,
-    compressor: Compressor,
-    /// For each compressed stream; see [`Compressor::append`].
-    rests: [u8; 3],
-}
-
-impl BlockWriter {
-    /// Begins a block of so many entries.
-    pub fn begin(&mut self, entries: usize) {
-        self.lister.begin_block(entries);
-        self.splitter.begin_block();
+        let Slot { evidence, groups } = self.slot(slot)?;
+        let group = |&Group { source, count, ref rows }: &Group| SpanGroup {
+            source: Arc::clone(&self.sources[source]),
+            count,
+            bytes: self.table.to_otlp(rows.clone()),
+        };
+        Ok(Content { evidence: evidence.clone(), spans: groups.iter().map(group).collect() })
     }
 
-    /// Adds an entry, and returns the hashes of its spans' terms.
-    pub fn add(&mut self, item: Item<'_>) -> &mut Vec<u64> {
-        self.lister.begin_entry(item);
-        item.spans().groups().take(MOST_FETCHED).for_each(|(head, _)| fetch(head.origin.source()));
-        Templates::fetch_for(item.spans(), MOST_FETCHED);
-        self.splitter.begin_entry(|otlp| {
-            for (head, bytes) in item.spans().groups() {
-                let before = otlp.len();
-                fetch(&head.origin.source().resource[..]);
-                head.origin.append_otlp(bytes, otlp);
-                self.lens.push(otlp.len() - before);
+    /// Passes on the hash of each term of these entries, at least once. It makes OTLP of few spans or none.
+    pub fn terms(&self, slots: impl IntoIterator<Item = u32>, each: &mut impl FnMut(u64)) -> Result<(), PackError> {
+        let (mut given, mut is_source_given) = (TermsGiven::default(), vec![false; self.sources.len()]);
+        for slot in slots {
+            let Slot { evidence, groups } = self.slot(slot)?;
+            if let Some(Evidence { headline, triggers, gaps, .. }) = evidence {
+                term::of_seal(headline, triggers, gaps, &mut |term| each(term.hash()));
             }
-        });
-        for ((head, _), len) in item.spans().groups().zip(self.lens.drain(..)) {
-            self.lister.add(head, len, self.splitter.terms());
-            self.splitter.add(&head.origin.source().service, len);
+            for group in groups {
+                let source = &self.sources[group.source];
+                if !std::mem::replace(&mut is_source_given[group.source], true) {
+                    term::of_source(source, &mut |term| each(term.hash()));
+                }
+                self.table.terms(group.rows.clone(), &source.service, &mut given, each);
+            }
         }
-        self.splitter.terms()
+        Ok(())
     }
+}
 
-    pub fn finish(&mut self, effort: Effort, out: &mut Vec<u8>) -> Extent {
-        self.codes.clear();
-        self.listed.clear();
-        self.lister.finish(&mut self.listed);
-        let (shape, noise) = self.splitter.finish(&mut self.codes, &mut self.listed);
-        section::write(out, |out| {
-            out.push(effort.codec());
-            for (stream, rest) in [shape, &self.codes, &self.listed].into_iter().zip(&mut self.rests) {
-                self.compressor.append(stream, effort, rest, out);
-            }
-            out.extend_from_slice(noise);
-        })
+/// How much of each stream holds the spans that are OTLP, and their length once joined.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OtlpParts {
+    pub shape: usize,
+    pub text: usize,
+    pub noise: usize,
+    pub joined: usize,
+}
+
+impl OtlpParts {
+    fn read(self, mut shape: &[u8], mut text: &[u8], mut noise: &[u8]) -> Option<Table> {
+        let first = (shape.split_off(..self.shape)?, text.split_off(..self.text)?, noise.split_off(..self.noise)?);
+        rows::read(shape, text, noise, joined(self.joined, |out| spans::join(first.0, first.1, first.2, out))?)
     }
+}
+
+/// What `join` writes, which must be exactly `size` bytes.
+fn joined(size: usize, join: impl FnOnce(&mut Cursor<'_>) -> Option<()>) -> Option<Bytes> {
+    let mut spans = vec![0; Some(size).filter(|&size| size <= MOST_BYTES)? + SLACK];
+    let out = &mut Cursor::new(&mut spans);
+    join(out)?;
+    (out.len() == size).then_some(())?;
+    Some(Bytes::from(spans).slice(..size))
 }

@@ -14,6 +14,7 @@
 
 mod ample;
 mod block;
+mod block_writer;
 mod comparison;
 mod compress;
 mod directory;
@@ -25,8 +26,10 @@ mod format_6;
 mod hex;
 mod listing;
 mod note;
-mod number;
+pub mod number;
+mod origin;
 mod packer;
+mod rows;
 mod section;
 mod span_set;
 mod spans;
@@ -39,10 +42,11 @@ pub use comparison::{BadComparison, Comparison};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};
 pub use note::{CLOCK_SLACK_NS, FILTER_BLOCK, Note, Outline, Verdict, filter_of, salted};
+pub use origin::LinkOrigin;
 pub use packer::{Item, Packer};
 pub use section::{PackError, VERSION, is_intact};
 pub use span_set::SpanSet;
-pub use templates::{LinkOrigin, Templates};
+pub use templates::Templates;
 
 /// Multiplying by it spreads any bits into the high ones.
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;

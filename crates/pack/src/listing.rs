@@ -1,23 +1,24 @@
 //! All of a block's entries but their spans' bytes.
 //!
-//! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length).
+//! It is postcard: the block's sources, and then each entry's evidence and groups (source, count, length). The length is
+//! in rows, and before format 7 in bytes of OTLP.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use backtrail_model::{GroupHead, Source, SpanGroup, plain};
-use bytes::Bytes;
+use backtrail_model::fetch::fetch;
+use backtrail_model::{GroupHead, Source, plain};
 use foldhash::HashMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::term::{self, Term};
-use crate::{Content, Evidence, Item, format_3, format_4, format_5, format_6, section};
+use crate::{Evidence, Item, LinkOrigin, format_3, format_4, format_5, format_6, section};
 
 #[derive(Deserialize)]
 pub struct Listing<E = Evidence> {
-    sources: Vec<Arc<Source>>,
-    entries: Vec<(Option<E>, Groups)>,
+    pub sources: Vec<Arc<Source>>,
+    pub entries: Vec<(Option<E>, Groups)>,
 }
 
 type Groups = Vec<(u32, u32, u32)>;
@@ -40,31 +41,39 @@ impl Listing {
         Some((Self { sources, entries }, rest))
     }
 
-    pub fn span_bytes(&self) -> usize {
-        self.entries.iter().flat_map(|(_, groups)| groups).map(|&(_, _, len)| len as usize).sum()
-    }
-
     pub fn into_evidence(self) -> Vec<Option<Evidence>> {
         self.entries.into_iter().map(|(evidence, _)| evidence).collect()
     }
+}
 
-    /// Shares out `spans`, which has [`Self::span_bytes`].
-    pub fn fill(self, mut spans: Bytes) -> Option<Vec<Content>> {
-        let mut group = |(source, count, len): (u32, u32, u32)| {
-            let source = self.sources.get(source as usize)?.clone();
-            Some(SpanGroup { source, count, bytes: spans.split_to(len as usize) })
-        };
-        let entry = |(evidence, groups): (_, Groups)| {
-            Some(Content { evidence, spans: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
-        };
-        self.entries.into_iter().map(entry).collect()
+/// A source as a listing has it, and the hashes of its terms.
+#[derive(Debug)]
+pub struct ListedSource {
+    bytes: Box<[u8]>,
+    terms: Box<[u64]>,
+}
+
+impl ListedSource {
+    pub fn new(source: &Source) -> Self {
+        // The bytes serve packs of every format, so a new field of a source needs a decision here.
+        let Source { host, service, resource, resource_schema_url, scope, scope_schema_url } = source;
+        let (mut bytes, mut terms) = (Vec::with_capacity(128 + resource.len() + scope.len()), Vec::with_capacity(16));
+        let (resource, scope) = (serde_bytes::Bytes::new(resource), serde_bytes::Bytes::new(scope));
+        plain::append(&(host, service, resource, resource_schema_url, scope, scope_schema_url), &mut bytes);
+        term::of_source(source, &mut |term: Term<'_>| terms.push(term.hash()));
+        Self { bytes: bytes.into(), terms: terms.into() }
+    }
+
+    pub fn fetch_parts(&self) {
+        fetch(&self.bytes[..]);
+        fetch(&self.terms[..]);
     }
 }
 
 /// Writes the listing of one block after another, reusing its buffers.
 #[derive(Default)]
 pub struct Lister {
-    /// By a source's address. A link's groups share their sources.
+    /// By an origin's address. A link's groups share their origins.
     known: HashMap<usize, Known>,
     /// The entries begun so far.
     entry: u64,
@@ -106,13 +115,17 @@ impl Lister {
         plain::append(&(evidence, item.spans().groups().len()), &mut self.entries);
     }
 
-    /// Adds the hashes of its source's terms to `terms`, once for each entry. The source must live until the block is finished.
+    /// Adds the hashes of its source's terms to `terms`, once for each entry. The origin must live until the block is finished.
     pub fn add(&mut self, group: &GroupHead, len: usize, terms: &mut Vec<u64>) {
-        let (source, count) = (group.origin.source(), self.known.len() as u32);
-        let known = self.known.entry(std::ptr::from_ref(source).addr()).or_insert_with(|| {
+        let count = self.known.len() as u32;
+        let known = self.known.entry(Arc::as_ptr(&group.origin).addr()).or_insert_with(|| {
             let start = self.terms.len();
-            term::of_source(source, &mut |term: Term<'_>| self.terms.push(term.hash()));
-            plain::append(source, &mut self.sources);
+            let listed = match LinkOrigin::of(group) {
+                Some(origin) => &origin.listed,
+                None => &ListedSource::new(group.origin.source()),
+            };
+            self.terms.extend_from_slice(&listed.terms);
+            self.sources.extend_from_slice(&listed.bytes);
             Known { number: count, terms: start..self.terms.len(), entry: None }
         });
         if known.entry.replace(self.entry) != Some(self.entry) {

@@ -20,6 +20,21 @@ pub fn read(bytes: &mut &[u8]) -> Option<u64> {
     Some(word << (64 - 8 * len) >> (64 - 7 * len))
 }
 
+/// Writes a number of any size. One that is too large for [`write`] follows the largest that is not, in eight bytes.
+#[inline(always)]
+pub fn write_any(out: &mut Vec<u8>, number: u64) {
+    write(out, number.min(LIMIT - 1));
+    if number >= LIMIT - 1 {
+        out.extend_from_slice(&number.to_le_bytes());
+    }
+}
+
+#[inline(always)]
+pub fn read_any(bytes: &mut &[u8]) -> Option<u64> {
+    let number = read(bytes)?;
+    if number < LIMIT - 1 { Some(number) } else { backtrail_model::record::take(bytes).map(u64::from_le_bytes) }
+}
+
 #[test]
 fn each_size_comes_back_in_as_few_bytes_as_a_varint() {
     for number in (0..56).flat_map(|bits| [1 << bits, (2 << bits) - 1, (1 << bits) - 1]) {

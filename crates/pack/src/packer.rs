@@ -4,9 +4,9 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::version::Version;
 use backtrail_model::{Chunk, Seal, SpanBuffer, TraceId};
 
-use crate::block::BlockWriter;
+use crate::block_writer::{BlockWriter, SpanForm};
 use crate::note::NoteWriter;
-use crate::{Effort, Entry, Location, Part, directory};
+use crate::{Effort, Entry, Location, Part, directory, origin};
 
 /// A block is closed once it has this many span bytes.
 const BLOCK_BYTES: usize = 320 << 10;
@@ -45,10 +45,8 @@ impl<'a> Item<'a> {
         }
     }
 
-    /// Asks for what it points to.
+    /// Asks for what it points to, apart from its spans.
     fn fetch_parts(self) {
-        self.spans().groups().take(32).for_each(|(head, _)| fetch(&*head.origin));
-        self.spans().fetch_bytes();
         if let Some(seal) = self.seal() {
             fetch(&seal.triggers[..]);
             fetch(&seal.skeleton[..]);
@@ -90,22 +88,38 @@ impl Packer {
         self.blocks.clear();
         let mut entries = Vec::<Entry>::with_capacity(items.len());
         while entries.len() < items.len() {
-            let first = entries.len();
-            let count = next_block(&items[first..]);
-            self.block_writer.begin(count);
-            for (place, slot) in (first..first + count).zip(0..) {
-                let (item, next) = (items[place], items.get(place + 1));
-                next.into_iter().for_each(|next| next.fetch_parts());
-                let terms = self.block_writer.add(item);
-                let note = self.note_writer.write(item, terms, &mut self.notes);
-                entries.push(item.entry(Location { note, slot, ..Location::default() }));
+            let (rest, before) = (&items[entries.len()..], (entries.len(), self.notes.len()));
+            let items = &rest[..next_block(rest)];
+            origin::fetch_for(items);
+            if self.add_block(items, SpanForm::AsTheyCame, effort, &mut entries).is_none() {
+                entries.truncate(before.0);
+                self.notes.truncate(before.1);
+                self.add_block(items, SpanForm::Otlp, effort, &mut entries).expect("any bytes can be stored as OTLP");
             }
-            let block = self.block_writer.finish(effort, &mut self.blocks);
-            entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
         }
         let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
         let watches: Vec<_> = items.iter().map(|item| item.seal()?.watch()).collect();
         directory::join(&entries, &stored_by, &watches, &self.notes, &self.blocks)
+    }
+
+    /// `None` if an agent has sent values that do not fit their template. Some entries and notes may have been added.
+    fn add_block(
+        &mut self,
+        items: &[Item<'_>],
+        form: SpanForm,
+        effort: Effort,
+        entries: &mut Vec<Entry>,
+    ) -> Option<()> {
+        let first = entries.len();
+        self.block_writer.begin(items.len());
+        for (&item, slot) in items.iter().zip(0..) {
+            items.get(slot as usize + 1).inspect(|next| next.fetch_parts());
+            let note = self.note_writer.write(item, self.block_writer.add(item, form)?, &mut self.notes);
+            entries.push(item.entry(Location { note, slot, ..Location::default() }));
+        }
+        let block = self.block_writer.finish(effort, &mut self.blocks);
+        entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
+        Some(())
     }
 }
 

@@ -57,7 +57,7 @@ impl<'a> Term<'a> {
             Self::Operation(operation) => xxh3_64_with_seed(operation, 3),
             Self::Rule(rule) => xxh3_64_with_seed(rule, 9),
             Self::Related(trace) => xxh3_64_with_seed(&trace.0, 10),
-            Self::Endpoint(service, operation) => pair(4, xxh3_64(service), xxh3_64(operation)),
+            Self::Endpoint(service, operation) => endpoint_hash(xxh3_64(service), xxh3_64(operation)),
             Self::Attribute(key, value) => Key::of(key).with_text(value),
             Self::Integer(key, number) => Key::of(key).with_integer(number),
             Self::Fraction(key, bits) => pair(6, xxh3_64(key), xxh3_64(&bits.to_le_bytes())),
@@ -71,8 +71,14 @@ fn pair(tag: u64, first_hash: u64, second_hash: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
+/// The hash of a [`Term::Endpoint`], given the xxh3 of its two parts.
+#[inline(always)]
+pub(crate) fn endpoint_hash(service: u64, operation: u64) -> u64 {
+    pair(4, service, operation)
+}
+
 /// The hash of an attribute's key, from which its term's follows.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Key(pub u64);
 
 impl Key {
@@ -83,7 +89,12 @@ impl Key {
 
     #[inline(always)]
     pub fn with_text(self, text: &[u8]) -> u64 {
-        pair(5, self.0, xxh3_64(text))
+        self.with_hashed_text(xxh3_64(text))
+    }
+
+    #[inline(always)]
+    pub fn with_hashed_text(self, xxh3: u64) -> u64 {
+        pair(5, self.0, xxh3)
     }
 
     #[inline(always)]
@@ -142,7 +153,11 @@ pub fn has_success(group: &SpanGroup) -> bool {
 
 /// The terms of a group without those of its source.
 pub fn of_spans(group: &SpanGroup, each: &mut impl FnMut(Term<'_>)) {
-    Fields::new(&group.bytes).for_each(|field| of_group_field(group.source.service.as_bytes(), field, each));
+    of_span_bytes(&group.source.service, &group.bytes, each);
+}
+
+pub(crate) fn of_span_bytes(service: &str, spans: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    Fields::new(spans).for_each(|field| of_group_field(service.as_bytes(), field, each));
 }
 
 pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
@@ -152,10 +167,12 @@ pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut
     }
 }
 
-/// Jaeger and its users know a failed span by the tag `error=true`.
+/// Jaeger and its users know a failed span by this tag.
+pub(crate) const FAILED: Term<'static> = Term::Attribute(b"error", b"true");
+
 pub(crate) fn of_outcome(span: &[u8], each: &mut impl FnMut(Term<'_>)) {
     if has_failed(span) {
-        each(Term::Attribute(b"error", b"true"));
+        each(FAILED);
     }
 }
 
@@ -241,7 +258,7 @@ pub(crate) fn short_bytes(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// An array has the terms of its elements, and a map those of its members under `key.member`.
-fn of_value(key: &[u8], value: &[u8], depth: u32, each: &mut impl FnMut(Term<'_>)) {
+pub(crate) fn of_value(key: &[u8], value: &[u8], depth: u32, each: &mut impl FnMut(Term<'_>)) {
     let members = |list| {
         Fields::new(list).filter_map(|field| if let (1, Value::Bytes(member)) = field { Some(member) } else { None })
     };

@@ -77,13 +77,14 @@ fn word_ends(window: &[u8; SLACK], left: usize) -> u64 {
 }
 
 impl Encoder {
-    /// Appends these parts of `bytes`, each of which has [`SLACK`] bytes after it.
-    pub fn encode(&mut self, bytes: &[u8], parts: &[Range<u32>], codes: &mut Vec<u8>, letters: &mut Vec<u8>) {
-        let len: usize = parts.iter().map(Range::len).sum();
+    /// Appends some parts of each buffer. Every part has [`SLACK`] bytes after it.
+    pub fn encode(&mut self, texts: [(&[u8], &[Range<u32>]); 2], codes: &mut Vec<u8>, letters: &mut Vec<u8>) {
+        let parts = texts.into_iter().flat_map(|(bytes, parts)| parts.iter().map(move |part| (bytes, part)));
+        let len: usize = parts.clone().map(|(_, part)| part.len()).sum();
         let last_slot = ((len / 2).next_power_of_two() - 1) % MOST_SLOTS;
         self.slots[..=last_slot].fill([0; 16]);
         let mut table = Table { slots: &mut self.slots, last_slot, count: 0, letters };
-        for part in parts {
+        for (bytes, part) in parts {
             if part.len() > LONGEST_PART {
                 codes.push(VERBATIM);
                 number::write(codes, part.len() as u64);

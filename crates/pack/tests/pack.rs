@@ -2,13 +2,16 @@
 
 mod compactor;
 
+use std::collections::BTreeSet;
+
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::after_steps;
 use backtrail_model::{
-    Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
+    Attempt, Chunk, Class, Doubt, Gap, GapReason, GroupHead, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
 };
 use backtrail_pack::{
-    Block, Content, Directory, Effort, Evidence, Item, Note, Outline, PackError, Packer, Part, is_intact, salted, term,
+    Block, Content, Directory, Effort, Entry, Evidence, Item, Note, Outline, PackError, Packer, Part, filter_of,
+    is_intact, salted, term,
 };
 use compactor::Compactor;
 use rand::rngs::StdRng;
@@ -162,6 +165,21 @@ fn seals(random: &mut StdRng, count: u64) -> Vec<Seal> {
     (1..=count).map(|trace| seal(trace, groups())).collect()
 }
 
+fn terms_of(Content { evidence, spans }: &Content) -> BTreeSet<u64> {
+    let mut hashes = BTreeSet::new();
+    let mut add = |term: term::Term<'_>| _ = hashes.insert(term.hash());
+    spans.iter().for_each(|group| term::of_group(group, &mut add));
+    evidence.iter().for_each(|it| term::of_seal(&it.headline, &it.triggers, &it.gaps, &mut add));
+    hashes
+}
+
+/// The term index gets from a block exactly the terms that a search finds in the entry.
+fn check_terms(entry: &Entry, pack: &[u8], content: &Content) {
+    let (block, mut indexed) = (Block::open(entry.location.block.of(pack).unwrap()).unwrap(), BTreeSet::new());
+    block.terms([entry.location.slot], &mut |hash| _ = indexed.insert(hash)).unwrap();
+    assert!(indexed == terms_of(content), "{:?} is indexed under other terms", entry.trace);
+}
+
 fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
     let pack = packer.pack(items, effort);
     let directory = Directory::verify(&pack).unwrap();
@@ -178,6 +196,7 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
                 assert!(filter.contains_hash(salted(term.hash(), entry.trace)), "{term:?} is not indexed")
             });
         }
+        check_terms(entry, &pack, &content);
         match (item, content.evidence) {
             (Item::Seal(seal), Some(evidence)) => {
                 assert_eq!(
@@ -389,7 +408,8 @@ fn damage_behind_a_matching_checksum_never_panics() {
             let section = &damaged[range.clone()];
             assert!(is_intact(section));
             let _ = (Directory::verify(&damaged), Note::parse(section));
-            refused += usize::from(Block::open(section).and_then(|block| block.entry(0)).is_err());
+            let read = |block: Block| block.terms([0], &mut drop).and(block.entry(0));
+            refused += usize::from(Block::open(section).and_then(read).is_err());
         }
     }
     assert!(refused > 12_000);
@@ -450,11 +470,93 @@ fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
     let held =
         |seals: &[Seal]| seals.iter().flat_map(|seal| seal.spans.groups()).map(|(_, bytes)| bytes.len()).sum::<usize>();
     assert!(held(&compact) < held(&plain) / 3);
-    let packs = [&plain, &compact].map(|seals| Packer::default().pack(&items(seals), Effort::Small));
-    let [of_plain, of_compact] = packs.each_ref().map(|pack| Directory::verify(pack).unwrap().entries);
-    for ((expected, entry), seal) in of_plain.iter().zip(&of_compact).zip(&plain) {
-        assert!(entry.location.note.of(&packs[1]) == expected.location.note.of(&packs[0]), "{}", seal.trace);
-        let content = Content::read(entry.location.block.of(&packs[1]).unwrap(), entry.location.slot).unwrap();
+    let pack = Packer::default().pack(&items(&compact), Effort::Small);
+    for (entry, seal) in Directory::verify(&pack).unwrap().entries.iter().zip(&plain) {
+        let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
         assert!(content.spans == seal.spans.to_otlp(), "{}", seal.trace);
+        // A filter's size comes from an estimate of its distinct terms, which may be a few under their number.
+        let (note, terms) =
+            (Note::parse(entry.location.note.of(&pack).unwrap()).unwrap(), Vec::from_iter(terms_of(&content)));
+        let mut filters = (terms.len() * 9 / 10..=terms.len()).map(|count| filter_of(seal.trace, &terms, count));
+        assert!(filters.any(|filter| filter.as_bytes() == note.filter), "{}", seal.trace);
+        assert_eq!(note.outline, Some(Outline::of(&seal.headline, &seal.triggers, &seal.gaps)));
+    }
+}
+
+/// Each field of a span recurs, varies or is one of a few, as `shape` decides. Values of every form recur too.
+fn span_of_shape(shape: u64, random: &mut StdRng) -> Vec<u8> {
+    let mut layout = StdRng::seed_from_u64(shape);
+    let mut one = |depth: u32| {
+        let seed = [layout.random(), random.random_range(0..3), random.random()][layout.random_range(0..3)];
+        let own = &mut StdRng::seed_from_u64(seed);
+        let text = [&b"/parcels/"[..9 * layout.random_range(0..2)], &text(own)].concat();
+        let number = own.random::<u64>() >> [0, own.random_range(0..64)][own.random_range(0..2)];
+        let values = [
+            Value::Bytes(&text),
+            Value::Bytes(&text),
+            Value::Varint(number),
+            Value::Fixed64(number),
+            Value::Fixed32(number as u32),
+        ];
+        let (value, key) = (
+            *values.choose(&mut layout).unwrap(),
+            *["", "id", "error", "http.status_code"].choose(&mut layout).unwrap(),
+        );
+        let pair = |any: Vec<u8>| [field(1, Value::Bytes(key.as_bytes())), field(2, Value::Bytes(&any))].concat();
+        match layout.random_range(0..5) {
+            0 => field(layout.random_range(1..20), value),
+            1 if depth == 1 => field(1, Value::Fixed64(number)),
+            1 => field(5, Value::Bytes(&text)),
+            2 => field([9, 3][depth as usize], Value::Bytes(&pair(field(1, Value::Bytes(&text))))),
+            _ => field([9, 3][depth as usize], Value::Bytes(&pair(field(layout.random_range(1..9), value)))),
+        }
+    };
+    let (own, event) =
+        (Vec::from_iter((0..shape % 9).flat_map(|_| one(0))), Vec::from_iter((0..shape % 4).flat_map(|_| one(1))));
+    let [id, parent, start, end] =
+        [0; 4].map(|_| [random.random(), random.random_range(0..300), 1 << 63][random.random_range(0..3)]);
+    let ids = [(2, id), (4, parent)].map(|(at, id)| field(at, Value::Bytes(&u64::to_be_bytes(id))));
+    let times = [(7, start), (8, end)].map(|(at, time)| field(at, Value::Fixed64(time)));
+    [ids.concat(), times.concat(), own, if event.is_empty() { event } else { field(11, Value::Bytes(&event)) }].concat()
+}
+
+/// The groups as they were recorded, and a seal of them as two links send them.
+fn recorded_and_sent(trace: u64, links: &mut [Compactor; 2], random: &mut StdRng) -> (Vec<SpanGroup>, Seal) {
+    let mut record = |count: u32| {
+        let mut any_span = |_| match random.random_range(0..8) {
+            0 => field(2, Value::Bytes(&text(random))),
+            shape => field(2, Value::Bytes(&span_of_shape(trace / 20 * 8 + shape, random))),
+        };
+        SpanGroup { count, bytes: Vec::from_iter((0..count).flat_map(&mut any_span)).into(), ..group(random, 0) }
+    };
+    let recorded = Vec::from_iter((0..trace as u32 % 6).map(&mut record));
+    let sent = recorded.iter().zip(0..).map(|(group, place)| links[place % 2].compact(group));
+    let sent = seal(trace, SpanBuffer::from_iter(sent));
+    (recorded, sent)
+}
+
+#[test]
+fn spans_of_any_shape_are_read_as_they_were_recorded() {
+    let (mut packer, mut links, random) = (Packer::default(), Default::default(), &mut StdRng::seed_from_u64(6));
+    for round in 0..30 {
+        let traces = (20 * round..20 * round + 20).map(|trace| recorded_and_sent(trace, &mut links, random));
+        let (recorded, sent): (Vec<_>, Vec<_>) = traces.unzip();
+        assert!(sent.iter().map(|seal| seal.spans.to_otlp()).eq(recorded), "round {round}");
+        check(&mut packer, &items(&sent), [Effort::Fast, Effort::Small][round as usize % 2]);
+    }
+}
+
+#[test]
+fn values_that_do_not_fit_their_template_are_kept_and_harm_no_other_span() {
+    let (mut packer, random) = (Packer::default(), &mut StdRng::seed_from_u64(7));
+    let sound = recurring_seals(random, 12).1.split_off(9);
+    for _ in 0..150 {
+        let mut damage = |(head, bytes): (&GroupHead, &[u8])| {
+            let mut bytes = bytes[..bytes.len() - random.random_range(0..2)].to_vec();
+            mutate(&mut bytes, random);
+            (head.clone(), bytes)
+        };
+        let damaged = Seal { spans: sound[1].spans.groups().map(&mut damage).collect(), ..sound[1].clone() };
+        check(&mut packer, &[&sound[0], &damaged, &sound[2]].map(Item::Seal), Effort::Fast);
     }
 }

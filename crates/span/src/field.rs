@@ -53,6 +53,12 @@ pub enum Role {
 impl Role {
     pub const ALL: [Self; 6] =
         [Self::Plain, Self::Attribute, Self::Head, Self::EventStart, Self::EventTime, Self::EventEnd];
+
+    /// Whether a slot with this role has a constant, a rest or both.
+    #[inline(always)]
+    pub fn has_content(self) -> bool {
+        matches!(self, Self::Plain | Self::Attribute | Self::EventTime)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -11,14 +11,11 @@
 use std::ops::Deref;
 
 use backtrail_model::proto::{self, read_varint, write_varint};
-use backtrail_model::record::{after_steps, steps_between, take};
+use backtrail_model::record::{Malformed, after_steps, steps_between, take};
 
 use crate::field::take_sized;
 use crate::template::{unzigzag, zigzag};
 use crate::{FIXED_LEN, Template};
-
-/// Field 2 of `ScopeSpans`.
-const SPAN_TAG: u8 = 2 << 3 | 2;
 
 mod link {
     /// In eight bytes.
@@ -31,13 +28,18 @@ mod link {
 
 /// A span's ID, parent and start.
 #[derive(Clone, Copy, Debug, Default)]
-struct Fixed {
-    id: u64,
-    parent: u64,
-    start: u64,
+pub struct Fixed {
+    pub id: u64,
+    pub parent: u64,
+    pub start: u64,
 }
 
 impl Fixed {
+    /// Appends the span as OTLP, given the rest of its values. After an error `out` is as it was.
+    pub fn decode(self, template: &Template, rests: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        template.decode_rests([self.id.swap_bytes(), self.parent.swap_bytes(), self.start], rests, out)
+    }
+
     /// Writes an ID of the next span, and returns its link.
     #[inline(always)]
     fn write_id(self, id: u64, near: u64, out: &mut Vec<u8>) -> u64 {
@@ -98,7 +100,7 @@ pub struct Span<'a> {
     /// `None` if the body is OTLP.
     pub template: Option<u32>,
     link: u64,
-    body: &'a [u8],
+    pub body: &'a [u8],
 }
 
 impl<'a> Span<'a> {
@@ -109,8 +111,9 @@ impl<'a> Span<'a> {
         out.extend_from_slice(self.body);
     }
 
+    /// The fixed part of its values and the rest of them, given the fixed part of the group's last span with a template.
     #[inline(always)]
-    fn unfold(self, last: Fixed) -> Option<(Fixed, &'a [u8])> {
+    pub fn unfold(self, last: Fixed) -> Option<(Fixed, &'a [u8])> {
         let mut rest = self.body;
         let id = last.read_id(self.link % 4, last.id, &mut rest)?;
         let parent = last.read_id(self.link / 4, id, &mut rest)?;
@@ -138,30 +141,17 @@ pub fn decode<T: Deref<Target = Template>>(
     mut template: impl FnMut(u32) -> Option<T>,
     out: &mut Vec<u8>,
 ) {
-    let (mut last, mut values) = (Fixed::default(), Vec::with_capacity(256));
+    let mut last = Fixed::default();
     for span in spans(group) {
-        // Most spans take two bytes for their length.
-        out.extend_from_slice(&[SPAN_TAG, 0, 0]);
-        let start = out.len();
-        let mut decode = || {
-            let (number, rest);
-            (number, (last, rest)) = (span.template?, span.unfold(last)?);
-            values.clear();
-            values.extend_from_slice(
-                [last.id.to_be_bytes(), last.parent.to_be_bytes(), last.start.to_le_bytes()].as_flattened(),
-            );
-            values.extend_from_slice(rest);
-            template(number)?.decode(&values, out).ok()
-        };
-        if decode().is_none() {
-            out.extend_from_slice(span.body);
-        }
-        match out.len() - start {
-            len @ 0x80..0x4000 => out[start - 2..start].copy_from_slice(&[len as u8 | 0x80, (len >> 7) as u8]),
-            _ => {
-                out.remove(start - 1);
-                proto::finish_length(out, start - 1);
+        proto::write_long_field(out, 2, |out| {
+            let mut decode = || {
+                let (number, rest);
+                (number, (last, rest)) = (span.template?, span.unfold(last)?);
+                last.decode(&*template(number)?, rest, out).ok()
+            };
+            if decode().is_none() {
+                out.extend_from_slice(span.body);
             }
-        }
+        });
     }
 }

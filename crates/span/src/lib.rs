@@ -28,16 +28,19 @@ mod pattern;
 mod plan;
 mod planner;
 mod shape;
+mod slots;
 mod template;
 mod text;
 
 pub use definition::Definer;
+pub use field::{Role, tag, take_number, take_sized};
 pub use learner::Learner;
 pub use outline::timing;
 pub use plan::{Layout, Plan, Planned, Plans};
 pub use planner::{Full, Planner};
-pub use template::Template;
-pub use text::{hex_bytes, hex_digits};
+pub use slots::SlotRef;
+pub use template::{Template, unzigzag, zigzag};
+pub use text::{Text, hex_bytes, hex_digits};
 
 /// Values begin with the span's ID, its parent's and its start, of eight bytes each. One that the span lacks is zero.
 pub const FIXED_LEN: usize = 24;

@@ -8,19 +8,28 @@ use crate::template::unzigzag;
 use crate::{FIXED_LEN, Template};
 
 impl Template {
+    /// Whether one of its spans may tell how it ended: by a status, an exception event, or an attribute whose key `is_outcome`.
+    pub fn may_tell_outcome(&self, is_outcome: impl Fn(&[u8]) -> bool) -> bool {
+        self.slots().any(|slot| match (slot.role, slot.tag) {
+            (Role::Plain, tag::EVENT_NAME) if slot.in_event && slot.has_rest => {
+                EXCEPTION_EVENT.starts_with(slot.constant)
+            }
+            (Role::Plain, tag::EVENT_NAME) if slot.in_event => slot.constant == EXCEPTION_EVENT,
+            _ if slot.in_event => false,
+            (Role::Attribute, _) => is_outcome(slot.key),
+            (role, tag) => role == Role::Plain && matches!(tag, tag::STATUS | tag::ATTRIBUTE | tag::EVENT),
+        })
+    }
+
     /// The name that all its spans have, and their kind unless [`timing`] gives that. `None` if these have to be decoded,
-    /// or if a span may tell how it ended: by a status, an exception event, or an attribute whose key `is_outcome`.
+    /// or if a span [may tell how it ended](Self::may_tell_outcome).
     pub fn outline(&self, is_outcome: impl Fn(&[u8]) -> bool) -> Option<(&[u8], Option<u8>)> {
+        (!self.may_tell_outcome(is_outcome)).then_some(())?;
         let (mut name, mut kind) = (&[][..], Some(0));
         let first_rest = self.slots.iter().find(|slot| slot.has_rest);
-        for slot in &self.slots {
+        for slot in self.slots.iter().filter(|slot| !slot.in_event) {
             let mut constant = self.part(&slot.constant);
-            let may_be = |text: &[u8]| if slot.has_rest { text.starts_with(constant) } else { text == constant };
             match (slot.role, slot.tag) {
-                (Role::Plain, tag::EVENT_NAME) if slot.in_event && may_be(EXCEPTION_EVENT) => return None,
-                _ if slot.in_event => {}
-                (Role::Attribute, _) if is_outcome(self.part(&slot.key)) => return None,
-                (Role::Plain, tag::STATUS | tag::ATTRIBUTE) => return None,
                 (Role::Plain, tag::KIND) if first_rest.is_some_and(|first| std::ptr::eq(first, slot)) => kind = None,
                 (Role::Plain, tag::NAME | tag::KIND) if slot.has_rest => return None,
                 (Role::Plain, tag::NAME) => name = constant,

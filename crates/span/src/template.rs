@@ -113,9 +113,18 @@ impl Template {
 
     /// Passes on each field in order.
     #[inline(always)]
-    fn fill<'a>(&'a self, mut values: &'a [u8], mut each: impl FnMut(Filled<'a>)) -> Result<(), Malformed> {
-        let fixed = values.split_off(..FIXED_LEN).ok_or(Malformed)?.as_chunks().0;
-        let [id, parent, start] = [0, 1, 2].map(|place| u64::from_le_bytes(fixed[place]));
+    fn fill<'a>(&'a self, values: &'a [u8], each: impl FnMut(Filled<'a>)) -> Result<(), Malformed> {
+        let (fixed, rests) = split_fixed(values)?;
+        self.fill_rests(fixed, rests, each)
+    }
+
+    #[inline(always)]
+    fn fill_rests<'a>(
+        &'a self,
+        [id, parent, start]: [u64; 3],
+        mut values: &'a [u8],
+        mut each: impl FnMut(Filled<'a>),
+    ) -> Result<(), Malformed> {
         let take_time = |values: &mut &[u8]| read_varint(values).map(|offset| start.wrapping_add(unzigzag(offset)));
         let head = [id, parent, start, take_time(&mut values).ok_or(Malformed)?];
         for slot in &self.slots {
@@ -135,18 +144,35 @@ impl Template {
 
     /// Appends the span as OTLP. After an error `out` is as it was.
     pub fn decode(&self, values: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        let (fixed, rests) = split_fixed(values)?;
+        self.decode_rests(fixed, rests, out)
+    }
+
+    pub(crate) fn decode_rests(&self, fixed: [u64; 3], rests: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
         let (before, mut event_start) = (out.len(), 0);
-        out.reserve(self.bytes.len() + 2 * values.len());
-        let filled = self.fill(values, |field| match field.role {
-            Role::Plain | Role::Attribute => field.write(out),
-            Role::Head | Role::EventTime => Filled::write_word(field.tag, field.word, out),
-            Role::EventStart => {
-                out.extend_from_slice(&[tag::EVENT, 0]);
-                event_start = out.len();
-            }
-            Role::EventEnd => proto::finish_length(out, event_start),
-        });
+        out.reserve(self.bytes.len() + 2 * (FIXED_LEN + rests.len()));
+        let filled = self.fill_rests(fixed, rests, |field| field.write_in_span(&mut event_start, out));
         filled.inspect_err(|_| out.truncate(before))
+    }
+
+    /// Appends a span of this template's fields as OTLP, with other contents. `head` is the span's ID, parent, start and
+    /// end, each read as a little-endian number. `content` gives in two parts what each slot that
+    /// [has content](Role::has_content) holds, by its place.
+    #[inline]
+    pub fn assemble<'a>(
+        &'a self,
+        head: [u64; 4],
+        mut content: impl FnMut(usize) -> (&'a [u8], Text<'a>),
+        out: &mut Vec<u8>,
+    ) {
+        let mut event_start = 0;
+        for (place, &Slot { role, tag, in_event, ref key, .. }) in self.slots.iter().enumerate() {
+            let (constant, rest) = if role.has_content() { content(place) } else { (&[][..], Text::Raw(&[])) };
+            let word = if role == Role::Head { head_place(tag).map_or(0, |place| head[place]) } else { 0 };
+            let role = if role == Role::EventTime { Role::Plain } else { role };
+            Filled { role, tag, in_event, key: self.part(key), constant, rest, word }
+                .write_in_span(&mut event_start, out);
+        }
     }
 
     /// What [`SpanHead::scan`] gives for the decoded span.
@@ -190,6 +216,20 @@ impl<'a> Filled<'a> {
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) {
         if self.role == Role::Plain { self.write_content(out) } else { self.write_attribute(out) }
+    }
+
+    /// Appends any field as OTLP. `event_start` keeps where the open event's content begins.
+    #[inline(always)]
+    fn write_in_span(&self, event_start: &mut usize, out: &mut Vec<u8>) {
+        match self.role {
+            Role::Plain | Role::Attribute => self.write(out),
+            Role::Head | Role::EventTime => Self::write_word(self.tag, self.word, out),
+            Role::EventStart => {
+                out.extend_from_slice(&[tag::EVENT, 0]);
+                *event_start = out.len();
+            }
+            Role::EventEnd => proto::finish_length(out, *event_start),
+        }
     }
 
     /// Appends an ID or a time as OTLP.
@@ -238,6 +278,13 @@ impl<'a> Filled<'a> {
             self.write_content(out);
         }
     }
+}
+
+/// The ID, parent and start with which values begin, each read as a little-endian number, and what follows them.
+#[inline(always)]
+fn split_fixed(values: &[u8]) -> Result<([u64; 3], &[u8]), Malformed> {
+    let (fixed, rests) = values.split_at_checked(FIXED_LEN).ok_or(Malformed)?;
+    Ok(([0, 1, 2].map(|place| u64::from_le_bytes(fixed.as_chunks().0[place])), rests))
 }
 
 fn parse_slots(bytes: &[u8]) -> Option<Vec<Slot>> {
@@ -293,11 +340,11 @@ pub(crate) fn write_time(time: u64, start: u64, values: &mut Cursor<'_>) -> Opti
 }
 
 #[inline(always)]
-pub(crate) fn zigzag(difference: u64) -> u64 {
+pub fn zigzag(difference: u64) -> u64 {
     difference << 1 ^ (difference as i64 >> 63) as u64
 }
 
 #[inline(always)]
-pub(crate) fn unzigzag(zigzag: u64) -> u64 {
+pub fn unzigzag(zigzag: u64) -> u64 {
     zigzag >> 1 ^ (zigzag & 1).wrapping_neg()
 }

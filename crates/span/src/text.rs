@@ -22,7 +22,12 @@ pub enum Text<'a> {
 impl<'a> Text<'a> {
     #[inline]
     pub fn take(values: &mut &'a [u8]) -> Option<Self> {
-        let header = read_varint(values)?;
+        Self::take_after(read_varint(values)?, values)
+    }
+
+    /// Takes the text whose first varint has been read.
+    #[inline(always)]
+    pub fn take_after(header: u64, values: &mut &'a [u8]) -> Option<Self> {
         let len = usize::try_from(header >> 1).ok()?;
         Some(match header {
             UUID_HEADER => Self::Uuid(values.split_off(..16)?.first_chunk()?),
@@ -32,6 +37,7 @@ impl<'a> Text<'a> {
     }
 
     #[inline]
+    #[allow(clippy::len_without_is_empty)]
     pub fn len(self) -> usize {
         match self {
             Self::Raw(bytes) => bytes.len(),
@@ -40,7 +46,7 @@ impl<'a> Text<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn append_to(self, out: &mut Vec<u8>) {
         match self {
             Self::Raw(bytes) => out.extend_from_slice(bytes),
@@ -48,9 +54,12 @@ impl<'a> Text<'a> {
                 let (blocks, tail) = packed.split_at(digits / BLOCK * 8);
                 blocks.as_chunks().0.iter().for_each(|&block| out.extend_from_slice(&hex_digits(block)));
                 if !tail.is_empty() {
-                    let mut last = [0; 8];
-                    last[8 - tail.len()..].copy_from_slice(tail);
-                    out.extend_from_slice(&hex_digits(last)[BLOCK - digits % BLOCK..]);
+                    let last = packed.last_chunk().copied().unwrap_or_else(|| right_aligned(tail));
+                    let (count, end) = (digits % BLOCK, out.len() + digits % BLOCK);
+                    out.extend_from_slice(
+                        &(u128::from_le_bytes(hex_digits(last)) >> (8 * (BLOCK - count))).to_le_bytes(),
+                    );
+                    out.truncate(end);
                 }
             }
             Self::Uuid(packed) => {
@@ -64,6 +73,13 @@ impl<'a> Text<'a> {
             }
         }
     }
+}
+
+#[cold]
+fn right_aligned(bytes: &[u8]) -> [u8; 8] {
+    let mut aligned = [0; 8];
+    aligned[8 - bytes.len()..].copy_from_slice(bytes);
+    aligned
 }
 
 /// Writes the first `len` bytes of `ample`, packed if they are an ID and `may_pack`.

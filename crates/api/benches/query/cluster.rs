@@ -104,11 +104,24 @@ impl Cluster {
         drop(self.room.acquire_many(WRITES_IN_FLIGHT).await.expect("every write commits"));
     }
 
-    /// The CPU time that the first node has used.
+    pub async fn wait_for_term_index(&self) {
+        for url in &self.urls {
+            let metrics = async || reqwest::get(format!("{url}/metrics")).await.unwrap().text().await.unwrap();
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            while !metrics().await.lines().any(|line| line == "backtrail_store_unindexed_segments 0") {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+
+    /// The CPU time that all nodes have used.
     pub fn cpu(&self) -> Duration {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.children[0].id().unwrap())).unwrap();
-        let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
-        Duration::from_millis(10) * user_and_system.map(|ticks| ticks.parse::<u32>().unwrap()).sum::<u32>()
+        let ticks = |child: &Child| {
+            let stat = std::fs::read_to_string(format!("/proc/{}/stat", child.id().unwrap())).unwrap();
+            let user_and_system = stat.rsplit_once(") ").unwrap().1.split(' ').skip(11).take(2);
+            user_and_system.map(|ticks| ticks.parse::<u32>().unwrap()).sum::<u32>()
+        };
+        Duration::from_millis(10) * self.children.iter().map(ticks).sum::<u32>()
     }
 
     /// The first node's resident memory.

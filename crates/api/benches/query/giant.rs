@@ -12,13 +12,14 @@ const SPANS: u64 = 1_000_000;
 const CHUNKS: u64 = 500;
 
 pub async fn run(cluster: &Cluster, seed: u64) {
-    let mut workload = Workload::new(!seed);
+    let (mut workload, mut links) = (Workload::new(!seed), crate::Links::default());
     let seal = workload.seal(0);
     let Seal { trace, attempt, class, .. } = seal;
     let traces_a_chunk = SPANS / CHUNKS / seal.headline.spans;
     for index in 0..CHUNKS {
         let spans =
             (0..traces_a_chunk).flat_map(|part| workload.seal(index * traces_a_chunk + part).spans.to_otlp()).collect();
+        let spans = links.send(Seal { spans, ..seal.clone() }).spans;
         cluster.write(StoreRequest::Chunk(Chunk { trace, attempt, class, index: index as u32, spans })).await;
     }
     cluster.drain().await;

@@ -2,20 +2,25 @@
 //! `cargo bench -p backtrail-api --bench query -- --help`. Each node needs about 8 kB of disk a trace.
 
 mod cluster;
+#[path = "../../../pack/tests/compactor/mod.rs"]
+mod compactor;
 mod giant;
 #[path = "../../../pack/benches/workload/mod.rs"]
 mod workload;
 
-use std::path::PathBuf;
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use backtrail_model::{Class, Seal};
+use backtrail_model::{Class, Seal, SpanGroup, Text};
 use backtrail_pack::term::{self, Term};
 use backtrail_wire::store::StoreRequest;
 use clap::Parser;
 use cluster::{ChildCommand, Cluster, report};
+use compactor::Compactor;
 use futures::future::join_all;
 use serde_json::Value;
 use workload::{FIRST_START_UNIX_NS, START_STEP_NS, Workload};
@@ -38,6 +43,9 @@ struct Options {
     /// The times that each search is made, with other values; reads are twenty times as many
     #[arg(long, default_value_t = 100)]
     rounds: usize,
+    /// Wait for the term index before the first query, which takes over two minutes, and say what it costs
+    #[arg(long)]
+    index: bool,
     /// A folder on the disk to measure
     #[arg(long, default_value = env!("CARGO_TARGET_TMPDIR"))]
     dir: PathBuf,
@@ -73,7 +81,10 @@ async fn drive(options: Options) {
     let started = Instant::now();
     let facts = load(&cluster, seed, options.traces).await;
     println!("seed {seed}; {} traces on {} nodes in {:.1?}", facts.len(), options.stores, started.elapsed());
-    println!("the first node used {:.1?} of CPU a trace", cluster.cpu().div_f64(facts.len() as f64));
+    println!("all nodes used {:.1?} of CPU to store a trace", cluster.cpu() / facts.len() as u32);
+    if options.index {
+        measure_index(&cluster, facts.len() as u32, dir.path()).await;
+    }
 
     let (started, written) = (Instant::now(), Arc::new(AtomicU64::new(0)));
     let spawn = |_| tokio::spawn(ingest(cluster.clone(), seed, options.traces, options.rate, written.clone()));
@@ -89,15 +100,50 @@ async fn drive(options: Options) {
     giant::run(&cluster, seed).await;
 }
 
+/// Nodes use some CPU while they wait, so their idle rate is measured afterwards and taken off.
+async fn measure_index(cluster: &Cluster, traces: u32, dir: &Path) {
+    const IDLE: Duration = Duration::from_secs(20);
+    let (started, stored) = (Instant::now(), cluster.cpu());
+    cluster.wait_for_term_index().await;
+    let (waited, indexed) = (started.elapsed(), cluster.cpu());
+    tokio::time::sleep(IDLE).await;
+    let (all, idle) = (indexed - stored, (cluster.cpu() - indexed).mul_f64(waited.div_duration_f64(IDLE)));
+    println!(
+        "they used {:.1?} to index it, or {:.1?} with their idling",
+        all.saturating_sub(idle) / traces,
+        all / traces
+    );
+    println!("it takes {} B of their disks", bytes_in(dir) / u64::from(traces));
+}
+
+/// The disk space of all files in a folder.
+fn bytes_in(dir: &Path) -> u64 {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .map(|path| if path.is_dir() { bytes_in(&path) } else { path.metadata().map_or(0, |it| 512 * it.blocks()) })
+        .sum()
+}
+
+/// Gives a seal's spans the form in which agents send them.
+#[derive(Default)]
+struct Links(HashMap<Text, Compactor>);
+
+impl Links {
+    fn send(&mut self, seal: Seal) -> Seal {
+        let mut send = |group: &SpanGroup| self.0.entry(group.source.service.clone()).or_default().compact(group);
+        Seal { spans: seal.spans.to_otlp().iter().map(&mut send).collect(), ..seal }
+    }
+}
+
 async fn load(cluster: &Arc<Cluster>, seed: u64, traces: u64) -> Vec<Facts> {
     let loader = |first| {
         let cluster = cluster.clone();
         tokio::spawn(async move {
-            let (mut workload, mut facts) = (Workload::new(seed), Vec::new());
+            let (mut workload, mut facts, mut links) = (Workload::new(seed), Vec::new(), Links::default());
             for number in (first..traces).step_by(LOADERS as usize) {
                 let seal = workload.seal(number);
                 facts.push((number, Facts::of(&seal)));
-                cluster.write(StoreRequest::Seal(seal.into())).await;
+                cluster.write(StoreRequest::Seal(links.send(seal).into())).await;
             }
             facts
         })

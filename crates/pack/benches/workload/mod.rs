@@ -22,7 +22,11 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(seed: u64) -> Self {
-        Self { seed, sources: (0..2000).map(source).collect(), content: Content::default() }
+        Self {
+            seed,
+            sources: (0..2000).map(|host| source(&format!("host-{host}"), &format!("service-{}", host / 5))).collect(),
+            content: Content::default(),
+        }
     }
 
     pub fn trace(&self, number: u64) -> TraceId {
@@ -93,9 +97,9 @@ impl Workload {
     }
 }
 
-fn source(host: usize) -> Arc<Source> {
-    let (host, service, mut resource) = (format!("host-{host}"), format!("service-{}", host / 5), Vec::new());
-    for (key, value) in [("service.name", &service), ("host.name", &host)] {
+pub fn source(host: &str, service: &str) -> Arc<Source> {
+    let (sdk, mut resource) = ([("telemetry.sdk.name", "backtrail"), ("telemetry.sdk.language", "rust")], Vec::new());
+    for (key, value) in [("service.name", service), sdk[0], sdk[1], ("host.name", host)] {
         let (mut any, mut pair) = (Vec::new(), Vec::new());
         write_field(&mut any, 1, Value::Bytes(value.as_bytes()));
         write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));

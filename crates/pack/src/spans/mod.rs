@@ -1,4 +1,4 @@
-//! The streams into which spans are split, so that the compressor sees only the little that it can shrink.
+//! The streams into which spans that have no template are split, so that the compressor sees only the little that it can shrink.
 //!
 //! A field is a *head* and a value. The head is its tags and lengths, and an attribute's key. Fields whose heads differ
 //! only in their lengths share a *stem*. Each stem remembers its last field and the stem that followed it, so the
@@ -25,6 +25,15 @@ mod values;
 
 pub use join::join;
 pub use split::Splitter;
+pub use values::common_len;
+
+/// What a writer has made of a block's spans.
+pub struct Streams<'a> {
+    pub shape: &'a [u8],
+    /// A buffer, and its parts that are to be stored.
+    pub text: (&'a [u8], &'a [std::ops::Range<u32>]),
+    pub noise: &'a [u8],
+}
 
 const SPAN_TAG: u8 = 0x12;
 const WIDEST_LENGTH: u8 = 4;

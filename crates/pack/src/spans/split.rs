@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::head::{Head, Kind};
 use super::values::{Values, common_len, load};
-use super::{SPAN_TAG, WIDEST_LENGTH, op};
+use super::{SPAN_TAG, Streams, WIDEST_LENGTH, op};
 use crate::ample::push_cut;
 use crate::term::{self, Key, Term};
 use crate::{ODD, hex, number, words};
@@ -59,7 +59,6 @@ pub struct Splitter {
     len: u32,
     stems: Stems,
     out: Output,
-    words: words::Encoder,
 }
 
 struct Stems {
@@ -107,11 +106,7 @@ impl Splitter {
         (self.len, self.out.start_time, self.stems.all[0], self.stems.count) = (0, 0, ROOT, 1);
     }
 
-    /// `append` writes the entry's groups end to end, and they must be added next.
-    pub fn begin_entry(&mut self, append: impl FnOnce(&mut Vec<u8>)) {
-        self.bytes.truncate(self.len as usize);
-        append(&mut self.bytes);
-        self.bytes.extend_from_slice(&[0; words::SLACK]);
+    pub fn begin_entry(&mut self) {
         self.out.entry_start = self.len;
         self.out.terms.clear();
     }
@@ -121,7 +116,12 @@ impl Splitter {
         &mut self.out.terms
     }
 
-    pub fn add(&mut self, service: &str, len: usize) {
+    /// Splits the spans that `append` writes, and returns their length.
+    pub fn add(&mut self, service: &str, append: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.bytes.truncate(self.len as usize);
+        append(&mut self.bytes);
+        let len = self.bytes.len() - self.len as usize;
+        self.bytes.extend_from_slice(&[0; words::SLACK]);
         let (mut at, end) = (self.len, self.len + len as u32);
         (self.len, self.out.group_start) = (end, at);
         let input = &Input { bytes: &self.bytes, service: service.as_bytes() };
@@ -138,12 +138,16 @@ impl Splitter {
                 _ => self.out.raw(input, at..end, Level::Group),
             };
         }
+        len
     }
 
-    /// Appends the text as words, and returns the shape and the noise.
-    pub fn finish(&mut self, codes: &mut Vec<u8>, letters: &mut Vec<u8>) -> (&[u8], &[u8]) {
-        self.words.encode(&self.bytes, &self.out.text, codes, letters);
-        (&self.out.shape, &self.out.noise)
+    /// The bytes of all spans in the block so far.
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    pub fn finish(&self) -> Streams<'_> {
+        Streams { shape: &self.out.shape, text: (&self.bytes, &self.out.text), noise: &self.out.noise }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use backtrail_model::proto::{Fields, Value};
-use backtrail_model::{GroupHead, SpanGroup};
+use backtrail_model::{GroupHead, Source, SpanGroup};
 use backtrail_pack::{LinkOrigin, Templates};
 use backtrail_span::{Definer, Learner, group};
 
@@ -13,12 +13,13 @@ pub struct Compactor {
     definer: Definer,
     numbers: HashMap<u16, u32>,
     templates: Arc<Templates>,
+    origins: HashMap<Arc<Source>, Arc<LinkOrigin>>,
 }
 
 impl Default for Compactor {
     fn default() -> Self {
-        let (definer, numbers, templates) = Default::default();
-        Self { learner: Learner::new(32 << 20), definer, numbers, templates }
+        let (definer, numbers, templates, origins) = Default::default();
+        Self { learner: Learner::new(32 << 20), definer, numbers, templates, origins }
     }
 }
 
@@ -33,7 +34,8 @@ impl Compactor {
                 None => writer.plain(span, &mut bytes),
             }
         }
-        let origin = Arc::new(LinkOrigin::new(plain.source.clone(), self.templates.clone()));
+        let new = || Arc::new(LinkOrigin::new(plain.source.clone(), self.templates.clone()));
+        let origin = self.origins.entry(plain.source.clone()).or_insert_with(new).clone();
         (GroupHead { origin, count: plain.count, size: plain.bytes.len() as u32 }, bytes)
     }
 

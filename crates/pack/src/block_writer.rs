@@ -1,0 +1,100 @@
+//! Writing [blocks](crate::block).
+
+use backtrail_model::plain;
+use backtrail_model::proto::{Value, write_field};
+use backtrail_span::group::{self, Fixed};
+
+use crate::block::OtlpParts;
+use crate::compress::Compressor;
+use crate::listing::Lister;
+use crate::rows::RowWriter;
+use crate::spans::Splitter;
+use crate::{Effort, Extent, Item, LinkOrigin, section, words};
+
+/// How a block stores spans that came as templates' values.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SpanForm {
+    AsTheyCame,
+    Otlp,
+}
+
+/// Writes one block after another, reusing its buffers.
+#[derive(Default)]
+pub struct BlockWriter {
+    lister: Lister,
+    splitter: Splitter,
+    rows: RowWriter,
+    words: words::Encoder,
+    /// The streams that are compressed: the shape, the codes, and the listing with the letters.
+    streams: [Vec<u8>; 3],
+    compressor: Compressor,
+    /// For each of those streams; see [`Compressor::append`].
+    rests: [u8; 3],
+}
+
+impl BlockWriter {
+    /// Begins a block of so many entries.
+    pub fn begin(&mut self, entries: usize) {
+        self.lister.begin_block(entries);
+        self.splitter.begin_block();
+        self.rows.begin_block();
+    }
+
+    /// Adds an entry, and returns the hashes of its spans' terms. `None` if some values do not fit their template.
+    pub fn add(&mut self, item: Item<'_>, form: SpanForm) -> Option<&mut Vec<u64>> {
+        self.lister.begin_entry(item);
+        self.splitter.begin_entry();
+        self.rows.begin_entry();
+        for (head, bytes) in item.spans().groups() {
+            let rows = match LinkOrigin::of(head).filter(|_| form == SpanForm::AsTheyCame) {
+                Some(origin) => self.add_values(origin, bytes)?,
+                None => {
+                    self.add_otlp(&head.origin.source().service, |out| head.origin.append_otlp(bytes, out));
+                    1
+                }
+            };
+            self.lister.add(head, rows, self.splitter.terms());
+        }
+        Some(self.splitter.terms())
+    }
+
+    /// Adds a row for each span of a link's group, and returns their number.
+    fn add_values(&mut self, origin: &LinkOrigin, group: &[u8]) -> Option<usize> {
+        let (mut last, mut count) = (Fixed::default(), 0);
+        for span in group::spans(group) {
+            count += 1;
+            let Some(number) = span.template else {
+                self.add_otlp(origin.service(), |out| write_field(out, 2, Value::Bytes(span.body)));
+                continue;
+            };
+            let values = span.unfold(last)?;
+            self.rows.add((origin.templates.get(number)?, origin), values, self.splitter.terms())?;
+            last = values.0;
+        }
+        Some(count)
+    }
+
+    #[inline(never)]
+    fn add_otlp(&mut self, service: &str, append: impl FnOnce(&mut Vec<u8>)) {
+        self.rows.add_plain(self.splitter.add(service, append));
+    }
+
+    pub fn finish(&mut self, effort: Effort, out: &mut Vec<u8>) -> Extent {
+        self.streams.iter_mut().for_each(Vec::clear);
+        let ([shape, codes, listed], otlp, rows) = (&mut self.streams, self.splitter.finish(), self.rows.finish());
+        shape.extend_from_slice(otlp.shape);
+        shape.extend_from_slice(rows.shape);
+        self.lister.finish(listed);
+        let (text, joined) = (otlp.text.1.iter().map(ExactSizeIterator::len).sum(), self.splitter.len());
+        plain::append(&OtlpParts { shape: otlp.shape.len(), text, noise: otlp.noise.len(), joined }, listed);
+        self.words.encode([otlp.text, rows.text], codes, listed);
+        section::write(out, |out| {
+            out.push(effort.codec());
+            for (stream, rest) in self.streams.iter().zip(&mut self.rests) {
+                self.compressor.append(stream, effort, rest, out);
+            }
+            out.extend_from_slice(otlp.noise);
+            out.extend_from_slice(rows.noise);
+        })
+    }
+}

@@ -1,0 +1,38 @@
+//! Any template and values, which must come back from a pack as the link's decoder gives them, with all their terms. And
+//! any change to the rows of that pack, behind its checksum.
+#![no_main]
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use backtrail_model::{Attempt, Chunk, Class, GroupHead, Source};
+use backtrail_pack::{Block, Directory, Effort, Item, LinkOrigin, Note, Packer, Templates, salted, term};
+use backtrail_span::{FIXED_LEN, group};
+
+libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Vec<(u16, u8)>)| {
+    let (template, all_values, changes) = input;
+    let (templates, mut writer, mut bytes) = (Arc::new(Templates::default()), group::Writer::default(), Vec::new());
+    templates.define(&[&[0], template].concat()).ok();
+    for values in all_values.iter().filter(|values| values.len() >= FIXED_LEN).cycle().take(5) {
+        writer.values(0, values, &mut Vec::new(), &mut bytes);
+    }
+    let head = GroupHead { origin: Arc::new(LinkOrigin::new(Source::default().into(), templates)), count: 5, size: 0 };
+    let spans = [(head, bytes)].into_iter().collect();
+    let chunk = Chunk { trace: 1.into(), attempt: Attempt::default(), class: Class::Error, index: 0, spans };
+    let pack = Packer::default().pack(&[Item::Chunk(&chunk)], Effort::Fast);
+    let location = Directory::verify(&pack).unwrap().entries[0].location;
+    let mut section = location.block.of(&pack).unwrap().to_vec();
+    let (block, expected, mut indexed) = (Block::open(&section).unwrap(), chunk.spans.to_otlp(), BTreeSet::new());
+    assert!(block.entry(0).unwrap().spans == expected);
+    block.terms([0], &mut |hash| _ = indexed.insert(hash)).unwrap();
+    let filter =
+        sbbf_rs_safe::Filter::from_bytes(Note::parse(location.note.of(&pack).unwrap()).unwrap().filter).unwrap();
+    term::of_group(&expected[0], &mut |term| {
+        assert!(indexed.contains(&term.hash()) && filter.contains_hash(salted(term.hash(), chunk.trace)), "{term:?}");
+    });
+
+    let (checksum, content) = section.split_at_mut(8);
+    changes.into_iter().for_each(|(place, byte)| content[1 + usize::from(place) % (content.len() - 1)] = byte);
+    checksum.copy_from_slice(&xxhash_rust::xxh3::xxh3_64(content).to_le_bytes());
+    let _ = Block::open(&section).map(|block| (block.entry(0), block.terms([0], &mut drop)));
+});
