@@ -9,10 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use backtrail_model::TraceId;
 use backtrail_node::throttled;
-use backtrail_pack::term::{self, Term};
-use backtrail_pack::{Content, Part};
+use backtrail_pack::{Block, Part};
 use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
@@ -23,7 +21,7 @@ use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
 use super::skip::ANY_TERM;
-use crate::reader::{blocking, offload, unpacked_bytes};
+use crate::reader::{blocking, offload};
 use crate::{Api, Commit, Revision, Stored, Unavailable};
 
 /// A segment is indexed once its last commit is this old, so that a storm is stored first and indexed afterwards.
@@ -32,6 +30,8 @@ const DELAY_US: u64 = 120_000_000;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A segment that could not be indexed waits this long, so that it does not hold up the later ones.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// Finding a block's terms takes about this many times less than reading its spans as OTLP.
+const TERMS_ARE_QUICKER_BY: usize = 8;
 const RUNS_PER_MERGE: usize = 8;
 /// A merge's result is at least this many times its largest input, so that a posting is rewritten only a few times. The
 /// shard is at least this many times the result, which bounds the expired postings that a run keeps on the disk.
@@ -120,8 +120,8 @@ impl Indexer {
         };
         let dir = index.dir_of(shard);
         let (first, work, written) = match (offer, merge) {
-            (Some((commits, Offer::Ready(terms))), _) => {
-                let copy = blocking(move || Run::of_segment(&dir, commits, Run::import(terms)));
+            (Some((commits, Offer::Ready(file))), _) => {
+                let copy = blocking(move || Run::import(&dir, commits, &file));
                 (commits, Work::Copied, copy.await.map_err(Unavailable::from))
             }
             (_, Some(inputs)) => {
@@ -176,13 +176,14 @@ impl Indexer {
     /// The hashes of the terms and outlines of a segment's rows.
     async fn terms(&self, shard: u32, (start, through): Commits) -> Result<Distinct, Unavailable> {
         let (mut after, mut inherited_bytes) = (start, 0);
-        let (reader, mut hashes, mut read) = (self.api.reader(), Distinct::new(), HashSet::default());
+        let (mut hashes, mut read) = (Distinct::new(), HashSet::default());
         while after < through {
             let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
             after =
                 commits.last().ok_or_else(|| Unavailable("the replica is behind its search index".into()))?.position;
             for commit in commits.iter().filter(|commit| commit.position <= through) {
-                for (trace, entry, is_earlier) in self.entries(shard, commit, &mut hashes).await? {
+                let mut blocks = HashMap::<_, Vec<u32>>::default();
+                for (entry, is_earlier) in self.entries(shard, commit, &mut hashes).await? {
                     if !read.insert((entry.position, entry.location.note)) {
                         continue;
                     }
@@ -191,9 +192,15 @@ impl Indexer {
                     if is_inherited && inherited_bytes > MOST_INHERITED_BYTES {
                         hashes.insert(ANY_TERM);
                     } else {
-                        let content = reader.content(trace, entry).await?;
-                        hashes = offload(unpacked_bytes(&content), move || with_terms_of(&content, hashes)).await;
+                        blocks.entry((entry.position, entry.location.block)).or_default().push(entry.location.slot);
                     }
+                }
+                for ((position, extent), slots) in blocks {
+                    let bytes = self.api.store.read(shard, position, extent).await?;
+                    let block = offload(bytes.len(), move || Block::open(&bytes)).await?;
+                    let size = block.size() / TERMS_ARE_QUICKER_BY;
+                    let add = move || block.terms(slots, &mut |hash| hashes.insert(hash)).map(|()| hashes);
+                    hashes = offload(size, add).await?;
                 }
             }
         }
@@ -207,13 +214,13 @@ impl Indexer {
         shard: u32,
         commit: &Commit,
         hashes: &mut Distinct,
-    ) -> Result<Vec<(TraceId, Stored, bool)>, Unavailable> {
+    ) -> Result<Vec<(Stored, bool)>, Unavailable> {
         let (mut entries, mut traces, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
         let seals = commit.seals()?;
         let restated = Restated::of(&*self.api.store, shard, commit, &seals).await?;
         for ((entry, number), restated) in seals.into_iter().zip(restated) {
             outline_hashes(&restated.outline).for_each(|hash| hashes.insert(hash));
-            entries.push((entry.trace, Stored { position: commit.position, location: entry.location }, false));
+            entries.push((Stored { position: commit.position, location: entry.location }, false));
             if entry.part != (Part::Seal { base: 0, chunks: 0 }) {
                 traces.push(entry.trace);
                 numbers.push(number as usize);
@@ -221,28 +228,15 @@ impl Indexer {
         }
         if !traces.is_empty() {
             let histories = self.api.store.current_revisions(shard, &traces).await?;
-            for ((trace, number), revisions) in traces.into_iter().zip(numbers).zip(histories) {
+            for (number, revisions) in numbers.into_iter().zip(histories) {
                 // A current replica lacks a revision only if it has expired.
                 let Some([earlier @ .., own]) = revisions.get(..number) else { continue };
-                entries.extend(own.chunks.iter().map(|&entry| (trace, entry, false)));
-                entries.extend(earlier.iter().flat_map(Revision::entries).map(|entry| (trace, entry, true)));
+                entries.extend(own.chunks.iter().map(|&entry| (entry, false)));
+                entries.extend(earlier.iter().flat_map(Revision::entries).map(|entry| (entry, true)));
             }
         }
         Ok(entries)
     }
-}
-
-fn with_terms_of(content: &Content, mut hashes: Distinct) -> Distinct {
-    let mut add = |term: Term<'_>| hashes.insert(term.hash());
-    let mut sources = HashSet::default();
-    for group in &content.spans {
-        if sources.insert(Arc::as_ptr(&group.source)) {
-            term::of_source(&group.source, &mut add);
-        }
-        term::of_spans(group, &mut add);
-    }
-    content.evidence.iter().for_each(|seal| term::of_seal(&seal.headline, &seal.triggers, &seal.gaps, &mut add));
-    hashes
 }
 
 /// Drops the runs that are damaged, and those whose segments are all gone or in larger runs. Takes the others' segments

@@ -6,13 +6,11 @@
 //!
 //! ```text
 //! file    buckets, the offset of each and of their end: u64 LE, the table, its length: u32 LE, "BTR", version: u8
-//! bucket  each posting as a varint of its distance from the one before
+//! bucket  each posting as a [`number`]: its distance from the one before
 //! ```
 //!
 //! Each bucket and the table is followed by its checksum, as a segment's parts are.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::fs::{self, File};
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::io::{self, BufWriter, Write};
@@ -22,7 +20,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use backtrail_model::proto::{read_varint, write_varint};
+use backtrail_pack::number;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,9 +32,6 @@ pub(super) const EXTENSION: &str = "run";
 /// A search scans `postings / 2^38` segments in vain: about two in four billion traces of 160 unique terms each.
 const FINGERPRINT_BITS: u32 = 38;
 const POSTINGS_PER_BUCKET: u64 = 1024;
-
-/// A fingerprint and an ordinal.
-type Posting = (u64, usize);
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Table {
@@ -60,6 +56,40 @@ fn fingerprint(hash: u64) -> u64 {
     hash >> (u64::BITS - FINGERPRINT_BITS)
 }
 
+fn new_path(dir: &Path, segments: &[Commits]) -> io::Result<PathBuf> {
+    let name = xxh3_64(&postcard::to_stdvec(&(segments, std::time::SystemTime::now())).map_err(io::Error::other)?);
+    Ok(dir.join(format!("{name:016x}.{EXTENSION}")))
+}
+
+/// One of the runs that are being merged.
+struct Input<'a> {
+    run: &'a Run,
+    file: File,
+    /// The ordinal of each of its segments in the merged run.
+    ordinals: Vec<u64>,
+    next_bucket: u64,
+    /// The postings that have been read, as the merged run numbers them.
+    postings: Vec<u64>,
+    taken: usize,
+}
+
+impl Input<'_> {
+    /// Takes the postings with a fingerprint under `end`, for a run of so many `segments`.
+    fn take_below(&mut self, end: u64, segments: u64, buffer: &mut Vec<u8>) -> io::Result<&[u64]> {
+        while self.next_bucket <= self.run.table.bucket_of(end - 1) {
+            self.postings.drain(..std::mem::take(&mut self.taken));
+            let postings = self.run.postings(&self.file, self.next_bucket, buffer)?;
+            self.postings
+                .extend(postings.map(|(fingerprint, ordinal)| fingerprint * segments + self.ordinals[ordinal]));
+            self.next_bucket += 1;
+        }
+        let rest = &self.postings[self.taken..];
+        let count = rest.partition_point(|&posting| posting < end * segments);
+        self.taken += count;
+        Ok(&rest[..count])
+    }
+}
+
 impl Table {
     fn bucket_of(&self, fingerprint: u64) -> u64 {
         fingerprint >> (FINGERPRINT_BITS - self.bucket_bits)
@@ -71,25 +101,31 @@ impl Run {
     pub fn of_segment(dir: &Path, segment: Commits, hashes: impl IntoIterator<Item = u64>) -> io::Result<Self> {
         let mut fingerprints: Vec<u64> = hashes.into_iter().map(fingerprint).collect();
         fingerprints.sort_unstable();
-        let count = fingerprints.len() as u64;
-        Self::write(dir, vec![segment], count, fingerprints.into_iter().map(|fingerprint| Ok((fingerprint, 0))))
+        let (count, mut rest) = (fingerprints.len() as u64, &fingerprints[..]);
+        Self::write(dir, vec![segment], count, |end, postings| {
+            let taken;
+            (taken, rest) = rest.split_at(rest.partition_point(|&fingerprint| fingerprint < end));
+            postings.extend_from_slice(taken);
+            Ok(())
+        })
     }
 
-    /// For a run of one segment: each fingerprint's distance from the one before, which is short as a varint.
-    pub fn export(&self) -> io::Result<Vec<u64>> {
-        let mut previous = 0;
-        let distance = |(fingerprint, _): Posting| fingerprint - std::mem::replace(&mut previous, fingerprint);
-        Ok(self.postings()?.collect::<io::Result<Vec<_>>>()?.into_iter().map(distance).collect())
-    }
-
-    /// The hashes for [`Self::of_segment`] to copy a run from its [`Self::export`].
-    pub fn import(mut distances: Vec<u64>) -> Vec<u64> {
-        let mut fingerprint = 0_u64;
-        for distance in &mut distances {
-            fingerprint = fingerprint.wrapping_add(*distance);
-            *distance = fingerprint << (u64::BITS - FINGERPRINT_BITS);
+    /// The run's file, for another replica to [import](Self::import).
+    pub fn export(&self) -> io::Result<Bytes> {
+        let (file, mut buffer) = (self.checked(File::open(&self.path))?, Vec::new());
+        for number in 0..1 << self.table.bucket_bits {
+            self.checked(self.read_bucket(&file, number, &mut buffer))?;
         }
-        distances
+        Ok(self.checked(fs::read(&self.path))?.into())
+    }
+
+    /// Keeps another replica's run of one segment.
+    pub fn import(dir: &Path, segment: Commits, file: &[u8]) -> io::Result<Self> {
+        let path = new_path(dir, &[segment])?;
+        let opened = fs::write(&path, file).and_then(|()| Self::open(path.clone()));
+        let fitting =
+            opened.and_then(|run| if run.segments() == [segment] { Ok(run) } else { Err(InvalidData.into()) });
+        fitting.inspect_err(|_| _ = fs::remove_file(&path))
     }
 
     /// One run with the postings of all these. It holds a bucket of each in memory.
@@ -99,55 +135,43 @@ impl Run {
         segments.dedup();
         let mut inputs = Vec::new();
         for run in runs {
-            let place = |segment: &Commits| segments.partition_point(|other| other < segment);
-            let ordinals: Vec<usize> = run.segments().iter().map(place).collect();
-            let renumber = move |(fingerprint, ordinal): Posting| (fingerprint, ordinals[ordinal]);
-            inputs.push(run.postings()?.map(move |posting| posting.map(&renumber)));
+            let place = |segment: &Commits| segments.partition_point(|other| other < segment) as u64;
+            let (ordinals, file) = (run.segments().iter().map(place).collect(), run.checked(File::open(&run.path))?);
+            inputs.push(Input { run, file, ordinals, next_bucket: 0, postings: Vec::new(), taken: 0 });
         }
-        let mut heads = BinaryHeap::new();
-        for (place, input) in inputs.iter_mut().enumerate() {
-            heads.extend(input.next().transpose()?.map(|posting| Reverse((posting, place))));
-        }
-        let merged = std::iter::from_fn(|| {
-            let mut head = heads.peek_mut()?;
-            let Reverse((least, place)) = *head;
-            match inputs[place].next() {
-                Some(Ok(next)) => *head = Reverse((next, place)),
-                Some(Err(error)) => return Some(Err(error)),
-                None => drop(std::collections::binary_heap::PeekMut::pop(head)),
+        let (count, mut buffer) = (segments.len() as u64, Vec::new());
+        Self::write(dir, segments, runs.iter().map(|run| run.table.postings).sum(), |end, postings| {
+            for input in &mut inputs {
+                postings.extend_from_slice(input.take_below(end, count, &mut buffer)?);
             }
-            Some(Ok(least))
-        });
-        Self::write(dir, segments, runs.iter().map(|run| run.table.postings).sum(), merged)
+            // The stable sort finds the sorted stretches, and only merges them.
+            postings.sort();
+            Ok(())
+        })
     }
 
-    /// Writes `count` sorted postings. The file is not synced: what a crash damages is made again.
+    /// Writes `count` postings. Each call of `take_below` appends, in order, those that are left with a fingerprint under
+    /// the one given. The file is not synced: what a crash damages is made again.
     fn write(
         dir: &Path,
         segments: Vec<Commits>,
         count: u64,
-        postings: impl Iterator<Item = io::Result<Posting>>,
+        mut take_below: impl FnMut(u64, &mut Vec<u64>) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let name = xxh3_64(&postcard::to_stdvec(&(&segments, std::time::SystemTime::now())).map_err(io::Error::other)?);
+        let path = new_path(dir, &segments)?;
         let bucket_bits = (count / POSTINGS_PER_BUCKET).next_power_of_two().ilog2();
         let table = Table { segments, postings: count, bucket_bits, longest_bucket: 0, offsets_at: 0 };
         // It counts as retired until it is whole, so that a failure removes the file.
-        let mut run = Self {
-            path: dir.join(format!("{name:016x}.{EXTENSION}")),
-            table,
-            is_retired: true.into(),
-            since: Instant::now(),
-        };
+        let mut run = Self { path, table, is_retired: true.into(), since: Instant::now() };
         let (mut file, table) = (BufWriter::with_capacity(1 << 20, File::create(&run.path)?), &mut run.table);
 
-        let (mut postings, mut offsets) = (postings.peekable(), vec![0u64]);
+        let (mut postings, mut offsets) = (Vec::new(), vec![0u64]);
         let (mut bucket, mut part) = (Vec::new(), Vec::new());
-        for number in 0..1 << bucket_bits {
-            let belongs = |next: &io::Result<Posting>| !matches!(next, Ok(next) if table.bucket_of(next.0) > number);
+        for next in 1..=1 << bucket_bits {
+            take_below(next << (FINGERPRINT_BITS - bucket_bits), &mut postings)?;
             let mut previous = 0;
-            while let Some((fingerprint, ordinal)) = postings.next_if(belongs).transpose()? {
-                let posting = fingerprint * table.segments.len() as u64 + ordinal as u64;
-                write_varint(&mut bucket, posting - std::mem::replace(&mut previous, posting));
+            for posting in postings.drain(..) {
+                number::write(&mut bucket, posting - std::mem::replace(&mut previous, posting));
             }
             append_part(&mut part, [&bucket]);
             file.write_all(&part)?;
@@ -188,36 +212,36 @@ impl Run {
     /// For each of its segments, whether it may hold a term with one of these hashes.
     pub fn may_hold(&self, hashes: &[u64]) -> io::Result<Vec<bool>> {
         let (file, mut holders) = (self.checked(File::open(&self.path))?, vec![false; self.segments().len()]);
+        let mut buffer = Vec::new();
         for wanted in hashes.iter().copied().map(fingerprint) {
-            let postings = self.checked(self.bucket(&file, self.table.bucket_of(wanted)))?;
-            postings.into_iter().filter(|&(found, _)| found == wanted).for_each(|(_, ordinal)| holders[ordinal] = true);
+            let postings = self.postings(&file, self.table.bucket_of(wanted), &mut buffer)?;
+            postings.filter(|&(found, _)| found == wanted).for_each(|(_, ordinal)| holders[ordinal] = true);
         }
         Ok(holders)
     }
 
-    fn postings(&self) -> io::Result<impl Iterator<Item = io::Result<Posting>>> {
-        let file = self.checked(File::open(&self.path))?;
-        let buckets = (0..1 << self.table.bucket_bits).map(move |number| self.checked(self.bucket(&file, number)));
-        Ok(buckets.flat_map(|bucket| {
-            let (postings, error) = bucket.map_or_else(|error| (Vec::new(), Some(error)), |postings| (postings, None));
-            postings.into_iter().map(Ok).chain(error.map(Err))
+    /// The fingerprint and ordinal of each posting in one bucket.
+    fn postings(
+        &self,
+        file: &File,
+        bucket: u64,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<impl Iterator<Item = (u64, usize)>> {
+        let mut bytes = self.checked(self.read_bucket(file, bucket, buffer))?;
+        let (segments, mut posting) = (self.segments().len() as u64, 0);
+        Ok(std::iter::from_fn(move || {
+            posting += number::read(&mut bytes)?;
+            Some((posting / segments, (posting % segments) as usize))
         }))
     }
 
-    fn bucket(&self, file: &File, number: u64) -> io::Result<Vec<Posting>> {
-        let (mut offsets, mut buffer) = ([[0; 8]; 2], Vec::new());
+    fn read_bucket<'a>(&self, file: &File, number: u64, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
+        let mut offsets = [[0; 8]; 2];
         file.read_exact_at(offsets.as_flattened_mut(), self.table.offsets_at + number * 8)?;
         let [mut start, end] = offsets.map(u64::from_le_bytes);
         let len = end.checked_sub(start).and_then(|len| (len as usize).checked_sub(CHECKSUM_LEN));
         let len = len.filter(|&len| len <= self.table.longest_bucket && end <= self.table.offsets_at);
-        let mut bytes = read_part(file, &mut start, len.ok_or(InvalidData)?, &mut buffer)?;
-        let (segments, mut posting) = (self.segments().len() as u64, 0);
-        let mut postings = Vec::with_capacity(bytes.len() / 2);
-        while let Some(distance) = read_varint(&mut bytes) {
-            posting += distance;
-            postings.push((posting / segments, (posting % segments) as usize));
-        }
-        Ok(postings)
+        read_part(file, &mut start, len.ok_or(InvalidData)?, buffer)
     }
 
     /// Retires the run if the result shows it to be damaged, and not if, say, the process has too many open files.

@@ -1,9 +1,10 @@
-//! Sharing the work of the term index: a shard's leader reads the spans, and its followers copy the terms.
+//! Sharing the work of the term index: a shard's leader reads the spans, and its followers copy its run.
 //!
 //! A copy only saves time. A follower that gets none, for whatever reason, reads the spans itself.
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::index::View;
@@ -20,8 +21,8 @@ const ASK_PATIENCE: Duration = Duration::from_secs(10);
 /// What the leader has of one segment's terms.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Offer {
-    /// As [`super::run::Run::export`] gives them.
-    Ready(Vec<u64>),
+    /// The file of the segment's run.
+    Ready(Bytes),
     Later,
     /// It has merged them with others, or its segments end at other commits.
     Never,
