@@ -1,5 +1,6 @@
 //! The vocabulary that every part of Backtrail shares. Nothing here does I/O or reads a clock.
 
+pub mod attribute;
 mod by_reason;
 mod category;
 pub mod conceal;
@@ -9,6 +10,7 @@ mod fleet;
 pub mod grpc;
 mod id;
 pub mod identity;
+pub mod outcome;
 pub mod plain;
 pub mod proto;
 pub mod record;

@@ -3,7 +3,6 @@
 //! Each agent has a [`Judge`], which looks at spans and counts the durations of requests. Each coordinator has a
 //! [`Merger`], which adds up those counts from every host and answers with the fleet's thresholds.
 
-mod attribute;
 mod bucket;
 mod callee;
 mod cuts;
@@ -18,7 +17,6 @@ mod links;
 mod merger;
 mod names;
 mod operations;
-mod outcome;
 mod pattern;
 mod plain_names;
 mod push;
@@ -30,6 +28,7 @@ mod spelling;
 mod timings;
 mod usual;
 
+use backtrail_model::{attribute, outcome};
 pub use callee::Callee;
 pub use failure::{failure, failure_label};
 pub use file::{Rules, RulesError};

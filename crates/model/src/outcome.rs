@@ -1,4 +1,4 @@
-//! Whether a span failed. The plug-ins have copies of this rule, and `docs/failure-vectors.json` holds all to it.
+//! Whether a span failed. `docs/failure-vectors.json` holds the plug-ins that have a copy of this rule to it.
 //!
 //! OpenTelemetry's conventions ask an instrumentation to set the error status, and many do not. So a span's evidence
 //! is weighed in this order:
@@ -10,20 +10,20 @@
 //! 5. `error.type` is a failure.
 //! 6. An exception event on a request that has no response code is a failure. A panic in Go leaves nothing else.
 
-use backtrail_model::grpc;
-use backtrail_model::proto::{Fields, Value};
-use backtrail_model::record::EXCEPTION_EVENT;
+use crate::grpc;
+use crate::proto::{Fields, Value};
+use crate::record::EXCEPTION_EVENT;
 
 use crate::attribute::{self, field};
 
-pub(crate) const STATUS_OK: u64 = 1;
-pub(crate) const STATUS_ERROR: u64 = 2;
+pub const STATUS_OK: u64 = 1;
+pub const STATUS_ERROR: u64 = 2;
 const KIND_SERVER: u64 = 2;
 const KIND_CONSUMER: u64 = 5;
 /// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
 const REMOTE_PARENT: u32 = 0x300;
 /// Micrometer's value for a tag that does not apply.
-pub(crate) const NO_ERROR_TYPE: &[u8] = b"none";
+pub const NO_ERROR_TYPE: &[u8] = b"none";
 
 /// Whether the span failed. Triggers, causes, search and every API go by this.
 pub fn has_failed(span: &[u8]) -> bool {
@@ -72,7 +72,7 @@ impl Key {
 
 /// What a span says about how it ended.
 #[derive(Default)]
-pub(crate) struct Outcome {
+pub struct Outcome {
     /// Where several attributes give a code, these are the worst.
     pub http: Option<u16>,
     pub grpc: Option<u16>,

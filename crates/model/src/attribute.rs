@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-pub use backtrail_model::proto::repeated;
-use backtrail_model::proto::{Fields, Value};
+pub use crate::proto::repeated;
+use crate::proto::{Fields, Value};
 
 /// Field numbers in OTLP messages.
 pub mod field {
