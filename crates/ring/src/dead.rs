@@ -2,6 +2,7 @@
 //! would otherwise leave one behind at every start.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use backtrail_model::record;
@@ -11,7 +12,9 @@ use crate::mapping::{Mapping, lock_for_reading};
 use crate::reader::{Harvest, Reader};
 use crate::rings::{RING_EXTENSION, open_ring, writer_is_gone};
 
-const MAX_DEAD_RINGS: usize = 32;
+const MAX_DEAD_RINGS: f64 = 32.0;
+/// A sparse ring that holds less than this counts as part of a ring.
+const WHOLE_RING_BYTES: u64 = 32 << 20;
 
 /// Removes the oldest dead rings beyond the limit, and returns what was lost with them, by drop counter.
 pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
@@ -20,12 +23,19 @@ pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
         .filter(|path| path.extension().is_some_and(|extension| extension == RING_EXTENSION))
         .filter_map(|path| {
             let file = open_ring(&path).ok().filter(writer_is_gone)?;
-            Some((file.metadata().and_then(|file| file.modified()).ok()?, path))
+            let found = file.metadata().ok()?;
+            let weight = (found.blocks() * 512) as f64 / found.len().min(WHOLE_RING_BYTES) as f64;
+            Some((found.modified().ok()?, path, weight.min(1.0)))
         })
         .collect();
-    dead.sort_unstable();
+    dead.sort_unstable_by(|one, other| (one.0, &one.1).cmp(&(other.0, &other.1)));
+    let mut left: f64 = dead.iter().map(|(.., weight)| weight).sum();
     let mut lost = [0; COUNTERS];
-    for (_, path) in &dead[..dead.len().saturating_sub(MAX_DEAD_RINGS)] {
+    for (_, path, weight) in &dead {
+        if left <= MAX_DEAD_RINGS {
+            break;
+        }
+        left -= weight;
         // A ring that an agent has open is the agent's to finish.
         let Some(file) = open_ring(path).ok().filter(lock_for_reading) else { continue };
         if fs::remove_file(path).is_err() {

@@ -72,7 +72,7 @@ impl Lane {
     /// As [`Lane::append`], for a lane whose window is in another ring.
     pub(crate) fn append_in_new_ring(&self, ring: &Mapping, parts: [&[u8]; 3]) -> bool {
         let Some(cursor) = ring.header().cursors.get(self.chunk.get()) else { return false };
-        self.window.get().ring != ring.id() && {
+        self.window.get().ring != ring.id() && ring.is_allocated(self.chunk.get()) && {
             self.move_to(ring, self.chunk.get(), cursor.committed());
             self.append::<6, _, _>(ring, || [], parts)
         }

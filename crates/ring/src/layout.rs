@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 0        Header
-//! 16 KiB   sources: postcard `Source`s, one after another
+//! 16 KiB   sources: postcard `Source`s, one after another; one with no resource has the first one's
 //! 64 KiB   chunks, in units of 1/128 of the ring:
 //!            3 trigger lanes of 1 unit, one a class
 //!           43 small chunks of 1 unit, where threads start; the last now holds the table of `open_visits`

@@ -5,6 +5,7 @@
 
 mod cursor;
 mod dead;
+mod descriptor;
 mod fired;
 mod lane;
 mod layout;
@@ -15,6 +16,7 @@ mod reader;
 mod refused;
 mod rings;
 mod tables;
+mod tap;
 mod writer;
 
 use std::path::Path;
@@ -31,6 +33,7 @@ pub use reader::{Batch, RingId, Unreadable};
 pub use rings::{Drained, Rings};
 use rustix::time::{ClockId, clock_gettime};
 pub use tables::MAX_TEMPLATE_BYTES;
+pub use tap::Tap;
 pub use writer::Writer;
 
 /// The folder, under the agent's data directory, that holds the rings.

@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::{io, ptr};
 
+use backtrail_model::Class;
 use libc::{c_int, c_void};
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 
-use crate::layout::{CHUNKS_OFFSET, Geometry, Header, MAGIC, Table, VISITS_CHUNK};
+use crate::layout::{ALL_CHUNKS, CHUNKS_OFFSET, Geometry, Header, LANES, MAGIC, Table, VISITS_CHUNK};
 use crate::open_visits::Words;
 
 pub struct Mapping {
@@ -21,6 +22,10 @@ pub struct Mapping {
     map: MmapRaw,
     geometry: Geometry,
     guard: usize,
+    /// The chunks that are known to have memory behind them.
+    allocated: AtomicU64,
+    /// The ring takes its memory as it fills.
+    pub is_sparse: bool,
 }
 
 impl Mapping {
@@ -31,6 +36,45 @@ impl Mapping {
             0 => Self::guarded(MmapOptions::new().len(geometry.file_len()).populate().map_raw(file)?, geometry),
             code => Err(io::Error::from_raw_os_error(code)),
         }
+    }
+
+    /// As [`Mapping::create`], but most chunks are allocated by their first append, which then makes a system call.
+    pub fn create_sparse(file: &File, geometry: Geometry) -> io::Result<Self> {
+        file.set_len(geometry.file_len() as u64)?;
+        let mut mapping = Self::open(file)?;
+        (mapping.allocated, mapping.is_sparse) = (AtomicU64::new(0), true);
+        // With the errors' lane and one chunk for records, the ring works on a file system that has filled up.
+        let [errors, records, visits] = [Class::Error as usize, LANES, VISITS_CHUNK].map(|chunk| geometry.place(chunk));
+        match [(0, CHUNKS_OFFSET), errors, records, visits].into_iter().try_for_each(|range| mapping.allocate(range)) {
+            // Linux before 5.14 cannot allocate through a mapping.
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => Self::create(file, geometry),
+            result => result.map(|()| mapping),
+        }
+    }
+
+    /// A ring in this process's own memory.
+    pub fn create_private(geometry: Geometry) -> io::Result<Self> {
+        let mut mapping = Self::guarded(MmapOptions::new().len(geometry.file_len()).map_anon()?.into(), geometry)?;
+        mapping.is_sparse = true;
+        Ok(mapping)
+    }
+
+    /// On a full file system this is an error, where a write would raise SIGBUS. It needs no descriptor.
+    pub fn allocate(&self, (start, len): (usize, usize)) -> io::Result<()> {
+        if self.is_sparse { self.map.advise_range(Advice::PopulateWrite, start, len) } else { Ok(()) }
+    }
+
+    pub fn is_allocated(&self, chunk: usize) -> bool {
+        self.allocated.load(Ordering::Relaxed) & 1 << chunk != 0
+    }
+
+    /// Whether the chunk has memory. It is given some only if it is large enough for `len` bytes.
+    fn provide(&self, chunk: usize, len: u64) -> bool {
+        let range = self.geometry.place(chunk);
+        if !self.is_allocated(chunk) && len <= range.1 as u64 && self.allocate(range).is_ok() {
+            self.allocated.fetch_or(1 << chunk, Ordering::Relaxed);
+        }
+        self.is_allocated(chunk)
     }
 
     pub fn open(file: &File) -> io::Result<Self> {
@@ -46,7 +90,14 @@ impl Mapping {
         let guard = guard.ok_or_else(|| io::Error::other("too many rings in one process"))?;
         GUARDED[guard].len.store(map.len(), Ordering::SeqCst);
         GUARDED[guard].start.store(map.as_ptr() as usize, Ordering::SeqCst);
-        Ok(Self { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), map, geometry, guard })
+        Ok(Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            map,
+            geometry,
+            guard,
+            allocated: AtomicU64::new(ALL_CHUNKS),
+            is_sparse: false,
+        })
     }
 
     /// Never zero, and unlike an address never used again in this process.
@@ -96,10 +147,11 @@ impl Mapping {
     #[inline]
     pub fn append(&self, chunks: impl Iterator<Item = usize>, parts: &[&[u8]]) -> Option<(usize, u64)> {
         let (header, len) = (self.header(), parts.iter().map(|part| part.len() as u64).sum());
-        let (chunk, mut position) = chunks.filter(|&chunk| chunk != VISITS_CHUNK).find_map(|chunk| {
-            let capacity = self.capacity(chunk) as u64;
-            Some((chunk, header.cursors[chunk].claim(len, capacity, &header.active, 1 << chunk)?))
-        })?;
+        let (chunk, mut position) =
+            chunks.filter(|&chunk| chunk != VISITS_CHUNK && self.provide(chunk, len)).find_map(|chunk| {
+                let capacity = self.capacity(chunk) as u64;
+                Some((chunk, header.cursors[chunk].claim(len, capacity, &header.active, 1 << chunk)?))
+            })?;
         let (start, capacity) = self.geometry.place(chunk);
         for part in parts {
             let at = position as usize & (capacity - 1);

@@ -41,8 +41,11 @@ impl Tables {
     }
 
     fn take_source(&mut self, bytes: &mut &[u8]) -> Option<()> {
-        let source;
+        let mut source: Source;
         (source, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+        if let Some(first) = self.sources.first().filter(|_| source.resource.is_empty()) {
+            source.resource.clone_from(&first.resource);
+        }
         self.sources.push(source);
         Some(())
     }

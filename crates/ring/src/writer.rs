@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, iter};
@@ -14,6 +14,7 @@ use backtrail_span::Full;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 
+use crate::descriptor::Descriptor;
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
 use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table, VISITS_CHUNK};
@@ -22,11 +23,15 @@ use crate::mapping::{Mapping, lock_for_reading};
 use crate::open_visits::{self, Owners, VisitSlot, Words};
 use crate::reader::{Harvest, Reader, RingId};
 use crate::refused::Refused;
-use crate::rings::{UNFINISHED_EXTENSION, make_folder, ring_path};
+use crate::rings::{UNFINISHED_EXTENSION, make_folder, open_ring, ring_path};
+use crate::tap::Tap;
 use crate::{RINGS_FOLDER, dead};
 
 /// How long a replaced ring is kept, for threads that were about to append to it.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
+
+/// Sizes a new file and maps it.
+type Map = fn(&File, Geometry) -> io::Result<Mapping>;
 
 /// One process's ring. Dropping it is what the agent sees as the death of the process.
 pub struct Writer {
@@ -35,6 +40,8 @@ pub struct Writer {
     max_append: usize,
     /// The host's half of the last crumb that a whole ring had.
     known_host: AtomicU64,
+    /// The rest of the crumb from [`Writer::set_crumb`].
+    known_epoch: AtomicU32,
     refused: Refused,
     slot_owners: Owners,
     upkeep: Mutex<Upkeep>,
@@ -43,6 +50,9 @@ pub struct Writer {
 struct Upkeep {
     folder: PathBuf,
     geometry: Geometry,
+    map: Map,
+    /// The resource of source zero.
+    resource: Vec<u8>,
     sources: Vec<u8>,
     source_count: u32,
     templates: Vec<u8>,
@@ -55,7 +65,7 @@ struct Upkeep {
 }
 
 struct RingFile {
-    file: File,
+    file: Descriptor,
     path: PathBuf,
     _life: LifeLock,
 }
@@ -69,31 +79,43 @@ struct Retired {
 impl Writer {
     /// Makes a ring of `ring_bytes`, a power of two, under the agent's data directory. `source` gets number zero.
     pub fn create(data_dir: &Path, ring_bytes: usize, source: &Source) -> io::Result<Self> {
-        let geometry = Geometry::new(ring_bytes).ok_or_else(|| {
-            let message = format!("a ring's size must be a power of two from 64 KiB to 1 GiB, not {ring_bytes} bytes");
-            io::Error::new(io::ErrorKind::InvalidInput, message)
-        })?;
-        let mut upkeep = Upkeep {
-            folder: std::path::absolute(data_dir)?.join(RINGS_FOLDER),
-            geometry,
-            sources: Vec::new(),
-            source_count: 0,
-            templates: Vec::new(),
-            file: None,
-            retired: Vec::new(),
-            mappings: Vec::new(),
-        };
-        upkeep.add_source(source)?;
-        let writer = Self {
-            current: AtomicPtr::new(upkeep.make_ring()?),
-            max_append: geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
-            known_host: AtomicU64::new(u64::from_ne_bytes(*UNKNOWN_CRUMB.first_chunk().expect("it is longer"))),
-            refused: Refused::new(ring_bytes),
-            slot_owners: Owners::new(geometry.place(VISITS_CHUNK).1 / size_of::<Words>()),
-            upkeep: Mutex::new(upkeep),
-        };
+        Self::create_with(data_dir, ring_bytes, source, Mapping::create)
+    }
+
+    /// As [`Writer::create`], for a ring that takes memory as it fills. Its threads share their chunks.
+    pub fn create_sparse(data_dir: &Path, ring_bytes: usize, source: &Source) -> io::Result<Self> {
+        Self::create_with(data_dir, ring_bytes, source, Mapping::create_sparse)
+    }
+
+    fn create_with(data_dir: &Path, ring_bytes: usize, source: &Source, map: Map) -> io::Result<Self> {
+        let folder = std::path::absolute(data_dir)?.join(RINGS_FOLDER);
+        let mut upkeep = Upkeep { folder, map, ..Upkeep::new(ring_bytes, source)? };
+        let writer = Self::new(upkeep.make_ring()?, ring_bytes, upkeep);
         writer.count_drops(dead::remove_surplus(&data_dir.join(RINGS_FOLDER)));
         Ok(writer)
+    }
+
+    /// Makes a ring that has no file, and its only reader.
+    pub fn create_private(ring_bytes: usize, source: &Source) -> io::Result<(Self, Tap)> {
+        let mut upkeep = Upkeep::new(ring_bytes, source)?;
+        let mapping = Arc::new(Mapping::create_private(upkeep.geometry)?);
+        upkeep.fill(&mapping)?;
+        upkeep.mappings.push(mapping.clone());
+        Ok((Self::new(Arc::as_ptr(&mapping).cast_mut(), ring_bytes, upkeep), Tap::new(mapping)))
+    }
+
+    fn new(ring: *mut Mapping, ring_bytes: usize, upkeep: Upkeep) -> Self {
+        let writer = Self {
+            current: AtomicPtr::new(ring),
+            max_append: upkeep.geometry.place(CHUNKS - 1).1.min(record::MAX_LEN),
+            known_host: AtomicU64::new(0),
+            known_epoch: AtomicU32::new(0),
+            refused: Refused::new(ring_bytes),
+            slot_owners: Owners::new(upkeep.geometry.place(VISITS_CHUNK).1 / size_of::<Words>()),
+            upkeep: Mutex::new(upkeep),
+        };
+        writer.set_crumb(UNKNOWN_CRUMB);
+        writer
     }
 
     #[inline]
@@ -204,8 +226,20 @@ impl Writer {
             crumb[8..].copy_from_slice(&header.crumb_epoch.load(Ordering::Relaxed).to_ne_bytes());
         } else {
             crumb[..8].copy_from_slice(&self.known_host.load(Ordering::Relaxed).to_ne_bytes());
+            crumb[8..].copy_from_slice(&self.known_epoch.load(Ordering::Relaxed).to_ne_bytes());
         }
         crumb
+    }
+
+    /// Sets the crumb that stands in while no agent has found the ring.
+    pub fn set_crumb(&self, [host @ .., a, b, c, d]: [u8; CRUMB_LEN]) {
+        self.known_host.store(u64::from_ne_bytes(host), Ordering::Relaxed);
+        self.known_epoch.store(u32::from_ne_bytes([a, b, c, d]), Ordering::Relaxed);
+    }
+
+    /// Counts a record that never came as far as the ring.
+    pub fn count_lost_record(&self) {
+        self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);
     }
 
     /// Whether an agent has found the present ring.
@@ -237,7 +271,8 @@ impl Writer {
     pub fn add_template(&self, definition: &[u8]) -> Result<(), Full> {
         let mut upkeep = self.upkeep();
         let (from, len) = (upkeep.templates.len(), u16::try_from(definition.len()).map_err(|_| Full)?);
-        if from + 2 + definition.len() > upkeep.geometry.table(Table::Templates).1 {
+        let ((start, capacity), added) = (upkeep.geometry.table(Table::Templates), 2 + definition.len());
+        if from + added > capacity || self.ring().allocate((start + from, added)).is_err() {
             return Err(Full);
         }
         upkeep.templates.extend(len.to_le_bytes().iter().chain(definition));
@@ -249,9 +284,16 @@ impl Writer {
     /// second, off the request thread. After an error the old ring stays in use.
     pub fn maintain(&self, now: Instant) -> io::Result<()> {
         let mut upkeep = self.upkeep();
-        let Some(RingFile { file, path, .. }) = &upkeep.file else { return Ok(()) };
-        let whole = |file: &fs::Metadata| file.len() == upkeep.geometry.file_len() as u64;
-        let ruined = !self.ring().is_intact() || !file.metadata().is_ok_and(|file| whole(&file));
+        let file_len = upkeep.geometry.file_len() as u64;
+        let Some(RingFile { file, path, .. }) = &mut upkeep.file else { return Ok(()) };
+        if file.get().is_none()
+            && let Ok(reopened) = open_ring(path).and_then(Descriptor::new)
+        {
+            *file = reopened;
+        }
+        // A process that has closed its descriptors and changed its user can only go by the mapping.
+        let is_cut = file.get().is_some_and(|file| file.metadata().is_ok_and(|file| file.len() != file_len));
+        let ruined = !self.ring().is_intact() || is_cut;
         if let Some(host) = self.crumb().first_chunk().filter(|_| !ruined) {
             self.known_host.store(u64::from_ne_bytes(*host), Ordering::Relaxed);
         }
@@ -259,16 +301,17 @@ impl Writer {
             let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
             let ring = upkeep.replace_ring(&self.current)?;
             open_visits::move_all(old.visit_slots(), self.ring().visit_slots());
-            if ruined {
+            // Without a descriptor, nothing shows whether an agent reads the rest of the old ring.
+            if ruined || ring.file.get().is_none() {
                 old.blank();
-                self.ring().header().dropped.0[DROPPED_RECORDS].fetch_add(1, Ordering::Relaxed);
+                self.count_lost_record();
             } else {
                 upkeep.retired.push(Retired { ring, mapping: old, since: now });
             }
         }
         upkeep.retired.retain(|retired| {
             // While an agent still has the old ring open, it reads the rest itself.
-            if lock_for_reading(&retired.ring.file) {
+            if retired.ring.file.get().is_some_and(lock_for_reading) {
                 self.take_over(&retired.mapping);
             }
             let keep = now.saturating_duration_since(retired.since) < RETIRED_FOR;
@@ -339,9 +382,44 @@ impl Writer {
 }
 
 impl Upkeep {
+    fn new(ring_bytes: usize, source: &Source) -> io::Result<Self> {
+        let geometry = Geometry::new(ring_bytes).ok_or_else(|| {
+            let message = format!("a ring's size must be a power of two from 64 KiB to 1 GiB, not {ring_bytes} bytes");
+            io::Error::new(io::ErrorKind::InvalidInput, message)
+        })?;
+        let mut upkeep = Self {
+            folder: PathBuf::new(),
+            geometry,
+            map: Mapping::create,
+            resource: source.resource.clone(),
+            sources: Vec::new(),
+            source_count: 0,
+            templates: Vec::new(),
+            file: None,
+            retired: Vec::new(),
+            mappings: Vec::new(),
+        };
+        upkeep.add_source(source)?;
+        Ok(upkeep)
+    }
+
+    /// Gives a new ring its tables, and then its magic number.
+    fn fill(&self, mapping: &Mapping) -> io::Result<()> {
+        mapping.allocate((self.geometry.table(Table::Templates).0, self.templates.len()))?;
+        mapping.write_table(Table::Sources, &self.sources, 0);
+        mapping.write_table(Table::Templates, &self.templates, 0);
+        mapping.header().magic.store(MAGIC, Ordering::Release);
+        Ok(())
+    }
+
     fn add_source(&mut self, source: &Source) -> io::Result<u32> {
-        let encoded = postcard::to_stdvec(source).map_err(io::Error::other)?;
-        if self.sources.len() + encoded.len() > self.geometry.table(Table::Sources).1 {
+        let (mut source, capacity) = (source.clone(), self.geometry.table(Table::Sources).1);
+        // An agent of 0.5.0 does not put the resource back, so it is left out only once room is getting short.
+        if self.sources.len() > capacity / 4 && source.resource == self.resource {
+            source.resource.clear();
+        }
+        let encoded = postcard::to_stdvec(&source).map_err(io::Error::other)?;
+        if self.sources.len() + encoded.len() > capacity {
             return Err(io::Error::other("a ring's resource and scopes must fit in 48 KiB"));
         }
         self.sources.extend(encoded);
@@ -371,14 +449,17 @@ impl Upkeep {
             make_folder(&self.folder)?;
             let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&unfinished)?;
             // A set-group-ID folder is how an operator lets in an agent that runs as another user.
-            if fs::metadata(&self.folder)?.mode() & libc::S_ISGID != 0 {
+            let folder = fs::metadata(&self.folder)?;
+            if folder.mode() & libc::S_ISGID != 0 {
                 file.set_permissions(fs::Permissions::from_mode(0o660))?;
+            } else if folder.uid() != 0 && file.metadata()?.uid() == 0 {
+                // The agent owns the folder, and could not read root's ring.
+                std::os::unix::fs::fchown(&file, Some(folder.uid()), None)?;
             }
             let life = LifeLock::take(&unfinished)?;
-            let mapping = Mapping::create(&file, self.geometry)?;
-            mapping.write_table(Table::Sources, &self.sources, 0);
-            mapping.write_table(Table::Templates, &self.templates, 0);
-            mapping.header().magic.store(MAGIC, Ordering::Release);
+            let mapping = (self.map)(&file, self.geometry)?;
+            self.fill(&mapping)?;
+            let file = Descriptor::new(file)?;
             fs::rename(&unfinished, &path)?;
             Ok((file, life, Arc::new(mapping)))
         };
@@ -396,7 +477,8 @@ impl Upkeep {
 /// Tries the lane's chunk, the other small ones and then the large ones, and moves the lane to the first that has room.
 #[cold]
 fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], count: u64) -> bool {
-    let (from, large) = (lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()), LANES + SMALL_CHUNKS);
+    let from = if ring.is_sparse { LANES } else { lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()) };
+    let large = LANES + SMALL_CHUNKS;
     // Its own chunk comes twice, since the reader may have freed it meanwhile.
     match ring.append((from..large).chain(LANES..from + 1).chain(large..CHUNKS), parts) {
         // Staying in a large chunk would take the room of large spans.
