@@ -58,15 +58,7 @@ impl Context {
         let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
             return Call::default();
         };
-        // Half a name would name someone else.
-        let [dialled, service] = [peer.dialled, peer.service].map(|text| if text.len() > 255 { "" } else { text });
-        let (of, dialled_len, len) = (&*visit, dialled.len() as u8, dialled.len() + service.len());
-        let head = move || -> [u8; HEADER_LEN + 13] {
-            of.head(kind::CALL, flags, [&self.span.to_le_bytes(), &number.to_le_bytes(), &[dialled_len]], len)
-        };
-        Local::with(|local| {
-            visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [dialled.as_bytes(), service.as_bytes()], 1)
-        });
+        append_call(&visit, self.span, number, peer, flags);
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
 
@@ -105,7 +97,7 @@ impl Call {
     pub fn tracestate(&self) -> HeaderText<MAX_TRACESTATE_LEN> {
         let Some(visit) = &self.context.visit else { return HeaderText::default() };
         if self.number > 9 || !visit.others.is_empty() {
-            return self.long_tracestate(visit);
+            return long_tracestate(visit, self.context.span, self.number, &visit.others);
         }
         trail::down(
             self.context.span,
@@ -114,15 +106,6 @@ impl Call {
             &visit.passed,
             visit.signature(),
         )
-    }
-
-    #[inline(never)]
-    fn long_tracestate(&self, visit: &Visit) -> HeaderText<MAX_TRACESTATE_LEN> {
-        let digits = &number_to_hex(self.number.into())[15 - (self.number | 1).ilog2() as usize / 4..];
-        let mut text =
-            trail::down(self.context.span, digits, &visit.shared.writer.crumb(), &visit.passed, visit.signature());
-        w3c::append_others(&mut text, &visit.others);
-        text
     }
 
     /// Records that a response came, whatever its status. `trail` is its [`REPLY_HEADER`](crate::REPLY_HEADER), or
@@ -140,23 +123,49 @@ impl Call {
 
     fn record_reply(mut self, trail: &[u8], route: Route<'_>) {
         let Some(visit) = self.context.visit.take() else { return };
-        let back = Back::parse(trail, self.context.span).filter(|back| !back.is_stray_in(visit.trace));
-        let own = visit.shared.writer.crumb();
-        let direct = match route {
-            Route::Unknown => false,
-            Route::Dialled(dialled) => back.is_some_and(|back| back.proves_direct(dialled, &own)),
-            Route::Direct => true,
-        };
-        if let Some(back) = back.filter(|_| visit.is_signed)
-            && let Ok(mut served) = visit.served.try_lock()
-        {
-            back.add_to(&mut served, &own);
-            visit.was_served.store(true, Ordering::Relaxed);
-        }
-        let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
-        let (of, number, len) = (&*visit, self.number, trail.len());
-        let head = move || -> [u8; HEADER_LEN + 4] { of.head(kind::REPLY, flags, [&number.to_le_bytes()], len) };
-        Local::with(|local| visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail], 1));
+        append_reply(&visit, self.context.span, self.number, trail, route);
         visit::release(visit, 1);
     }
+}
+
+#[inline(always)]
+pub fn append_call(visit: &Visit, span: u64, number: u32, peer: Peer<'_>, flags: u8) {
+    // Half a name would name someone else.
+    let [dialled, service] = [peer.dialled, peer.service].map(|text| if text.len() > 255 { "" } else { text });
+    let (dialled_len, len) = (dialled.len() as u8, dialled.len() + service.len());
+    let head = move || -> [u8; HEADER_LEN + 13] {
+        visit.head(kind::CALL, flags, [&span.to_le_bytes(), &number.to_le_bytes(), &[dialled_len]], len)
+    };
+    Local::with(|local| {
+        visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [dialled.as_bytes(), service.as_bytes()], 1)
+    });
+}
+
+#[inline(never)]
+pub fn long_tracestate(visit: &Visit, span: u64, number: u32, others: &[u8]) -> HeaderText<MAX_TRACESTATE_LEN> {
+    let digits = &number_to_hex(number.into())[15 - (number | 1).ilog2() as usize / 4..];
+    let mut text = trail::down(span, digits, &visit.shared.writer.crumb(), &visit.passed, visit.signature());
+    w3c::append_others(&mut text, others);
+    text
+}
+
+#[inline(always)]
+pub fn append_reply(visit: &Visit, span: u64, number: u32, trail: &[u8], route: Route<'_>) {
+    let back = Back::parse(trail, span).filter(|back| !back.is_stray_in(visit.trace));
+    let own = visit.shared.writer.crumb();
+    let direct = match route {
+        Route::Unknown => false,
+        Route::Dialled(dialled) => back.is_some_and(|back| back.proves_direct(dialled, &own)),
+        Route::Direct => true,
+    };
+    if let Some(back) = back.filter(|_| visit.is_signed)
+        && let Ok(mut served) = visit.served.try_lock()
+    {
+        back.add_to(&mut served, &own);
+        visit.was_served.store(true, Ordering::Relaxed);
+    }
+    let (trail, flags) = (back.map_or(&[][..], |back| back.text), if direct { flag::DIRECT } else { 0 });
+    let len = trail.len();
+    let head = move || -> [u8; HEADER_LEN + 4] { visit.head(kind::REPLY, flags, [&number.to_le_bytes()], len) };
+    Local::with(|local| visit.shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail], 1));
 }

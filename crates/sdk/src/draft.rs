@@ -11,6 +11,7 @@ use backtrail_span::{FIXED_LEN, Plan};
 use crate::encode::{attributes_len, cut, field_len};
 use crate::fields::{FIELD_OVERHEAD, Fields, NEAR_VALUE_BYTES, attribute_len, is_attribute, is_status};
 use crate::local::{GUESSES, Local, Spare};
+use crate::manual::{Finished, Status};
 use crate::quick;
 use crate::recorder::Shared;
 use crate::span::{Kind, Link};
@@ -21,6 +22,8 @@ use crate::visit::Visit;
 pub const MAX_NAME_LEN: usize = 2048;
 /// Room that a full span keeps for a new name, a status, the dropped counts and an End record.
 pub const RESERVED_BYTES: usize = 2 * MAX_NAME_LEN + 1536;
+
+const SPAN_TYPE: u8 = 17 << 3 | 2;
 
 /// What a span can drop. The tag of each one's count is that of the next field number.
 const DROPPABLE: [u8; 3] = [tag::ATTRIBUTE, tag::EVENT, tag::LINK];
@@ -139,9 +142,14 @@ impl Draft {
         }
     }
 
-    pub fn link(&mut self, link: Link<'_>) {
-        let len =
-            field_len(16) + field_len(8) + field_len(link.trace_state.len()) + attributes_len(link.attributes) + 5;
+    pub fn link(&mut self, link: Link<'_>, dropped_attributes: u32) {
+        let dropped_len = if dropped_attributes == 0 { 0 } else { 1 + varint_len(dropped_attributes.into()) };
+        let len = field_len(16)
+            + field_len(8)
+            + field_len(link.trace_state.len())
+            + attributes_len(link.attributes)
+            + dropped_len
+            + 5;
         if self.has_room(tag::LINK, FIELD_OVERHEAD + len) {
             self.flags |= flag::LINKS;
             let buffer = self.fields.plain(tag::LINK, len);
@@ -149,6 +157,9 @@ impl Draft {
             buffer.bytes_field(2, &link.span.to_be_bytes());
             buffer.bytes_field(3, link.trace_state.as_bytes());
             buffer.attributes(4, link.attributes);
+            if dropped_attributes != 0 {
+                buffer.varint_field(5, dropped_attributes.into());
+            }
             buffer.push(&[6 << 3 | 5]);
             buffer.push(&link.flags.to_le_bytes());
         }
@@ -191,11 +202,14 @@ impl Draft {
     }
 
     pub fn status(&mut self, failed: bool, message: &str) {
+        self.uncut_status(failed, cut(message, MAX_NAME_LEN));
+    }
+
+    fn uncut_status(&mut self, failed: bool, message: &[u8]) {
         self.eventful = true;
         if std::mem::replace(&mut self.has_status, true) {
             self.fields.remove(is_status);
         }
-        let message = cut(message, MAX_NAME_LEN);
         let buffer = self.fields.plain(tag::STATUS, field_len(message.len()) + 2);
         buffer.bytes_field(2, message);
         buffer.varint_field(3, if failed { 2 } else { 1 });
@@ -220,11 +234,7 @@ impl Draft {
     #[cold]
     #[inline(never)]
     fn finish_eventful(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
-        if self.dropped != [0; 3] {
-            for (tag, dropped) in DROPPABLE.into_iter().zip(self.dropped.map(u64::from)) {
-                self.fields.plain((tag & !7) + 8, varint_len(dropped)).varint(dropped);
-            }
-        }
+        self.write_dropped_counts();
         const FIRES: u8 = flag::AUTOMATIC | flag::ENTRY | flag::FAILED;
         let fires = self.flags & FIRES == FIRES;
         self.flags |= if fires { flag::FIRED } else { 0 };
@@ -234,8 +244,61 @@ impl Draft {
             head.read_status(self.fields.find(is_status).map_or(&[], |(status, _)| status.content));
             visit.shared.fire(visit.trace, Class::Error, "failed", head.name, head.status_message);
         }
+        self.clear();
+    }
+
+    fn write_dropped_counts(&mut self) {
+        for (tag, dropped) in DROPPABLE.into_iter().zip(self.dropped) {
+            self.fields.dropped_count(tag, dropped);
+        }
+    }
+
+    fn clear(&mut self) {
         (self.eventful, self.has_status, self.source, self.dropped) = (false, false, 0, [0; 3]);
         self.fields.clear();
+    }
+
+    /// Drafts and appends a plug-in's span. Its name and status message may each take a quarter of its room.
+    pub fn append_finished(&mut self, visit: &Visit, span: &Finished<'_>, source: u32, flags: u8, local: &Local) {
+        let longest_text = visit.span_limit as usize / 4;
+        self.begin(visit, span.id, span.parent, span.name, Kind::Internal, flags, span.start_unix_ns);
+        *self.fields.values.at(0) = [span.kind.map_or(0, |kind| kind as u8)];
+        *self.fields.values.at(1) = span.flags().to_le_bytes();
+        if span.name.len() > MAX_NAME_LEN {
+            self.fields.set_name(cut(span.name, longest_text));
+        }
+        // These come after the attributes, which are quicker at the start of a layout, but they get room first.
+        let message = if let Status::Error(message) = span.status { message } else { "" };
+        let texts @ [message, state, span_type] =
+            [message, span.trace_state, span.span_type].map(|text| cut(text, longest_text));
+        self.limit -= texts.iter().map(|text| text.len() as u32).sum::<u32>();
+        self.dropped = span.dropped;
+        for &(key, value) in span.attributes {
+            if !self.fields.expected_attribute(key, value) && self.has_room(tag::ATTRIBUTE, attribute_len(key, value)) {
+                self.fields.attribute(key, value);
+            }
+        }
+        for event in span.events {
+            let len = event.attributes.iter().map(|&(key, value)| attribute_len(key, value)).sum();
+            self.event(event.unix_ns, event.name, len, |fields| {
+                event.attributes.iter().for_each(|&(key, value)| fields.attribute(key, value));
+                fields.dropped_count(tag::EVENT_ATTRIBUTE, event.dropped_attributes);
+            });
+        }
+        span.links.iter().for_each(|&(link, dropped)| self.link(link, dropped));
+        for (tag, text) in [(tag::TRACE_STATE, state), (SPAN_TYPE, span_type)] {
+            if !text.is_empty() {
+                self.fields.plain(tag, text.len()).push(text);
+            }
+        }
+        if span.status != Status::Unset {
+            self.uncut_status(span.status != Status::Ok, message);
+        }
+        self.write_dropped_counts();
+        self.append(visit, source, span.end_unix_ns, None, local);
+        if self.eventful || self.dropped != [0; 3] || !self.fields.is_small() {
+            self.clear();
+        }
     }
 
     /// Sends the values from where they are, if the span has a bare template. The duration overwrites the name's end.

@@ -123,6 +123,13 @@ impl Fields {
         self.open_value(tag, len)
     }
 
+    /// Adds the count of the dropped fields that have `tag`, unless it is zero. It has the next field number.
+    pub fn dropped_count(&mut self, tag: u8, count: u32) {
+        if count != 0 {
+            self.plain((tag & !7) + 8, 0).varint(count.into());
+        }
+    }
+
     /// `attributes` adds the event's own.
     pub fn event(&mut self, unix_ns: u64, name: &str, attributes: impl FnOnce(&mut Self)) {
         self.push_entry(Role::EventStart, tag::EVENT, &[]);

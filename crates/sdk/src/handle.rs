@@ -23,11 +23,17 @@ unsafe impl Send for Handle where Visit: Send + Sync {}
 unsafe impl Sync for Handle where Visit: Send + Sync {}
 
 impl Handle {
-    /// The first handle, which has promised one record.
+    /// The first handle, which has promised `records`.
     #[inline]
-    pub fn new(mut visit: Box<Visit>) -> Self {
-        *visit.counts.get_mut() = HANDLE + RECORD;
+    pub fn new(mut visit: Box<Visit>, records: u32) -> Self {
+        *visit.counts.get_mut() = HANDLE + u64::from(records) * RECORD;
         Self(NonNull::from(Box::leak(visit)))
+    }
+
+    /// Counts a record that no handle has promised.
+    #[inline]
+    pub fn count_record(&self) {
+        self.counts.fetch_add(RECORD, Ordering::Relaxed);
     }
 
     /// Another handle, which promises `records` more. Returns it with the number promised before.

@@ -6,25 +6,37 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use backtrail_model::TraceId;
 use backtrail_model::trail::{Signature, TrailKey};
 
+use crate::w3c::{self, Traceparent};
+
+#[derive(Default)]
 pub struct Key {
-    folder: PathBuf,
+    /// `None` for a key that is only ever set.
+    folder: Option<PathBuf>,
     /// Zeros until it is known. A read during a change makes one wrong signature, and so one visit an entry.
     halves: [AtomicU64; 2],
 }
 
 impl Key {
     pub fn in_folder(folder: PathBuf) -> Self {
-        let key = Self { folder, halves: Default::default() };
+        let key = Self { folder: Some(folder), halves: Default::default() };
         key.refresh();
         key
     }
 
     /// The last key stays in use while the file is missing.
     pub fn refresh(&self) {
-        if let Some(TrailKey(bytes)) = backtrail_ring::trail_key(&self.folder) {
-            let halves: [u64; 2] = bytemuck::cast(bytes);
-            self.halves.iter().zip(halves).for_each(|(half, value)| half.store(value, Ordering::Relaxed));
-        }
+        self.folder.as_deref().and_then(backtrail_ring::trail_key).inspect(|&key| self.set(key));
+    }
+
+    pub fn set(&self, TrailKey(bytes): TrailKey) {
+        let halves: [u64; 2] = bytemuck::cast(bytes);
+        self.halves.iter().zip(halves).for_each(|(half, value)| half.store(value, Ordering::Relaxed));
+    }
+
+    /// The one among the `lines` of a `traceparent` whose trace has this signature.
+    pub fn signed_parent(&self, lines: &[u8], signature: &[u8]) -> Option<Traceparent> {
+        let given = u64::from_ne_bytes(signature.try_into().ok()?);
+        w3c::listed_parents(lines).find(|parent| self.sign(parent.trace).map(u64::from_ne_bytes) == Some(given))
     }
 
     #[inline]

@@ -30,6 +30,8 @@ mod fields;
 mod handle;
 mod key;
 mod local;
+#[doc(hidden)]
+pub mod manual;
 mod queue;
 mod quick;
 mod recorder;

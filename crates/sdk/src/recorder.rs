@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub key: Key,
     pub clock: &'static Clock,
     pub automatic: bool,
+    /// A forked child goes on recording, in a ring of its own.
+    pub follows_forks: bool,
 }
 
 struct Owner {
@@ -159,7 +161,7 @@ impl Shared {
     }
 }
 
-fn encode_scope(name: &str, version: &str, attributes: Attributes<'_>) -> Vec<u8> {
+pub fn encode_scope(name: &str, version: &str, attributes: Attributes<'_>) -> Vec<u8> {
     let mut scope: Buffer = Buffer::default();
     scope.bytes_field(1, name.as_bytes());
     scope.bytes_field(2, version.as_bytes());
@@ -233,6 +235,7 @@ impl Builder {
             key: Key::in_folder(std::path::absolute(&self.data_dir)?.join(RINGS_FOLDER)),
             clock: &CLOCK,
             automatic: self.automatic,
+            follows_forks: true,
         });
         let owner = Arc::new(Owner {
             shared,

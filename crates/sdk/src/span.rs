@@ -177,7 +177,7 @@ impl Span {
     }
 
     pub fn link(&mut self, link: Link<'_>) -> &mut Self {
-        self.edit(|draft| draft.link(link))
+        self.edit(|draft| draft.link(link, 0))
     }
 
     /// Sets the status to an error. On the own span of an entry or a consumer, that flags the trace when it ends.

@@ -26,13 +26,26 @@ const BASE64URL: Characters<5> = [(b'A', b'Z'), (b'a', b'z'), (b'0', b'9'), (b'-
 
 /// What a visit's calls carry after its own crumb: the entry, the caller, then the earlier hosts. Every place is
 /// initialised, so that it can be copied whole.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Passed {
     count: usize,
     crumbs: [CrumbText; MAX_PASSED_CRUMBS],
 }
 
 impl Passed {
+    pub fn text(&self) -> &str {
+        str::from_utf8(self.crumbs[..self.count].as_flattened()).unwrap_or_default()
+    }
+
+    /// Undoes [`Passed::text`].
+    pub fn from_text(text: &str) -> Self {
+        let (mut passed, crumbs) = (Self::default(), text.as_bytes().as_chunks().0.iter());
+        for (place, crumb) in passed.crumbs.iter_mut().zip(crumbs.filter(|crumb| is_base64url(*crumb))) {
+            (*place, passed.count) = (*crumb, passed.count + 1);
+        }
+        passed
+    }
+
     #[inline(always)]
     pub fn clear(&mut self) {
         self.count = 0;

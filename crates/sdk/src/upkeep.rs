@@ -1,7 +1,7 @@
 //! The one thread that looks after a process's recorders, and what a fork does to them.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -21,6 +21,7 @@ struct Recorders {
 static RECORDERS: Mutex<Recorders> = Mutex::new(Recorders { all: Vec::new(), has_thread: false });
 /// This process is a child that still has its parent's rings.
 static IS_FORKED: AtomicBool = AtomicBool::new(false);
+static FORKS: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     static HELD_ACROSS_FORK: Cell<Option<MutexGuard<'static, Recorders>>> = const { Cell::new(None) };
@@ -30,11 +31,23 @@ fn recorders() -> MutexGuard<'static, Recorders> {
     RECORDERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-pub fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
+/// How many forks lie between this process and the one that first asked. It sees a fork in C too, with no system call.
+#[inline]
+pub fn forks() -> u32 {
+    watch_forks();
+    FORKS.load(Ordering::Relaxed)
+}
+
+#[inline]
+fn watch_forks() {
     static HANDLERS: Once = Once::new();
     // SAFETY: the handlers live as long as the process, and the child's neither allocates nor waits.
     #[allow(unsafe_code)]
     HANDLERS.call_once(|| _ = unsafe { libc::pthread_atfork(Some(before_fork), Some(in_parent), Some(in_child)) });
+}
+
+pub fn look_after(shared: &Arc<Shared>) -> io::Result<()> {
+    watch_forks();
     leave_parent();
     let mut recorders = recorders();
     recorders.start_thread()?;
@@ -50,8 +63,13 @@ pub fn leave_parent() {
     }
     let mut recorders = recorders();
     if IS_FORKED.load(Ordering::Acquire) {
-        // After an error the child goes on recording, in its parent's ring.
-        recorders.all.iter().filter_map(Weak::upgrade).for_each(|shared| _ = shared.writer.leave_to_parent());
+        for shared in recorders.all.iter().filter_map(Weak::upgrade) {
+            match shared.follows_forks {
+                // After an error the child goes on recording, in its parent's ring.
+                true => _ = shared.writer.leave_to_parent(),
+                false => shared.writer.close(),
+            }
+        }
         recorders.has_thread = false;
         let _ = recorders.start_thread();
         IS_FORKED.store(false, Ordering::Release);
@@ -68,6 +86,7 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     in_parent();
+    FORKS.fetch_add(1, Ordering::Relaxed);
     IS_FORKED.store(true, Ordering::Release);
     Local::with(Local::forget_seed);
 }

@@ -16,7 +16,7 @@ use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
 use crate::trail::{self, Echo, Others, Passed};
-use crate::w3c::{self, SAMPLED, Traceparent, own_value, split_tracestate};
+use crate::w3c::{SAMPLED, Traceparent, own_value, split_tracestate};
 
 /// How a request arrived. The default begins a new trace.
 #[derive(Clone, Copy, Debug, Default)]
@@ -129,6 +129,14 @@ impl Visit {
         }
     }
 
+    /// A spare visit, or a new one.
+    #[inline(always)]
+    pub fn take(shared: &Arc<Shared>) -> Box<Self> {
+        let mut visit = Local::with(|local| local.visits.take(|| Box::new(Self::new(shared))));
+        visit.reuse(shared);
+        visit
+    }
+
     #[inline(always)]
     fn reuse(&mut self, shared: &Arc<Shared>) {
         if !Arc::ptr_eq(&self.shared, shared) {
@@ -193,9 +201,7 @@ impl Visit {
         self.others.clear();
         let trail = Passed::default().read(value?)?;
         (self.is_stray, self.echo) = (trail::has_marked_span(trail), trail::echo_of(trail));
-        let given = u64::from_ne_bytes(value?[trail.len()..].try_into().ok()?);
-        w3c::listed_parents(inbound.traceparent)
-            .find(|parent| self.shared.key.sign(parent.trace).map(u64::from_ne_bytes) == Some(given))
+        self.shared.key.signed_parent(inbound.traceparent, &value?[trail.len()..])
     }
 
     #[cold]
@@ -208,7 +214,7 @@ impl Visit {
     /// An outsider can send a trail too. One with no signature is recorded all the same: its sender may lack the key.
     /// One with the wrong signature names the calls and hosts of some other trace, or of none.
     #[inline(always)]
-    fn read_trail<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn read_trail<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
         let trail = self.passed.read(value)?;
         // As numbers, so that the time taken does not show how much of it is right.
         let given = Signature::try_from(&value[trail.len()..]).map(u64::from_ne_bytes);
@@ -259,6 +265,23 @@ impl Visit {
         head
     }
 
+    /// Appends the Begin record, and lists the visit in the ring's table. `start` is in Unix ns, and in ms since boot.
+    #[inline(always)]
+    pub fn open(&self, source: u32, flags: u8, start: (u64, u32), parent: u64, trail: &[u8], operation: &str) {
+        let name = cut(operation, MAX_NAME_LEN);
+        let (trail_len, len) = (trail.len() as u8, trail.len() + name.len());
+        let head = move || {
+            let fields: [&[u8]; 4] =
+                [&start.0.to_le_bytes(), &parent.to_le_bytes(), &start.1.to_le_bytes(), &[trail_len]];
+            let mut head: [u8; HEADER_LEN + 21] = self.head(kind::BEGIN, flags, fields, len);
+            let header = Header { source, ..self.header(flags) }.to_bytes(kind::BEGIN, head.len() + len);
+            head[..HEADER_LEN].copy_from_slice(&header);
+            head
+        };
+        Local::with(|local| self.shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));
+        self.slot.iter().for_each(|slot| self.shared.writer.open_visit(slot, self.trace, self.id));
+    }
+
     /// Takes the visit out of the ring's table. Call it before the End is appended.
     #[inline(always)]
     pub fn unlist(&self) {
@@ -273,8 +296,7 @@ impl Visit {
 }
 
 pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Span {
-    let mut visit = Local::with(|local| local.visits.take(|| Box::new(Visit::new(shared))));
-    visit.reuse(shared);
+    let mut visit = Visit::take(shared);
     let (parent_span, trail) = visit.read(inbound);
     let id = backtrail_model::trail::mark_span_id(Local::with(Local::random_id));
     (visit.id, visit.watch) = (id, shared.clock.watch());
@@ -285,20 +307,14 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
         None => (!visit.is_signed, Kind::Server, parent_span, parent_span),
     };
     let flags = visit.automatic_flag | if is_entry { flag::ENTRY } else { 0 };
-    let (id, start_unix_ns, name) = (visit.id, visit.now(), cut(operation, MAX_NAME_LEN));
+    let (id, start_unix_ns) = (visit.id, visit.now());
 
     let mut draft = Local::with(|local| local.drafts.take(Draft::new));
     draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
-    let (of, trail_len, len) = (&*visit, trail.len() as u8, trail.len() + name.len());
     let start_boot_ms = shared.clock.boot_ms(visit.watch, start_unix_ns);
     let flags = flags | if kind == Kind::Consumer { flag::CONSUMER } else { 0 };
-    let head = move || -> [u8; HEADER_LEN + 21] {
-        let (start, parent) = (start_unix_ns.to_le_bytes(), caller.to_le_bytes());
-        of.head(kind::BEGIN, flags, [&start, &parent, &start_boot_ms.to_le_bytes(), &[trail_len]], len)
-    };
-    Local::with(|local| shared.writer.append_parts::<2, _, _>(&local.lane, head, [trail, name], 1));
-    visit.slot.iter().for_each(|slot| shared.writer.open_visit(slot, visit.trace, id));
-    Span::new(Handle::new(visit), id, draft)
+    visit.open(0, flags, (start_unix_ns, start_boot_ms), caller, trail, operation);
+    Span::new(Handle::new(visit, 1), id, draft)
 }
 
 /// Gives up a handle, counting `records` that it had not promised. The last one ends the visit.
