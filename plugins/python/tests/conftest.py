@@ -1,5 +1,6 @@
 """One installed plug-in for the whole run, and a stand-in agent on loopback."""
 
+import base64
 import json
 import os
 import threading
@@ -7,11 +8,14 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import pytest
+from google.protobuf.json_format import MessageToDict
+from google.protobuf.message import DecodeError
+from opentelemetry.proto.trace.v1.trace_pb2 import TracesData
 from opentelemetry.sdk.trace import SpanLimits, TracerProvider
 from opentelemetry.sdk.trace.export import SimpleSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
-from backtrail_opentelemetry import install
+from backtrail_opentelemetry import _native, install, tracers
 
 KEY = "000102030405060708090a0b0c0d0e0f"
 SIGNATURE = "tCsnL6uw"
@@ -19,8 +23,19 @@ TRAIL = "100000000000000aa1.CALLERCALLER"
 INBOUND = {"traceparent": f"00-{'ab' * 16}-00000000000000aa-00", "tracestate": f"other=1,bt={TRAIL}{SIGNATURE}"}
 
 
-class KnownIssue(Exception):
-    pass
+def spans_in(request):
+    """The spans of an OTLP request, much as OTLP/JSON has them. Each but a note has its status and its times."""
+    spans = [span for each in TracesData.FromString(request).resource_spans for span in each.scope_spans[0].spans]
+    spans = [MessageToDict(span, use_integers_for_enums=True) for span in spans]
+    for span in spans:
+        for item in (span, *span.get("links", ())):
+            item.update({key: base64.b64decode(text).hex() for key, text in item.items() if key.endswith("Id")})
+        for event in span.get("events", ()):
+            event["timeUnixNano"] = int(event.get("timeUnixNano", 0))
+        if "flags" in span:
+            span.setdefault("status", {"code": 0})
+            span.update({key: int(span.get(key, 0)) for key in ("startTimeUnixNano", "endTimeUnixNano")})
+    return spans
 
 
 class Agent(BaseHTTPRequestHandler):
@@ -32,11 +47,11 @@ class Agent(BaseHTTPRequestHandler):
 
     def do_POST(self):
         try:
-            request = json.loads(self.rfile.read(int(self.headers["content-length"])))
-        except ValueError:
+            spans = spans_in(self.rfile.read(int(self.headers["content-length"])))
+        except DecodeError:
             return self.send_error(400)
         if self.server.up:
-            self.server.spans += [span for each in request["resourceSpans"] for span in each["scopeSpans"][0]["spans"]]
+            self.server.spans += spans
         self.answer(b"{}")
 
     def answer(self, body):
@@ -71,36 +86,55 @@ def installed(tmp_path_factory):
     os.environ["OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"] = f"http://{agent.address}/v1/traces"
     # The plug-in must learn the agent's folder from the agent.
     os.environ["BACKTRAIL_DATA_DIR"] = str(tmp_path_factory.mktemp("elsewhere"))
-    exporter, to_agent = InMemorySpanExporter(), InMemorySpanExporter()
+    to_agent = InMemorySpanExporter()
     to_agent._endpoint = os.environ["OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"]
     # It has the default sampler, and a tracer that is older than the plug-in.
     provider = TracerProvider(span_limits=SpanLimits(max_span_attributes=4, max_span_attribute_length=64))
-    for each in (exporter, to_agent):
-        provider.add_span_processor(SimpleSpanProcessor(each))
+    provider.add_span_processor(SimpleSpanProcessor(to_agent))
     tracer = provider.get_tracer("test")
     processor = install(provider)
-    processor.process().link.stop()
+    processor.link().stop()
     parts = {"provider": provider, "tracer": tracer, "processor": processor}
-    return SimpleNamespace(rings=agent.rings, exporter=exporter, to_agent=to_agent, **parts)
+    return SimpleNamespace(rings=agent.rings, readers={}, to_agent=to_agent, **parts)
 
 
 @pytest.fixture
 def sdk(installed):
-    """`sdk.spooled()` gives the spans and notes that have been written since the test began."""
-    starts = {path: path.stat().st_size for path in installed.rings.glob("*.spool")}
+    """`sdk.recorded()` gives the spans and notes that have reached any ring since the test began, with stamps."""
+    requests = installed.requests = []
 
-    def spooled():
-        texts = [path.read_bytes()[starts.get(path, 1 << 20) :] for path in installed.rings.glob("*.spool")]
-        return [json.loads(line.partition(b" ")[2]) for text in texts for line in text.splitlines()]
+    def read():
+        for path in installed.rings.glob("*.ring"):
+            reader = installed.readers[path] = installed.readers.get(path) or _native.Relay(path)
+            requests.extend(request for request, *_ in reader.read(0))
+        return b"".join(requests)
 
-    installed.exporter.clear()
+    read()
+    requests.clear()
     installed.to_agent.clear()
-    installed.spooled = spooled
+    installed.recorded = lambda: spans_in(read())
     return installed
 
 
+@pytest.fixture
+def exporter(sdk):
+    """An exporter to another backend. A test without one takes the path on which no span processor is called."""
+    exporter, dispatcher = InMemorySpanExporter(), sdk.provider._active_span_processor
+    before = dispatcher._span_processors
+    sdk.provider.add_span_processor(SimpleSpanProcessor(exporter))
+    yield exporter
+    dispatcher._span_processors = before
+
+
+def another_provider(sdk, **settings):
+    """A provider with other settings, whose spans the installed plug-in records too."""
+    provider = TracerProvider(shutdown_on_exit=False, **settings)
+    tracers.install(provider, sdk.processor.hub)
+    return provider
+
+
 def stamps(sdk):
-    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.spooled()]
+    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.recorded()]
 
 
 def outline(stamp):

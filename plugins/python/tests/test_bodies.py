@@ -36,7 +36,7 @@ from opentelemetry import trace
 from opentelemetry.instrumentation.django import _DjangoMiddleware
 from opentelemetry.instrumentation.grpc import aio_server_interceptor, server_interceptor
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
-from test_servers import django_response, flask_client, serve_aiohttp, start_django, traced
+from servers import django_response, flask_client, serve_aiohttp, start_django, traced
 from tornado.iostream import StreamClosedError
 from werkzeug.test import Client
 
@@ -47,7 +47,7 @@ SCOPE = {"type": "http", "method": "GET", "path": "/", "scheme": "http", "server
 
 
 def failures(sdk):
-    spans = zip(sdk.spooled(), outlines(sdk), strict=True)
+    spans = zip(sdk.recorded(), outlines(sdk), strict=True)
     return sum(lines[0] == "entry" and span["status"]["code"] == 2 for span, lines in spans)
 
 
@@ -65,7 +65,7 @@ def stream_with_flasks_context(sdk, body):
 
 
 @pytest.mark.parametrize("stream", [stream_from_flask, stream_with_flasks_context, django_response])
-def test_a_streamed_body_is_part_of_its_request_and_keeps_it_in_flight(sdk, stream):
+def test_a_streamed_body_is_part_of_its_request_and_keeps_it_in_flight(sdk, exporter, stream):
     def rows():
         with sdk.tracer.start_as_current_span("rows"):
             yield b"row"
@@ -74,10 +74,10 @@ def test_a_streamed_body_is_part_of_its_request_and_keeps_it_in_flight(sdk, stre
 
     for _ in stream(sdk, rows()):
         assert (open_visits(sdk), trace.get_current_span()) == (1, trace.INVALID_SPAN)
-    spans = {span.name: span for span in sdk.exporter.get_finished_spans()}
+    spans = {span.name: span for span in exporter.get_finished_spans()}
     query, inner, (request,) = spans.pop("query"), spans.pop("rows"), spans.values()
     assert (query.parent, inner.parent) == (inner.context, request.context)
-    whole = sdk.spooled()[-1]
+    whole = sdk.recorded()[-1]
     assert (outlines(sdk)[-1][0], whole["startTimeUnixNano"], open_visits(sdk)) == ("entry", request.start_time, 0)
     assert whole["endTimeUnixNano"] >= inner.end_time and not failures(sdk)
 
@@ -95,12 +95,12 @@ STREAMS = [stream_from_flask, stream_with_flasks_context, stream_from_falcon, dj
 
 def judged(sdk):
     """The spans of which each gives the agent a duration, and may fire."""
-    return [span for span, lines in zip(sdk.spooled(), outlines(sdk), strict=True) if lines[0] in ("entry", "top")]
+    return [span for span, lines in zip(sdk.recorded(), outlines(sdk), strict=True) if lines[0] in ("entry", "top")]
 
 
 @pytest.mark.parametrize("error", [None, KeyError])
 @pytest.mark.parametrize("stream", STREAMS)
-def test_a_streamed_request_is_judged_once_by_its_whole_time_and_outcome(sdk, stream, error):
+def test_a_streamed_request_is_judged_once_by_its_whole_time_and_outcome(sdk, exporter, stream, error):
     times = []
 
     def rows():
@@ -111,18 +111,18 @@ def test_a_streamed_request_is_judged_once_by_its_whole_time_and_outcome(sdk, st
 
     with pytest.raises(error) if error else contextlib.nullcontext():
         list(stream(sdk, rows()))
-    (whole,), (exported,) = judged(sdk), sdk.exporter.get_finished_spans()
+    (whole,), (exported,) = judged(sdk), exporter.get_finished_spans()
     assert (whole["spanId"], whole["startTimeUnixNano"]) == (f"{exported.context.span_id:016x}", exported.start_time)
     assert (whole["endTimeUnixNano"] >= times[0], failures(sdk), open_visits(sdk)) == (True, bool(error), 0)
 
 
 @pytest.mark.parametrize("stream", [stream_from_falcon, django_response])
 @pytest.mark.parametrize("is_closed", [True, False])
-def test_a_request_whose_body_is_never_read_is_recorded_as_it_ended(sdk, monkeypatch, stream, is_closed):
+def test_a_request_whose_body_is_never_read_is_recorded_as_it_ended(sdk, exporter, monkeypatch, stream, is_closed):
     monkeypatch.setattr("backtrail_opentelemetry.processor._UNREAD_BODY_WAIT_S", 0)
     body = stream(sdk, iter([b"row"]))
     body.close() if is_closed else sdk.processor.catch_up()
-    (whole,), (exported,) = judged(sdk), sdk.exporter.get_finished_spans()
+    (whole,), (exported,) = judged(sdk), exporter.get_finished_spans()
     assert (whole["endTimeUnixNano"], open_visits(sdk)) == (exported.end_time, 0)
 
 
@@ -140,7 +140,7 @@ def test_a_long_body_is_marked_as_a_stream(sdk, monkeypatch):
     monkeypatch.setattr("backtrail_opentelemetry.processor._UNREAD_BODY_WAIT_S", 0)
     for _ in stream_from_flask(sdk, iter([b"row"])):
         sdk.processor.catch_up()
-        assert (sdk.spooled()[-1]["name"], open_visits(sdk), judged(sdk)) == ("http send", 1, [])
+        assert (sdk.recorded()[-1]["name"], open_visits(sdk), judged(sdk)) == ("http send", 1, [])
 
 
 def test_a_request_that_has_failed_does_not_wait_for_its_body(sdk):
@@ -156,7 +156,7 @@ def test_an_asynchronous_body_is_part_of_its_request(sdk):
     async def read():
         return [row.decode() async for row in django_response(sdk, rows())]
 
-    assert (asyncio.run(read()), open_visits(sdk)) == ([f"{sdk.spooled()[0]['traceId']} 1"], 0)
+    assert (asyncio.run(read()), open_visits(sdk)) == ([f"{sdk.recorded()[0]['traceId']} 1"], 0)
 
 
 @pytest.mark.parametrize(("chunk", "failed"), [(b"row", 0), ({"row": 1}, 1)])
@@ -339,7 +339,7 @@ def test_an_aiohttp_body_is_made_under_its_requests_span(sdk):
         return aiohttp.web.Response(body=rows())
 
     async def ask(client):
-        assert await (await client.get("/")).text() == sdk.spooled()[0]["traceId"]
+        assert await (await client.get("/")).text() == sdk.recorded()[0]["traceId"]
 
     serve_aiohttp(sdk, handle, ask)
 
@@ -613,7 +613,9 @@ def test_a_tornado_handler_that_hangs_up_on_its_client_has_failed(sdk, sent, lea
     ("error", "status", "is_marked", "failed"),
     [(Http404, 404, False, 0), (PermissionDenied, 403, False, 0), (KeyError, 500, False, 1), (Http404, 404, True, 1)],
 )
-def test_a_django_view_whose_exception_blames_its_client_has_not_failed(sdk, error, status, is_marked, failed):
+def test_a_django_view_whose_exception_blames_its_client_has_not_failed(
+    sdk, exporter, error, status, is_marked, failed
+):
     def view(request):
         if is_marked:
             trace.get_current_span().set_status(trace.StatusCode.ERROR)
@@ -624,4 +626,4 @@ def test_a_django_view_whose_exception_blames_its_client_has_not_failed(sdk, err
     middleware = _DjangoMiddleware(view)
     middleware(RequestFactory().get("/"))
     assert (failures(sdk), len(judged(sdk))) == (failed, 1)
-    assert not sdk.exporter.get_finished_spans()[0].status.is_ok
+    assert not exporter.get_finished_spans()[0].status.is_ok

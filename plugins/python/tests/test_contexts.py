@@ -95,7 +95,8 @@ def takes_new_requests():
 
 
 def test_a_server_in_a_pools_worker_takes_new_requests_although_its_starter_had_no_visit(sdk, monkeypatch):
-    monkeypatch.setattr(type(sdk.processor), "_open", lambda *_: None)
+    monkeypatch.setattr(type(sdk.processor), "outlet", lambda *_: None)
+    sdk.processor.hub.forget()
     with multiprocessing.pool.Pool(1) as pool, sdk.tracer.start_as_current_span("start workers"):
         assert pool.apply(takes_new_requests)
 

@@ -51,7 +51,7 @@ with provider.get_tracer("test").start_as_current_span("request"):
 
 def related(sdk):
     """The names of each request and its job, for the traces that link to each other. Every visit must have ended."""
-    spans = {(span["traceId"], span["spanId"]): span for span in sdk.spooled() if "name" in span}
+    spans = {(span["traceId"], span["spanId"]): span for span in sdk.recorded() if "name" in span}
     text, pairs = "".join(stamps(sdk)), []
     assert text.count("\nbegin ") == text.count("\nend ")
     for (trace, own), span in spans.items():
@@ -67,11 +67,11 @@ def job(sdk, name="job", kind=SpanKind.INTERNAL):
     sdk.tracer.start_span(name, kind=kind).end()
 
 
-def test_a_pools_callback_is_related_to_its_request_and_exporters_see_nothing_of_that(sdk):
+def test_a_pools_callback_is_related_to_its_request_and_exporters_see_nothing_of_that(sdk, exporter):
     with multiprocessing.pool.ThreadPool(1) as pool, sdk.tracer.start_as_current_span("request"):
         pool.apply_async(abs, (1,), callback=lambda _: job(sdk)).wait()
     assert related(sdk) == [("request", "job")]
-    assert [(span.name, span.links) for span in sdk.exporter.get_finished_spans()] == [("job", ()), ("request", ())]
+    assert [(span.name, span.links) for span in exporter.get_finished_spans()] == [("job", ()), ("request", ())]
 
 
 def test_a_greenlet_that_begins_after_its_request_is_related_to_it(sdk):
@@ -135,7 +135,7 @@ def test_a_task_that_a_request_starts_keeps_later_requests_jobs_out_of_its_trace
         await worker
 
     asyncio.run(run())
-    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    traces = {span["name"]: span["traceId"] for span in sdk.recorded() if "name" in span}
     assert traces["own job"] == traces["request"] != traces["later job"]
     assert related(sdk) == [("later request", "later job"), ("request", "later job")]
 
@@ -174,7 +174,7 @@ def test_work_that_borrows_a_connection_stays_with_its_own_request(sdk, make):
     with sdk.tracer.start_as_current_span("other request"):
         pool.put_nowait(Connection())
     contextvars.Context().run(lambda: [jobs.get_nowait(), borrow(pool), job(sdk)])
-    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    traces = {span["name"]: span["traceId"] for span in sdk.recorded() if "name" in span}
     assert traces["late work"] == traces["request"]
     assert related(sdk) == [("request", "job")]
 
@@ -186,7 +186,6 @@ def test_a_queue_that_drops_its_oldest_items_keeps_none_of_their_requests(sdk):
         with sdk.tracer.start_as_current_span("request") as request:
             latest.put("reading")
             requests.append(weakref.ref(vars(request.get_span_context()).setdefault("mark", Connection())))
-    sdk.exporter.clear()
     sdk.to_agent.clear()
     gc.collect()
     assert sum(request() is not None for request in requests) < 10
@@ -213,7 +212,7 @@ def test_a_forked_child_that_reads_a_pipe_inside_a_span_of_its_own_stays_under_t
     with sdk.tracer.start_as_current_span("request"):
         child.start()
         child.join()
-    spans = {span["name"]: span for span in sdk.spooled() if "name" in span}
+    spans = {span["name"]: span for span in sdk.recorded() if "name" in span}
     assert spans["query"].get("parentSpanId") == spans["step"]["spanId"]
 
 
@@ -243,6 +242,6 @@ def test_a_forked_child_stays_in_its_requests_trace_until_something_else_gives_i
     with sdk.tracer.start_as_current_span("later request"):
         give("later job")
     worker.join()
-    traces = {span["name"]: span["traceId"] for span in sdk.spooled() if "name" in span}
+    traces = {span["name"]: span["traceId"] for span in sdk.recorded() if "name" in span}
     assert traces["own job"] == traces["request"] != traces["later job"]
     assert related(sdk) == [("request", "later job")]

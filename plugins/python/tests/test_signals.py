@@ -4,11 +4,11 @@ import functools
 import signal
 
 import pytest
-from conftest import KnownIssue, outlines
+from conftest import outlines
 from opentelemetry import propagate
-from opentelemetry.trace import SpanKind
+from opentelemetry.trace import SpanKind, StatusCode
 
-from backtrail_opentelemetry import otlp, processor, trail
+from backtrail_opentelemetry import details, outcome, processor, spans
 
 
 def expire(number, frame):
@@ -31,22 +31,21 @@ def expire_in(request, monkeypatch):
     signal.signal(signal.SIGUSR1, previous)
 
 
-@pytest.mark.parametrize(
-    "where", [(processor, "_takes_request"), (trail, "tracestate"), (otlp, "unstamped"), (otlp, "_pair")]
-)
-def test_a_time_limit_that_expires_in_a_hook_reaches_the_application(sdk, expire_in, where):
-    with sdk.tracer.start_as_current_span("task"):
-        expire_in(*where)
-        with pytest.raises(TimeoutError), sdk.tracer.start_as_current_span("query", attributes={"rows": 1}):
-            propagate.inject({})
-    assert outlines(sdk)[-1][-1].startswith("end")
+def test_a_time_limit_that_expires_as_a_visit_begins_reaches_the_application(sdk, expire_in):
+    sdk.processor.hub.forget()
+    expire_in(processor.Link, "outlet")
+    with pytest.raises(TimeoutError):
+        sdk.tracer.start_span("task")
+    assert outlines(sdk) == []
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a hook cannot put off a signal")
-def test_known_issue_a_time_limit_that_expires_as_a_span_ends_leaves_no_gap(sdk, expire_in):
+@pytest.mark.parametrize("where", [(outcome, "ending_error"), (spans.Span, "_export"), (details.Details, "fields")])
+def test_a_time_limit_that_expires_as_a_span_ends_reaches_the_application_and_leaves_no_gap(
+    sdk, exporter, expire_in, where
+):
     with sdk.tracer.start_as_current_span("task", kind=SpanKind.CONSUMER):
-        expire_in(processor.outcome, "ending_error")
-        with pytest.raises(TimeoutError):
-            sdk.tracer.start_span("query").end()
-    if outlines(sdk)[-1][-1] != "end 2":
-        raise KnownIssue
+        expire_in(*where)
+        with pytest.raises(TimeoutError), sdk.tracer.start_as_current_span("query", kind=SpanKind.CLIENT) as span:
+            span.set_status(StatusCode.OK)
+            propagate.inject({})
+    assert outlines(sdk)[-2:] == [["span"], ["entry", "end 3"]]

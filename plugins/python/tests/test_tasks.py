@@ -35,15 +35,15 @@ def test_a_celery_publish_that_raises_ends_its_span(sdk, app):
 
 
 @pytest.mark.parametrize(("error", "status"), [(Reject("no depot"), 2), (Reject(requeue=True), 0), (Ignore(), 0)])
-def test_a_task_that_rejects_its_message_for_good_has_failed(sdk, app, error, status):
+def test_a_task_that_rejects_its_message_for_good_has_failed(sdk, exporter, app, error, status):
     @app.task(name="route", shared=False)
     def route():
         raise error
 
     with sdk.tracer.start_as_current_span("run/route", kind=SpanKind.CONSUMER):
         route.apply()
-    assert (outlines(sdk)[-1], sdk.spooled()[-1]["status"]["code"]) == (["entry", "end 1"], status)
-    assert sdk.exporter.get_finished_spans()[0].status.is_unset
+    assert (outlines(sdk)[-1], sdk.recorded()[-1]["status"]["code"]) == (["entry", "end 1"], status)
+    assert exporter.get_finished_spans()[0].status.is_unset
 
 
 @pytest.mark.parametrize("headers", [INBOUND, {}])
@@ -52,6 +52,6 @@ def test_a_task_that_its_worker_discards_has_failed_in_its_senders_trace(sdk, me
     message = Mock(headers=headers | {"id": "1", "task": "route", "retries": 0}, body=b"")
     getattr(Consumer, f"on_{method}")(Mock(), *body, message, KeyError("route"))
     assert message.ack.called or message.reject_log_error.called
-    spans = [(span["traceId"], span["name"], span["status"]["code"]) for span in sdk.spooled() if "status" in span]
+    spans = [(span["traceId"], span["name"], span["status"]["code"]) for span in sdk.recorded() if "status" in span]
     assert spans == ([("ab" * 16, "run/route", 2)] if headers else [])
     assert outlines(sdk)[1:] == ([["entry", "end 1"]] if headers else [])

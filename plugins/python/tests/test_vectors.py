@@ -2,47 +2,68 @@ import json
 from pathlib import Path
 
 import pytest
-from conftest import outlines, stamps
+from conftest import INBOUND, KEY, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.trace import SpanKind
 
-from backtrail_opentelemetry import trail
+from backtrail_opentelemetry.headers import UNKNOWN_CRUMB
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/trail-vectors.json").read_text())
 OWN = VECTORS["own"]
 
 
-# Parsing `traceparent` is the SDK's work.
+@pytest.fixture
+def own_crumb(sdk):
+    ring = sdk.processor.link().ring
+    ring.introduce(OWN, KEY)
+    yield
+    ring.introduce("OWNOWNOWNOWN", KEY)
+
+
+def call(sdk, reply, dialled=""):
+    with sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT, attributes={"server.address": dialled}) as span:
+        propagate.inject({})
+        reply = reply.replace(VECTORS["echo"], f"{span.get_span_context().span_id % 2**32:08x}")
+        span.set_attribute("http.status_code", 200)
+        span._place.note_reply(reply)
+
+
 @pytest.mark.parametrize("case", VECTORS["down"], ids=lambda case: case["name"])
-def test_down(case):
-    inbound = case["tracestate"] if case["parent"] else ""
-    down = trail.find_down(inbound)
-    assert (down and down.text) == case["trail"]
-    sent = trail.tracestate(int(case["span"], 16), case["number"], OWN, down.passed if down else "", inbound)
-    assert sent == case["tracestate_out"]
+def test_down(sdk, own_crumb, case):
+    """Here the span and the call's number are the plug-in's own. The Rust SDK's tests have the case's."""
+    sdk.processor.link().ring.introduce(OWN, "0" * 32)
+    headers, sent = {name: case[name] for name in ("traceparent", "tracestate")}, {}
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(headers), SpanKind.SERVER):
+        propagate.inject(sent)
+    assert stamps(sdk)[0].split("\n")[1].split(" ")[4] == (case["trail"] or "")
+    (ours, *others), (expected, *expected_others) = sent["tracestate"].split(","), case["tracestate_out"].split(",")
+    assert (ours.partition(".")[2], others) == (expected.partition(".")[2], expected_others)
 
 
 @pytest.mark.parametrize("case", VECTORS["back"], ids=lambda case: case["name"])
-def test_back(case):
-    served = []
-    for back in filter(None, map(trail.parse_back, case["replies"])):
-        trail.add_served(served, back, OWN)
-    assert trail.reply(OWN, served, case["address"], VECTORS["echo"]) == case["reply"]
+def test_back(sdk, own_crumb, case):
+    response = {}
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(INBOUND), SpanKind.SERVER):
+        for reply in case["replies"]:
+            call(sdk, reply)
+        get_global_response_propagator().inject(response)
+    assert response["backtrail-trail"] == case["reply"].partition(".")[0].replace(VECTORS["echo"], "000000aa")
 
 
 @pytest.mark.parametrize("case", VECTORS["direct"], ids=lambda case: case["name"])
-def test_direct(case):
-    back = trail.parse_back(case["reply"])
-    assert (back is not None and trail.proves_direct(back, case["dialled"], OWN)) == case["direct"]
+def test_direct(sdk, own_crumb, case):
+    call(sdk, case["reply"], case["dialled"])
+    assert outlines(sdk)[-1][1] == ("reply direct" if case["direct"] else "reply indirect")
 
 
 @pytest.mark.parametrize("case", VECTORS["signed"], ids=lambda case: case["name"])
-def test_signed(case):
-    down, trace_id = trail.parse_down(case["trail"]), int(case["trace_id"], 16)
-    assert trail.signature(VECTORS["key"], trace_id) == case["signature"]
-    assert trail.is_signed(down, VECTORS["key"], trace_id) == case["signed"]
-    assert (trail.is_signed(down, "", trace_id), trail.echo(down)) == (False, VECTORS["echo"])
+def test_signed(sdk, case):
+    headers, sent = {"traceparent": f"00-{case['trace_id']}-{'1' * 16}-01", "tracestate": f"bt={case['trail']}"}, {}
+    with sdk.tracer.start_as_current_span("GET", propagate.extract(headers), SpanKind.SERVER):
+        propagate.inject(sent)
+    assert sent["tracestate"].endswith(case["signature"])
+    assert outlines(sdk)[0] == ["note", "begin inner" if case["signed"] else "begin entry"]
 
 
 @pytest.mark.parametrize("case", VECTORS["hops"], ids=lambda case: case["name"])
@@ -63,9 +84,9 @@ def test_a_stray_reply_counts_only_from_another_trace(sdk, is_restarted):
     with sdk.tracer.start_as_current_span("GET", kind=SpanKind.CLIENT) as client:
         propagate.inject({})
         own = client.get_span_context()
-        reply = f"1{trail.UNKNOWN_CRUMB}{own.span_id % 2**32:08x}.{own.trace_id + is_restarted:032x}"
+        reply = f"1{UNKNOWN_CRUMB}{own.span_id % 2**32:08x}.{own.trace_id + is_restarted:032x}"
         client.set_attributes({"http.status_code": 200, "http.response.header.backtrail_trail": [reply]})
-    assert f"reply indirect 1 {'1' + trail.UNKNOWN_CRUMB if is_restarted else ''}\n" in stamps(sdk)[-1]
+    assert f"reply indirect 1 {'1' + UNKNOWN_CRUMB if is_restarted else ''}\n" in stamps(sdk)[-1]
 
 
 def test_a_new_trace_has_no_random_flag(sdk):

@@ -10,15 +10,13 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import INBOUND, SIGNATURE, TRAIL, outline, outlines, stamps
+from conftest import INBOUND, SIGNATURE, TRAIL, another_provider, outline, outlines, stamps
 from opentelemetry import propagate
 from opentelemetry.instrumentation.propagators import get_global_response_propagator
 from opentelemetry.propagators.composite import CompositePropagator
-from opentelemetry.sdk.trace import TracerProvider, sampling
+from opentelemetry.sdk.trace import sampling
 from opentelemetry.trace import NonRecordingSpan, SpanContext, SpanKind, get_current_span, set_span_in_context
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
-
-from backtrail_opentelemetry.plugin import _record_all
 
 
 def test_span_ids_are_marked_and_differ(sdk):
@@ -42,7 +40,7 @@ def visit_of(stamp):
 
 
 @pytest.mark.parametrize(("extra", "route"), [({}, "direct"), ({"http.response.header.via": ["proxy"]}, "indirect")])
-def test_a_visit_counts_its_spans_calls_and_replies(sdk, extra, route):
+def test_a_visit_counts_its_spans_calls_and_replies(sdk, exporter, extra, route):
     sent, response = {}, {}
     with sdk.tracer.start_as_current_span("GET\n/", propagate.extract(INBOUND), SpanKind.SERVER, start_time=5):
         sdk.tracer.start_span("SELECT", kind=SpanKind.CLIENT).end()
@@ -115,13 +113,13 @@ def test_a_refused_call_has_a_reply_and_one_that_times_out_has_none(sdk, listens
     assert outlines(sdk)[-1][1:-1] == replies
 
 
-def test_only_a_request_that_stays_open_after_its_response_began_is_marked_as_a_stream(sdk):
+def test_only_a_request_that_stays_open_after_its_response_began_is_marked_as_a_stream(sdk, exporter):
     responded = {"http.status_code": 200}
     cases = [(responded, 1), ({}, 1), (responded, time.time_ns() + 10**12)]
     spans = [sdk.tracer.start_span("GET", None, SpanKind.SERVER, status, start_time=start) for status, start in cases]
     for _ in range(2):
         meet_agent(sdk)
-    (mark,) = sdk.exporter.get_finished_spans()
+    (mark,) = exporter.get_finished_spans()
     assert (mark.parent, mark.kind, mark.attributes["http.response.status_code"]) == (
         spans[0].context,
         SpanKind.INTERNAL,
@@ -141,7 +139,7 @@ def test_a_request_is_an_entry_whatever_span_is_current_unless_that_is_the_same_
         with sdk.tracer.start_as_current_span("request", **server) as first:
             sdk.tracer.start_span("the framework's own", **server).end()
         sdk.tracer.start_span("the next on its connection", set_span_in_context(first), **server).end()
-    spans = zip(sdk.spooled(), outlines(sdk), strict=True)
+    spans = zip(sdk.recorded(), outlines(sdk), strict=True)
     roles = [lines[0] for span, lines in spans if span.get("name", "main") != "main"]
     assert roles == ["span", "entry", "entry"]
 
@@ -162,12 +160,13 @@ def test_a_trail_survives_a_later_propagator_that_replaces_the_parent(sdk):
     assert outlines(sdk) == [["note", "begin inner"], ["top", "end 1"]]
 
 
-def test_a_sampler_of_the_applications_decides_only_what_is_exported():
-    provider = TracerProvider(sampling.ParentBased(sampling.ALWAYS_OFF))
-    _record_all(provider)
+def test_a_sampler_of_the_applications_decides_only_what_is_exported(sdk):
+    provider = another_provider(sdk, sampler=sampling.ParentBased(sampling.ALWAYS_OFF))
     span = provider.get_tracer("test").start_span("GET", propagate.extract(INBOUND), attributes={"a": 1})
     assert (span.is_recording(), span.get_span_context().trace_flags.sampled) == (True, False)
     assert span.attributes == {"a": 1}
+    span.end()
+    assert sdk.recorded()[-1]["name"] == "GET"
 
 
 def test_counts_are_exact_across_threads(sdk):
@@ -185,8 +184,8 @@ def test_counts_are_exact_across_threads(sdk):
     assert [line for line in lines if line.startswith("end")] == ["end 601"]
 
 
-def test_a_forked_child_has_its_own_spool_and_visit(sdk):
-    spools = set(sdk.rings.glob("*.spool"))
+def test_a_forked_child_has_its_own_ring_and_visit(sdk):
+    rings = set(sdk.rings.glob("*.ring"))
     with sdk.tracer.start_as_current_span("root"):
         if (child := os.fork()) == 0:
             sdk.tracer.start_span("in the child").end()
@@ -198,7 +197,7 @@ def test_a_forked_child_has_its_own_spool_and_visit(sdk):
         ["note", "begin inner"],
         ["top", "end 1"],
     ]
-    assert len(set(sdk.rings.glob("*.spool")) - spools) == 1
+    assert len(set(sdk.rings.glob("*.ring")) - rings) == 1
 
 
 def test_without_the_w3c_propagator_spans_are_left_to_the_exporter_and_entries_are_marked(sdk):
@@ -209,7 +208,7 @@ def test_without_the_w3c_propagator_spans_are_left_to_the_exporter_and_entries_a
         sdk.tracer.start_span("request", **WSGI_UNDER_A_SPAN).end()
     propagate.set_global_textmap(stock)
     marks = [span.attributes.get("backtrail.visit") for span in sdk.to_agent.get_finished_spans()]
-    assert (marks, sdk.spooled()) == ([None, "entry", "entry"], [])
+    assert (marks, sdk.recorded()) == ([None, "entry", "entry"], [])
 
 
 @pytest.mark.parametrize(
@@ -233,11 +232,11 @@ def test_an_answer_from_outside_the_fleet_is_a_reply_with_no_trail(sdk, attribut
 
 @pytest.mark.parametrize("kind", [SpanKind.SERVER, SpanKind.CONSUMER])
 @pytest.mark.parametrize(("error", "code"), [(SystemExit, 2), (GeneratorExit, 0)])
-def test_a_request_that_is_aborted_has_failed_for_the_agent_alone(sdk, kind, error, code):
+def test_a_request_that_is_aborted_has_failed_for_the_agent_alone(sdk, exporter, kind, error, code):
     with pytest.raises(error), sdk.tracer.start_as_current_span("GET", kind=kind):
         raise error
-    assert sdk.spooled()[-1]["status"]["code"] == code
-    assert sdk.exporter.get_finished_spans()[0].status.is_unset
+    assert sdk.recorded()[-1]["status"]["code"] == code
+    assert exporter.get_finished_spans()[0].status.is_unset
 
 
 def test_odd_data_raises_nothing_and_costs_only_itself(sdk):
@@ -248,19 +247,25 @@ def test_odd_data_raises_nothing_and_costs_only_itself(sdk):
         span.add_event("dated", timestamp=datetime.datetime.now())
         span.add_event("early", timestamp=-5)
         span.add_link(SpanContext(2**130, 1, True), {"a": 1})
-    line = sdk.spooled()[-1]
+    line = sdk.recorded()[-1]
     assert [line["startTimeUnixNano"], *(event["timeUnixNano"] for event in line["events"])] == [0, 0, 0]
     assert (line["attributes"][0]["key"], line["droppedAttributesCount"], line["droppedLinksCount"]) == ("plain", 1, 1)
 
 
-def test_a_span_that_cannot_be_written_raises_nothing_and_leaves_its_visit_short(sdk):
+def test_a_name_that_has_no_text_raises_nothing_and_costs_only_itself(sdk):
     class Nameless:
         def __str__(self):
             raise KeyError
 
     with sdk.tracer.start_as_current_span("root"):
         sdk.tracer.start_span(Nameless()).end()
-    assert outlines(sdk) == [["note", "begin entry"], ["note"], ["entry", "end 2"]]
+    assert outlines(sdk) == [["note", "begin entry"], ["span"], ["entry", "end 2"]]
+
+
+def test_a_span_that_cannot_be_written_raises_nothing_and_leaves_its_visit_short(sdk):
+    with sdk.tracer.start_as_current_span("root"), sdk.tracer.start_as_current_span("child") as child:
+        child._status = None
+    assert outlines(sdk) == [["note", "begin entry"], ["entry", "end 2"]]
 
 
 def test_greenlets_that_pass_the_lock_share_one_process(sdk, monkeypatch):
@@ -272,13 +277,13 @@ def test_greenlets_that_pass_the_lock_share_one_process(sdk, monkeypatch):
         while waiting:
             waiting.pop()()
 
-    spools = set(sdk.rings.glob("*.spool"))
+    rings = set(sdk.rings.glob("*.ring"))
     if (child := os.fork()) == 0:
         monkeypatch.setattr(threading.Thread, "start", start_and_yield)
         sdk.tracer.start_span("first").end()
         os._exit(0)
     os.waitpid(child, 0)
-    assert len(set(sdk.rings.glob("*.spool")) - spools) == 1
+    assert len(set(sdk.rings.glob("*.ring")) - rings) == 1
 
 
 @pytest.mark.parametrize("kind", [SpanKind.SERVER, SpanKind.CONSUMER])
@@ -288,7 +293,7 @@ def test_a_call_from_a_span_that_takes_work_does_not_name_that_spans_own_address
     assert outlines(sdk)[1] == ["note", "call request"] and "rates:80" not in stamps(sdk)[1]
 
 
-def test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporter(sdk):
+def test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporter(sdk, exporter):
     def ending(span):
         with span:
             yield
@@ -302,55 +307,56 @@ def test_a_span_that_a_collected_generator_ends_reaches_the_applications_exporte
         next(cycle[1])
         del cycle
         gc.collect()
-    assert [span.name for span in sdk.exporter.get_finished_spans()] == ["older", "request"]
+    assert [span.name for span in exporter.get_finished_spans()] == ["older", "request"]
 
 
-def test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread(sdk, monkeypatch):
-    collected, other = (sdk.tracer.start_span(name) for name in ("collected", "other"))
-    ender, file = threading.Thread(target=other.end, daemon=True), sdk.processor.process().link.spool._file
+def test_a_span_that_the_collector_ends_inside_a_write_deadlocks_no_thread(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        collected, other, written = (sdk.tracer.start_span(name) for name in ("collected", "other", "written"))
+    ender = threading.Thread(target=other.end, daemon=True)
 
-    def collect():
-        monkeypatch.undo()
-        ender.start()
-        ender.join(0.2)
-        collected.end()
-        return True
+    class Collecting:
+        def __str__(self):
+            ender.start()
+            ender.join()
+            collected.end()
+            return "written"
 
-    monkeypatch.setattr(file, "is_held", collect)
-    beginner = threading.Thread(target=lambda: sdk.tracer.start_span("new").end(), daemon=True)
+    written.update_name(Collecting())
+    beginner = threading.Thread(target=written.end, daemon=True)
     beginner.start()
     beginner.join(20)
     assert not beginner.is_alive()
-    ender.join()
+    assert outlines(sdk)[-3:] == [["span"], ["span"], ["span", "end 4"]]
 
 
 def meet_agent(sdk):
     """Does what the link's thread does once a second."""
-    sdk.processor.process().link._introduction_expires = 0
+    sdk.processor.link()._introduction_expires = 0
     sdk.processor.force_flush()
 
 
-def spooled_in(sdk, request):
-    return [span for span in sdk.spooled() if int(span["traceId"], 16) == request.context.trace_id]
+def recorded_in(sdk, request):
+    return [span for span in sdk.recorded() if int(span["traceId"], 16) == request.context.trace_id]
 
 
 @pytest.mark.parametrize("is_late", [False, True])
-def test_a_span_that_is_dropped_unended_is_recorded_for_the_agent_alone_and_ends_its_visit(sdk, is_late):
+def test_a_span_that_is_dropped_unended_is_recorded_for_the_agent_alone_and_ends_its_visit(sdk, exporter, is_late):
     with sdk.tracer.start_as_current_span("request", kind=SpanKind.SERVER) as request:
         held = [] if is_late else [sdk.tracer.start_span("publish")]
     held = held or [sdk.tracer.start_span("publish", set_span_in_context(request))]
     held[0].set_attribute("topic", "parcels")
     meet_agent(sdk)
-    assert "publish" not in [span.get("name") for span in spooled_in(sdk, request)]
+    assert "publish" not in [span.get("name") for span in recorded_in(sdk, request)]
     held.clear()
     for _ in range(2):
         meet_agent(sdk)
-    (publish,) = (span for span in spooled_in(sdk, request) if span.get("name") == "publish")
+    (publish,) = (span for span in recorded_in(sdk, request) if span.get("name") == "publish")
     *keys, stamp = publish["attributes"]
     assert [pair["key"] for pair in keys] == ["topic", "backtrail.unended"]
     assert outline(stamp["value"]["stringValue"]) == (["top", "end 1"] if is_late else ["span", "end 2"])
     assert int(publish["parentSpanId"], 16) == request.context.span_id
-    assert "publish" not in [span.name for span in sdk.exporter.get_finished_spans()]
+    assert "publish" not in [span.name for span in exporter.get_finished_spans()]
 
 
 def test_a_span_that_the_collector_is_about_to_end_is_not_taken_for_dropped(sdk):
@@ -367,7 +373,7 @@ def test_a_span_that_the_collector_is_about_to_end_is_not_taken_for_dropped(sdk)
         next(cycle[0])
         del cycle
         gc.collect()
-    assert [(span["name"], len(span["attributes"])) for span in spooled_in(sdk, request)[1:]] == [
+    assert [(span["name"], len(span["attributes"])) for span in recorded_in(sdk, request)[1:]] == [
         ("rows", 1),
         ("request", 1),
     ]
@@ -378,7 +384,7 @@ def test_a_request_that_stays_open_tells_its_new_name_once(sdk):
         for name in ("GET", "GET /poll", "GET /poll"):
             request.update_name(name)
             meet_agent(sdk)
-    _, naming, own = spooled_in(sdk, request)
+    _, naming, own = recorded_in(sdk, request)
     assert (naming["name"], naming["attributes"][0]["key"]) == ("GET /poll", "backtrail.names_request")
     assert outline(own["attributes"][-1]["value"]["stringValue"]) == ["entry", "end 2"]
 
@@ -396,4 +402,4 @@ def test_the_span_that_fails_a_request_late_has_the_values_that_its_name_may_rep
     request = sdk.tracer.start_span("ada", kind=SpanKind.SERVER, attributes={"user": "ada", "http.status_code": 200})
     request.end()
     sdk.processor.fail_late(request, KeyError())
-    assert [pair["key"] for pair in sdk.spooled()[-1]["attributes"]] == ["user", "error.type", "backtrail.visit"]
+    assert [pair["key"] for pair in sdk.recorded()[-1]["attributes"]] == ["user", "error.type", "backtrail.visit"]

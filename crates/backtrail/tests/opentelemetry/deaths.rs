@@ -149,8 +149,12 @@ async fn a_death_fires_for_a_quiet_visit_though_the_agents_folder_was_emptied() 
     std::fs::remove_file(data_dir.join("pool")).unwrap();
     let files = || std::fs::read_dir(data_dir.join("rings")).unwrap().map(|entry| entry.unwrap().path());
     Vec::from_iter(files()).into_iter().for_each(|path| std::fs::remove_file(path).unwrap());
-    let spools = || files().filter(|path| path.extension().is_some_and(|extension| extension == "spool")).count();
-    eventually(|| holds(spools() == workers.len(), "the workers have not made their spools again"));
+    let spools = || {
+        files()
+            .filter(|path| path.extension().is_some_and(|extension| extension == "spool" || extension == "ring"))
+            .count()
+    };
+    eventually(|| holds(spools() == workers.len(), "the workers have not made their files again"));
     assert_quiet_jobs_crash(&cluster, workers).await;
 }
 
@@ -179,8 +183,8 @@ async fn a_worker_that_exits_right_after_its_work_loses_nothing() {
 async fn hide_folder(agent: String) -> String {
     let introduction: Value = client().get(format!("{agent}/api/v1/crumb")).send().await.unwrap().json().await.unwrap();
     let introduction = introduction.to_string().replace(introduction["rings"].as_str().unwrap(), "/not/mounted");
-    let export = async move |body: Bytes| {
-        let request = client().post(format!("{agent}/v1/traces")).header("content-type", "application/json");
+    let export = async move |headers: axum::http::HeaderMap, body: Bytes| {
+        let request = client().post(format!("{agent}/v1/traces")).header("content-type", &headers["content-type"]);
         request.body(body).send().await.unwrap().status()
     };
     let routes =

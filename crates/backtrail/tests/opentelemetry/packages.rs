@@ -37,8 +37,10 @@ fn plugin(language: &str) -> PathBuf {
 
 fn install_python(venv: &Path) {
     let (plugin, requirements) = (plugin("python"), app("requirements.txt"));
-    let sources = [&requirements, &plugin.join("pyproject.toml"), &plugin.join("src/backtrail_opentelemetry")];
-    if_changed(venv, &sources, || {
+    let own = [&requirements, &plugin.join("pyproject.toml"), &plugin.join("src/backtrail_opentelemetry")];
+    let crates = ["python", "plugin", "sdk", "ring", "span", "model"]
+        .map(|name| plugin.join(format!("../../crates/{name}/src")));
+    if_changed(venv, &Vec::from_iter(own.into_iter().chain(&crates)), || {
         run(Command::new("python3").args(["-m", "venv"]).arg(venv));
         run(Command::new(venv.join("bin/pip")).args(["install", "-r"]).args([&requirements, &plugin]));
     });

@@ -13,13 +13,14 @@ from types import ModuleType
 from typing import Any
 
 from opentelemetry import context as contexts
-from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span, get_current_span
 
-from . import clients, failure
+from . import clients
+from .api import LAST_REQUEST, MAY_STREAM
 from .guard import suppress
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, MAY_STREAM, Processor
+from .processor import Processor
+from .spans import Span as RecordedSpan
 from .steps import Steps
 
 _BODILESS_STATUSES = ("1", "204", "304")
@@ -129,7 +130,7 @@ class _Watcher:
     @contextlib.contextmanager
     def _sending(self, span: Span, is_streamed: bool, promised: Callable[[], int]) -> Iterator[Callable[[Any], None]]:
         """Gives a function that counts a chunk. A streamed body keeps its request in flight."""
-        visit = self._processor.begin_body(span) if is_streamed else None
+        sequel = self._processor.begin_body(span) if is_streamed else None
         failure: BaseException | None = None
         sent, last = 0, b""
 
@@ -149,8 +150,8 @@ class _Watcher:
             failure = error
             raise
         finally:
-            if visit:
-                self._processor.end_body(span, visit, failure)
+            if sequel:
+                self._processor.end_body(span, sequel, failure)
             elif failure is not None:
                 self._processor.fail(span, failure)
             else:
@@ -222,7 +223,7 @@ class _Watcher:
             span = environ.get(span_key)
             # Falcon encodes a response after its instrumentation has taken the status.
             is_error = str(status).startswith("5")
-            if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not failure.has_failed(span):
+            if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not span._has_failed():
                 self._processor.fail(span, ResponseError(f"answered {str(status)[:3]}"))
             return start_response(status, response_headers, *args, **kwargs)
 

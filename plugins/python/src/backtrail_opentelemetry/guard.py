@@ -63,31 +63,3 @@ def guarded(
             return None
 
     return run
-
-
-class _InTransit(BaseException):
-    """Carries an exception past an `except Exception`."""
-
-
-def pass_signals(dispatcher: object, processor: object, name: str) -> None:
-    """The SDK's `dispatcher` swallows what a span processor raises. This takes a signal handler's exception past it."""
-    hook, dispatch = getattr(processor, name), getattr(dispatcher, name)
-
-    def carrying(*args: Any, **kwargs: Any) -> None:
-        try:
-            hook(*args, **kwargs)
-        except Exception as error:
-            if is_from_signal(error):
-                raise _InTransit(error) from None
-            raise
-
-    def delivering(*args: Any, **kwargs: Any) -> None:
-        try:
-            dispatch(*args, **kwargs)
-            return
-        except _InTransit as carrier:
-            error = carrier.args[0]
-        raise error
-
-    setattr(dispatcher, name, delivering)
-    setattr(processor, name, carrying)

@@ -1,25 +1,26 @@
-"""The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP from a thread."""
+"""The way to the agent: a ring if this process can reach the agent's folder, and otherwise OTLP from a thread."""
 
 import contextlib
 import http.client
 import json
 import logging
 import os
+import re
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from . import otlp, trail
+from ._native import Hub, Outlet, Relay, Tracer
 from .descriptor import Descriptor
 from .outbox import Outbox, Refusal
-from .spool import Spool
+from .patches import misfits
 
 _INTERVAL_S = 0.2
 _INTRODUCTION_LIFE_S = 1.0
 _TIMEOUT_S = 2.0
-_KEY_FILE = "trail.key"
+_CRUMB = re.compile(r"[\w-]{12}", re.ASCII)
 # The agent lists its host as one that may hold unreported visits for as long as it gets this note.
 _HEARTBEAT_TRACE = (1 << 128) - 1
 
@@ -39,53 +40,61 @@ def agent_address() -> str:
 class Link:
     """One process's link. A forked child makes its own from its parent's."""
 
-    def __init__(self, address: str, source: str, on_agent: Callable[[], bool], parent: "Link | None" = None) -> None:
+    def __init__(
+        self, address: str, tracer: Tracer, hub: Hub, on_agent: Callable[[], bool], parent: "Link | None" = None
+    ) -> None:
         """`on_agent` is called whenever the agent has introduced itself, and says whether visits are being counted."""
-        self.crumb: str = parent.crumb if parent else trail.UNKNOWN_CRUMB
-        #: The fleet's key for trails, once it is known.
-        self.key: str = parent.key if parent else ""
-        self.spool: Spool | None = None
-        self._address, self._source, self._on_agent = address, source, on_agent
+        self.pid = os.getpid()
+        #: The agent's crumb and the fleet's key for trails, once the agent has answered.
+        self._introduction: tuple[str, str] | None = parent._introduction if parent else None
+        #: The outlet in the agent's folder.
+        self.ring: Outlet | None = None
+        self._address, self._tracer, self._hub, self._on_agent = address, tracer, hub, on_agent
         self._folder = Path(os.environ.get("BACKTRAIL_DATA_DIR") or "/dev/shm/backtrail", "rings").absolute()
-        #: For visits and their outlets. The garbage collector can end a span at any allocation, so the lock
-        #: is re-entrant, and two locks would be taken in either order.
-        self.lock = threading.RLock()
-        self._outbox = Outbox(self.lock)
-        # Open visits may still write to a spool that has been given up, so each is kept.
-        self._spools: dict[Path, Spool] = {}
+        self.outbox = Outbox(tracer)
+        # Open visits may still write to an outlet that has been given up, so each is kept.
+        self._rings: dict[Path, Outlet] = {}
+        self._relayed: tuple[Outlet, Relay] | None = None
         self._attaching = threading.RLock()
         self._introduction_expires = 0.0
+        self._misfits_told = 0
         self._warning = ""
         self._sending = threading.Lock()
         self._stopped = threading.Event()
-        if parent and parent.spool:
-            self._attach(parent.spool.folder)
-        self._is_known = parent is not None and (self.spool is not None or parent.spool is None)
+        if parent and parent.ring:
+            self._attach(next(folder for folder, ring in parent._rings.items() if ring is parent.ring))
+        self._is_known = parent is not None and (self.ring is not None or parent.ring is None)
 
     def start(self) -> None:
-        # Before any visit begins, the agent has either a spool or a heartbeat from this process or its parent.
+        # Before any visit begins, the agent has either a ring or a heartbeat from this process or its parent.
         if not self._is_known:
             self.flush()
-        # If the agent is down, the key may be in the folder that it left.
-        with contextlib.suppress(OSError, ValueError):
-            self.key = self.key or _checked_key((self._folder / _KEY_FILE).read_text())
         threading.Thread(target=self._run, name="backtrail", daemon=True).start()
 
-    def outlet(self) -> Spool | Outbox | None:
+    def outlet(self) -> Outlet | None:
         """Where a new visit goes. With none, its spans are left to the SDK's exporter."""
-        if self.spool is None and self.crumb == trail.UNKNOWN_CRUMB:
+        if self.ring is None and self._introduction is None:
             # The agent is down. If it has left a folder here, it will read that when it is back.
             self._attach(self._folder)
-            return self.spool
-        return self.spool or self._outbox
+            return self.ring
+        return self.ring or self._relayed_outlet()
+
+    def _relayed_outlet(self) -> Outlet:
+        with self._attaching:
+            if self._relayed is None:
+                self._relayed = Outlet.relayed(self._tracer)
+                self._hub.start_relaying()
+                self._introduce()
+            return self._relayed[0]
+
+    def relay(self) -> None:
+        """Moves what has been recorded without the agent's folder to the outbox."""
+        for line in self._relayed[1].read(Outbox.delay_ms) if self._relayed else ():
+            self.outbox.write(*line)
 
     def stop(self) -> None:
         self._stopped.set()
         self.flush()
-
-    def disown(self) -> None:
-        for spool in self._spools.values():
-            spool.disown()
 
     def _run(self) -> None:
         while not self._stopped.wait(_INTERVAL_S):
@@ -93,48 +102,52 @@ class Link:
 
     def flush(self) -> None:
         with self._sending:
-            try:
-                if self.spool:
-                    self.spool.maintain()
-            except OSError:
-                self.spool = None
+            self.relay()
             try:
                 # Spans go only to an endpoint that has just shown itself to be an agent.
-                if time.monotonic() >= self._introduction_expires:
+                if time.monotonic() >= self._introduction_expires or len(misfits) > self._misfits_told:
                     self._meet_agent()
-                self._outbox.send(lambda body: self._request("POST", "/v1/traces", body))
+                self.outbox.send(lambda body: self._request("POST", "/v1/traces", body))
             except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
-                self._introduction_expires, self._outbox.agent = 0.0, None
+                self._introduction_expires, self.outbox.agent = 0.0, None
                 self._warn("No Backtrail agent answers at %s; still trying: %r", self._address, error)
 
     def _meet_agent(self) -> None:
         agent = json.loads(self._request("GET", "/api/v1/crumb", None))
-        if not trail.CRUMB.fullmatch(agent["crumb"]):
+        crumb, key = agent["crumb"], str(agent.get("trail_key", ""))
+        if not _CRUMB.fullmatch(crumb):
             raise ValueError("malformed crumb")
         folders = (self._folder, Path(agent["rings"]))
         with self._attaching:
-            self._attach(next((path for path in folders if _identify(path) == agent["rings_id"]), None))
-            self.crumb, self.key = agent["crumb"], _checked_key(agent.get("trail_key", ""))
+            self._attach(next((path for path in folders if _identify(path) == agent["rings_id"]), None), (crumb, key))
         self._introduction_expires = time.monotonic() + _INTRODUCTION_LIFE_S
-        if not (self._on_agent() and self.spool):
-            stamp = f"1 1 note {Outbox.delay_ms}\n."
-            self._outbox.write(self._source, otlp.stamped(otlp.note(_HEARTBEAT_TRACE), stamp))
-        if self.spool:
+        self._misfits_told, is_counting = len(misfits), self._on_agent()
+        self._hub.forget()
+        if self._misfits_told or not (is_counting and self.ring):
+            self.outbox.write(self._tracer.note(_HEARTBEAT_TRACE, f"1 1 note {Outbox.delay_ms}\n."))
+        if self.ring:
             self._warning = ""
         else:
             self._warn("Backtrail cannot see this process die, because it cannot write to %s", agent["rings"])
 
-    def _attach(self, folder: Path | None) -> None:
+    def _attach(self, folder: Path | None, introduction: tuple[str, str] | None = None) -> None:
         with self._attaching:
             try:
-                if folder and folder not in self._spools and folder.is_dir():
-                    self._spools[folder] = Spool(folder, self.lock)
-                spool = self._spools.get(folder) if folder else None
-                if spool:
-                    spool.maintain()
+                if folder and folder not in self._rings and folder.is_dir():
+                    self._rings[folder] = Outlet(folder.parent, self._tracer)
+                ring = self._rings.get(folder) if folder else None
+                if ring:
+                    ring.maintain()
             except OSError:
-                spool = None
-            self.spool = spool
+                ring = None
+            self._introduction = introduction or self._introduction
+            self._introduce()
+            self.ring = ring
+
+    def _introduce(self) -> None:
+        if self._introduction:
+            for outlet in (*self._rings.values(), *(self._relayed or ())[:1]):
+                outlet.introduce(*self._introduction)
 
     def _warn(self, message: str, *details: object) -> None:
         if self._warning != message:
@@ -148,7 +161,7 @@ class Link:
         stream, descriptor = connection.sock, Descriptor(connection.sock.fileno())
         try:
             peer = stream.family, stream.getpeername()
-            connection.request(method, path, body, {"Content-Type": "application/json"})
+            connection.request(method, path, body, {"Content-Type": "application/x-protobuf"})
             response = connection.getresponse()
             content = response.read()
         finally:
@@ -158,12 +171,8 @@ class Link:
         if response.status != 200:
             failure = Refusal if response.status in (400, 413) else http.client.HTTPException
             raise failure(f"{method} {path} answered {response.status}")
-        self._outbox.agent = peer
+        self.outbox.agent = peer
         return content
-
-
-def _checked_key(text: str) -> str:
-    return text if trail.KEY.fullmatch(text) else ""
 
 
 def _identify(folder: Path) -> str:

@@ -10,12 +10,13 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import otlp
+from ._native import Tracer
 from .descriptor import Descriptor
 from .guard import suppress
-from .spool import FAILURES_BYTES
 
 _MAX_UNSENT_BYTES = 16 << 20
+# The room beyond that bound, which only the spans of failed requests may take.
+_FAILURES_BYTES = 4 << 20
 # Each keeps a connection until the link's thread has read its answer.
 _MAX_HURRIED = 16
 _ANSWER_WAIT_MS = 2000
@@ -23,10 +24,10 @@ _ANSWER_WAIT_MS = 2000
 _MAX_COMPANION_BYTES = 48 << 10
 # The rest follows on a connection of its own, which may not take it.
 _MAX_REST_BYTES = 1 << 20
-_POST = b"POST /v1/traces HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+_POST = b"POST /v1/traces HTTP/1.0\r\nContent-Type: application/x-protobuf\r\nContent-Length: %d\r\n\r\n%b"
 
-#: A source, and a stamped span.
-_Line = tuple[str, str]
+#: An OTLP request of one stamped span. Several of them, one after another, are a request too.
+_Line = bytes
 
 
 class Refusal(http.client.HTTPException):
@@ -42,7 +43,8 @@ class Outbox:
     #: How long a line may wait in this process, with time to send it.
     delay_ms = 700
 
-    def __init__(self, lock: "threading.RLock | None" = None) -> None:
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer = tracer
         #: The family and address of the socket on which the agent last answered.
         self.agent: tuple[int, Any] | None = None
         self._lines: deque[_Line] = deque()
@@ -50,32 +52,32 @@ class Outbox:
         self._by_visit: tuple[dict[int, list[_Line]], dict[int, list[_Line]]] = {}, {}
         self._hurried: deque[tuple[_Line, Descriptor]] = deque()
         self._bytes = 0
-        #: The failures that were dropped since the last note about them, and the source of the latest.
-        self._dropped = 0, ""
-        self._lock = lock or threading.RLock()
+        #: The failures that were dropped since the last note about them.
+        self._dropped = 0
+        # The garbage collector can end a span at any allocation.
+        self._lock = threading.RLock()
 
-    def write(self, source: str, span: str, is_failure: bool = False, visit: int = 0) -> None:
-        if is_failure and self._hurry((source, span), visit):
+    def write(self, line: _Line, is_failure: bool = False, visit: int = 0) -> None:
+        if is_failure and self._hurry(line, visit):
             return
         with self._lock:
-            if self._bytes + len(span) <= _MAX_UNSENT_BYTES + is_failure * FAILURES_BYTES:
-                self._queue((source, span))
-                self._by_visit[0].setdefault(visit, []).append((source, span))
+            if self._bytes + len(line) <= _MAX_UNSENT_BYTES + is_failure * _FAILURES_BYTES:
+                self._queue(line)
+                self._by_visit[0].setdefault(visit, []).append(line)
             elif is_failure:
-                self._dropped = self._dropped[0] + 1, source
+                self._dropped += 1
 
     def _queue(self, line: _Line) -> None:
         with self._lock:
-            self._bytes += len(line[1])
+            self._bytes += len(line)
             self._lines.append(line)
 
     def _note_drops(self) -> None:
         """The agent knows a note that is sent again by its random trace ID."""
         with self._lock:
-            (failures, source), self._dropped = self._dropped, (0, "")
+            failures, self._dropped = self._dropped, 0
         if failures:
-            note = otlp.note(int.from_bytes(os.urandom(16), "big"))
-            self._queue((source, otlp.stamped(note, f"dropped {failures}")))
+            self._queue(self._tracer.note(int.from_bytes(os.urandom(16), "big"), f"dropped {failures}"))
 
     def _unsent_of(self, visit: int) -> deque[_Line]:
         """They stay queued, and the agent takes each once."""
@@ -115,24 +117,24 @@ class Outbox:
 
     def _send_oldest(self, lines: list[_Line], post: Callable[[bytes], object]) -> None:
         try:
-            post(_body(lines))
+            post(b"".join(lines))
         except Refusal:
             if half := len(lines) // 2:
                 self._send_oldest(lines[:half], post)
                 return self._send_oldest(lines[half:], post)
         for _ in lines:
             with self._lock:
-                self._bytes -= len(self._lines.popleft()[1])
+                self._bytes -= len(self._lines.popleft())
 
 
 def _take_first(lines: deque[_Line], room: int) -> Iterator[_Line]:
-    while lines and (room := room - len(lines[0][1])) >= 0:
+    while lines and (room := room - len(lines[0])) >= 0:
         yield lines.popleft()
 
 
 def _post_at_once(agent: tuple[int, Any], lines: list[_Line]) -> Descriptor | None:
     """Returns the connection, if the kernel has taken the whole request."""
-    body = _body(lines)
+    body = b"".join(lines)
     request = _POST % (len(body), body)
     with suppress(OSError), socket.socket(agent[0]) as stream:
         stream.setblocking(False)
@@ -140,13 +142,6 @@ def _post_at_once(agent: tuple[int, Any], lines: list[_Line]) -> Descriptor | No
         if stream.send(request, socket.MSG_NOSIGNAL) == len(request):
             return Descriptor(stream.detach())
     return None
-
-
-def _body(lines: list[_Line]) -> bytes:
-    by_source: dict[str, list[str]] = {}
-    for source, span in lines:
-        by_source.setdefault(source, []).append(span)
-    return f'{{"resourceSpans":[{",".join(otlp.with_spans(*pair) for pair in by_source.items())}]}}'.encode()
 
 
 def _was_taken(connection: Descriptor, wait_ms: int) -> bool:

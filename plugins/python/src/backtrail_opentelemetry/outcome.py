@@ -3,37 +3,48 @@
 import asyncio
 import errno
 import socket
-import sys
 
-from opentelemetry.sdk.trace import ReadableSpan
 from opentelemetry.trace import SpanKind, StatusCode
 
-from . import otlp
-from .failure import GRPC_SERVER_FAULTS, HTTP_STATUS_KEYS, grpc_code, grpc_codes
+from ._native import grpc_blames_server, grpc_code
 from .guard import suppress
+from .spans import Span
 
+HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
 #: The attribute of a gRPC abort's exception that names the code which its handler chose, where the span lacks that.
 ABORT_CODE = "_backtrail_abort_code"
 
 # The gRPC codes that a client also makes up when it has had no answer.
 _GRPC_UNANSWERED = (1, 4, 13, 14)
+_RPC_STATUS_KEYS = (
+    "rpc.grpc.status_code",
+    "rpc.status_code",
+    "rpc.response.status_code",
+    "rpc.connect_rpc.error_code",
+    "grpc.status_code",
+)
 _DATABASE_KEYS = ("db.system.name", "db.system")
 _CONNECT_ERRORS = (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH)
 _MAX_WRAPPERS = 16
 
 
-def has_grpc_code_ok(span: ReadableSpan) -> bool:
+def grpc_codes(span: Span) -> list[int]:
+    values = span._values
+    return [code for key in _RPC_STATUS_KEYS if key in values and (code := grpc_code(values[key])) is not None]
+
+
+def has_grpc_code_ok(span: Span) -> bool:
     return 0 in grpc_codes(span)
 
 
-def ending_error(older: BaseException | None) -> BaseException | None:
-    """The exception that is ending a span. `older` was being handled when the span began.
+def ending_error(error: BaseException | None) -> BaseException | None:
+    """The exception that is ending a span, given the one that is being handled.
 
     `sys.exc_info` also gives one that is handled far below, as by an `except` block that runs the event loop.
     """
-    _, error, traceback = sys.exc_info()
-    if error is None or error is older:
+    if error is None:
         return None
+    traceback = error.__traceback__
     with suppress(RuntimeError):
         task = asyncio.current_task()
         frame = getattr(task and task.get_coro(), "cr_frame", None)
@@ -43,7 +54,7 @@ def ending_error(older: BaseException | None) -> BaseException | None:
     return error
 
 
-def is_abandoned(span: ReadableSpan) -> bool:
+def is_abandoned(span: Span) -> bool:
     """For a request that ends in `CancelledError`. gRPC cancels a handler's own task when its client gives up."""
     if has_grpc_code_ok(span):
         with suppress(RuntimeError):
@@ -52,7 +63,7 @@ def is_abandoned(span: ReadableSpan) -> bool:
     return False
 
 
-def interruption(span: ReadableSpan, error: BaseException | None, is_request: bool) -> BaseException | None:
+def interruption(span: Span, error: BaseException | None, is_request: bool) -> BaseException | None:
     """The error that is ending a request's or a message's span, where the stock instrumentation sets no status."""
     # A server closes a response's generator when its client has left.
     if error is None or isinstance(error, GeneratorExit) or span.status.status_code is not StatusCode.UNSET:
@@ -65,20 +76,20 @@ def interruption(span: ReadableSpan, error: BaseException | None, is_request: bo
         # An `Exception` would have set the status, so this one is being handled. A worker's abort is no `Exception`.
         return None if isinstance(error, Exception) else error
     if (chosen := getattr(error, ABORT_CODE, None)) is not None:
-        return error if grpc_code(chosen) in GRPC_SERVER_FAULTS else None
+        return error if grpc_blames_server(grpc_code(chosen) or 0) else None
     # A failed call of the handler's own raises a subclass of `RpcError`.
     has_client_left = type(error).__name__ == "RpcError"
     return error if codes[0] == 0 and not has_client_left else None
 
 
-def takes_message(span: ReadableSpan) -> bool:
+def takes_message(span: Span) -> bool:
     """For a span that takes no request. An application may continue a message's trace in a span of any kind."""
     return span.kind is SpanKind.CONSUMER or (span.parent is not None and span.parent.is_remote)
 
 
-def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
+def is_answered(span: Span, error: BaseException | None) -> bool:
     """Whether a client span's call can have no receiver that is still running."""
-    attributes = otlp.attributes_of(span)
+    attributes = span._values
     if codes := grpc_codes(span):
         # The instrumentation begins a span with the code OK, and not every failure changes that.
         return span.status.is_ok if codes[0] == 0 else codes[0] not in _GRPC_UNANSWERED
@@ -90,7 +101,7 @@ def is_answered(span: ReadableSpan, error: BaseException | None) -> bool:
     return not attributes.keys().isdisjoint(_DATABASE_KEYS)
 
 
-def _was_refused(span: ReadableSpan) -> bool:
+def _was_refused(span: Span) -> bool:
     """Tornado's instrumentation ends a span in a callback, where only an event tells of the exception."""
     kinds = [(event.attributes or {}).get("exception.type") for event in span.events]
     return kinds == ["ConnectionRefusedError"]

@@ -19,10 +19,10 @@ from opentelemetry.trace import (
     set_span_in_context,
 )
 
-from . import handoffs, trail
+from . import handoffs
+from ._native import Place
 from .patches import on_import
-from .processor import Place, place_of, set_place
-from .visit import Begin, Visit
+from .spans import place_of
 
 _Work = Callable[..., Any]
 _Bind = Callable[[Any], Any]
@@ -41,7 +41,7 @@ class _Lent(NonRecordingSpan):
     def get_span_context(self) -> SpanContext:
         own = super().get_span_context()
         place = place_of(own)
-        return own if place and place.visit and place.visit.is_open() else INVALID_SPAN_CONTEXT
+        return own if place and place.is_visit_open else INVALID_SPAN_CONTEXT
 
 
 def _inherit(greenlet: Any) -> None:
@@ -122,11 +122,8 @@ def _for_reader(items: Any) -> Any:
 def parent() -> tuple[int, int, str]:
     """The current span's IDs, and the rest as text, which is quick to pickle for each item and cannot fail."""
     own = get_current_span().get_span_context()
-    visit = None
-    if (place := place_of(own)) and place.visit:
-        begin = place.visit.begin
-        # A span's name may be any object.
-        visit = place.visit.id, begin.source, begin.down.passed, str(begin.operation)[:255]
+    place = place_of(own)
+    visit = place and place.handover()
     return int(own.trace_id), int(own.span_id), json.dumps((own.trace_flags, place is not None, visit))
 
 
@@ -150,11 +147,7 @@ def _run_under(trace_id: int, span_id: int, rest: str, work: _Work, /, *args: An
 def context_under(trace_id: int, span_id: int, rest: str) -> Context:
     flags, has_place, visit = json.loads(rest)
     own = SpanContext(trace_id, span_id, is_remote=False, trace_flags=TraceFlags(flags))
-    if visit:
-        visit_id, source, passed, operation = visit
-        begin = Begin(trace_id, source, False, 0, trail.Down("", passed), False, operation, None)
-        set_place(own, Place(Visit.elsewhere(visit_id, begin), "span", None, None))
-    elif has_place:
-        # A server would take a span with no place for its requests' parent.
-        set_place(own, Place(None, "span", None, None))
+    # A server would take a span with no place for its requests' parent.
+    if has_place:
+        vars(own)["_backtrail_place"] = Place.elsewhere(trace_id, span_id, flags, visit and tuple(visit))
     return set_span_in_context(NonRecordingSpan(own), Context())

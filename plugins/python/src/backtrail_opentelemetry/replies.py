@@ -13,13 +13,15 @@ from opentelemetry.context import Context
 from opentelemetry.instrumentation import propagators as responses
 from opentelemetry.trace import get_current_span, set_span_in_context
 
-from . import trail
+from .api import LAST_REQUEST
 from .guard import guarded
+from .headers import REPLY_HEADER
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, Processor, place_of, stray_reply_of
+from .processor import Processor
+from .spans import place_of_span, stray_reply_of
 from .streams import Streams
 
-_REPLY_HEADER_NAMES = (trail.REPLY_HEADER, trail.REPLY_HEADER.encode())
+_REPLY_HEADER_NAMES = (REPLY_HEADER, REPLY_HEADER.encode())
 
 _Send = Callable[[Mapping[str, Any]], Awaitable[None]]
 
@@ -53,23 +55,17 @@ class _ReplyPropagator(responses.ResponsePropagator):
         # A handler that passes on another service's headers, or uses a response again, must not pass on a trail.
         if isinstance(carrier, list):
             carrier[:] = _without_trail(carrier)
-        elif setter is responses.default_setter and trail.REPLY_HEADER in carrier:
-            del carrier[trail.REPLY_HEADER]
+        elif setter is responses.default_setter and REPLY_HEADER in carrier:
+            del carrier[REPLY_HEADER]
         elif hasattr(carrier, "delete_header"):
             # Falcon's response.
-            carrier.delete_header(trail.REPLY_HEADER)
+            carrier.delete_header(REPLY_HEADER)
         elif hasattr(carrier, "clear_header"):
             self.handlers[carrier] = set_span_in_context(get_current_span(context), Context())
-        place = place_of(get_current_span(context).get_span_context())
-        if not (place and (visit := place.visit)) or _is_asgi_body(carrier):
-            return
-        # Only a caller inside the fleet is told of hosts. The trail names no address, since WSGI and ASGI
-        # instrumentation knows only the Host header, which proxies pass on.
-        if visit.begin.is_signed:
-            header = trail.reply(visit.process.link.crumb, visit.served, echo=trail.echo(visit.begin.down))
-            setter.set(carrier, trail.REPLY_HEADER, header)
-        elif visit.begin.stray_reply:
-            setter.set(carrier, trail.REPLY_HEADER, visit.begin.stray_reply)
+        # The trail names no address, since WSGI and ASGI instrumentation knows only the Host, which proxies pass on.
+        place = place_of_span(get_current_span(context))
+        if place and (header := place.reply_trail) and not _is_asgi_body(carrier):
+            setter.set(carrier, REPLY_HEADER, header)
 
 
 def _is_asgi_body(carrier: object) -> bool:
@@ -109,7 +105,7 @@ def _filter_wsgi_headers(wsgi: ModuleType) -> None:
 
     def wrap(span: Any, *args: Any, **kwargs: Any) -> Callable[..., object]:
         stock_start = stock_wrap(span, *args, **kwargs)
-        ours = [(trail.REPLY_HEADER, reply)] if (reply := stray_reply_of(span)) else []
+        ours = [(REPLY_HEADER, reply)] if (reply := stray_reply_of(span)) else []
 
         @functools.wraps(stock_start)
         def start(status: str, response_headers: Iterable[Any], *args: Any, **kwargs: Any) -> object:
@@ -127,7 +123,7 @@ def _set_tornado_trails_last(propagator: _ReplyPropagator, streams: Streams, web
 
     @functools.wraps(stock_flush)
     def flush(handler: Any, *args: Any, **kwargs: Any) -> object:
-        handler.clear_header(trail.REPLY_HEADER)
+        handler.clear_header(REPLY_HEADER)
         if context := propagator.handlers.get(handler):
             propagator.set_trail(handler, context, setter)
             streams.sending.add(get_current_span(context))
@@ -142,11 +138,11 @@ def _filter_aiohttp_headers(streams: Streams, web_response: ModuleType) -> None:
 
     @functools.wraps(stock_prepare)
     async def prepare(response: Any, *args: Any, **kwargs: Any) -> object:
-        response.headers.popall(trail.REPLY_HEADER, None)
+        response.headers.popall(REPLY_HEADER, None)
         if span := LAST_REQUEST.get():
             streams.sending.add(span)
             if reply := stray_reply_of(span):
-                response.headers[trail.REPLY_HEADER] = reply
+                response.headers[REPLY_HEADER] = reply
         return await stock_prepare(response, *args, **kwargs)
 
     web_response.StreamResponse.prepare = prepare

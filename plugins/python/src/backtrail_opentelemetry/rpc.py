@@ -15,9 +15,10 @@ from opentelemetry.context import Context
 from opentelemetry.trace import Span, SpanKind, StatusCode, get_current_span
 
 from . import outcome
+from .api import LAST_REQUEST
 from .guard import guarded, suppress
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, Processor
+from .processor import Processor
 from .streams import Streams
 
 _METADATA_KEY = re.compile(rb"[0-9a-z_.-]+")

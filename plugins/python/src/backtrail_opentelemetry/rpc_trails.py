@@ -8,10 +8,10 @@ from typing import Any
 import wrapt
 from opentelemetry.trace import Span, SpanKind, get_current_span
 
-from . import trail
 from .guard import suppress
+from .headers import REPLY_HEADER, UNKNOWN_CRUMB
 from .patches import STOCK, on_import
-from .processor import place_of, stray_reply_of
+from .spans import place_of_span, stray_reply_of
 
 #: On the state of a synchronous call: a server's reply, or a client's span.
 _OURS = "_backtrail"
@@ -36,7 +36,7 @@ def _reply_from_servers(stock: ModuleType) -> None:
 
     def initial_metadata(state: object, metadata: Iterable[object] | None) -> object:
         if reply := getattr(state, _OURS, ""):
-            metadata = (*(metadata or ()), (trail.REPLY_HEADER, reply))
+            metadata = (*(metadata or ()), (REPLY_HEADER, reply))
         return stock_metadata(state, metadata)
 
     proxy.__init__, server._get_initial_metadata = make_context, initial_metadata
@@ -47,7 +47,7 @@ class _ReplyingContext(wrapt.ObjectProxy):  # type: ignore[type-arg]
 
     def __init__(self, context: object, reply: str) -> None:
         super().__init__(context)
-        self._self_unsent = [(trail.REPLY_HEADER, reply)]
+        self._self_unsent = [(REPLY_HEADER, reply)]
 
     async def send_initial_metadata(self, initial_metadata: Iterable[object]) -> None:
         ours, self._self_unsent = self._self_unsent, []
@@ -104,9 +104,9 @@ def _reply_from_aio_servers(stock: ModuleType) -> None:
 def _note_reply(span: Span, metadata: Iterable[tuple[str, str]] | None) -> None:
     """Keeps a stray reply until the call's span ends. An error may have it among its trailers."""
     for key, value in metadata or ():
-        is_stray = key == trail.REPLY_HEADER and value.startswith(trail.UNKNOWN_CRUMB, 1)
-        if is_stray and (place := place_of(span.get_span_context())):
-            place.reply = value
+        is_stray = key == REPLY_HEADER and value.startswith(UNKNOWN_CRUMB, 1)
+        if is_stray and (place := place_of_span(span)):
+            place.note_reply(value)
 
 
 def _read_in_clients(_: ModuleType) -> None:

@@ -12,12 +12,13 @@ from opentelemetry import propagate
 from opentelemetry.context import Context
 from opentelemetry.instrumentation import utils
 from opentelemetry.propagators.textmap import Getter
-from opentelemetry.sdk.trace import Span as RecordedSpan
 from opentelemetry.trace import Span, Tracer, get_current_span
 
 from . import bodies, clients, hangups, replies, rpc, rpc_trails, websockets
 from .patches import STOCK, on_import
-from .processor import Processor, place_of
+from .processor import Processor
+from .spans import Span as RecordedSpan
+from .spans import place_of
 
 _START_SPAN = "_start_internal_or_server_span"
 
@@ -67,10 +68,10 @@ def _is_new_request(carrier: Any, getter: Getter[Any]) -> bool:
     current = get_current_span().get_span_context()
     if (place := place_of(current)) is None:
         return False
-    if place.request is None or not place.request.is_open:
+    if (parent_id := place.open_requests_parent) is None:
         return True
     caller = get_current_span(propagate.extract(carrier, Context(), getter)).get_span_context()
-    return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, place.request.parent_id)
+    return caller.is_valid and (caller.trace_id, caller.span_id) != (current.trace_id, parent_id)
 
 
 def _keep_tornado_contexts(handlers: Mapping[object, Context], web: ModuleType) -> None:
@@ -109,8 +110,8 @@ def _excuse_django_refusals(module: ModuleType) -> None:
     def process_response(middleware: object, request: Any, response: Any) -> Any:
         if exception_key in request.META and getattr(response, "status_code", None) in range(400, 500):
             span = request.META.get(span_key)
-            if isinstance(span, RecordedSpan) and span.status.is_unset and (place := place_of(span.context)):
-                place.is_excused = True
+            if isinstance(span, RecordedSpan) and span.status.is_unset:
+                span._place.excuse()
         return stock_process(middleware, request, response)
 
     kind.process_response = process_response
@@ -129,7 +130,7 @@ def _end_interrupted_django_spans(module: ModuleType) -> None:
             span, activation, token = (request.META.pop(key, None) for key in keys)
             place = place_of(span.get_span_context()) if span else None
             has_left = isinstance(error, asyncio.CancelledError) and not clients.is_waiting()
-            if place and place.visit and place.role == "entry" and has_left:
+            if place and place.has_visit and place.role == "entry" and has_left:
                 place.role = "cancelled"
             if activation:
                 activation.__exit__(type(error), error, error.__traceback__)

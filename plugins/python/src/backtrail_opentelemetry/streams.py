@@ -6,11 +6,11 @@ from collections.abc import Iterator
 from typing import Any
 
 from opentelemetry.context import Context
-from opentelemetry.sdk.trace import ReadableSpan, Span
 from opentelemetry.trace import Tracer, set_span_in_context
 
-from . import otlp
-from .failure import HTTP_STATUS_KEYS
+from ._native import Place
+from .outcome import HTTP_STATUS_KEYS
+from .spans import Span
 
 # Younger requests are left alone, so that an ordinary response gets no extra span.
 _STREAM_AGE_NS = 1_000_000_000
@@ -21,42 +21,40 @@ _KNOWN_NAME = "_backtrail_known_name"
 class Streams:
     """The agent looks for an internal span with the response's status, such as ASGI's instrumentation makes."""
 
-    def __init__(self, tracer: Tracer) -> None:
+    def __init__(self, tracer: Tracer, requests: dict[Place, weakref.ref[Span]]) -> None:
         self._tracer = tracer
         #: The spans of entry requests that have not been marked.
-        self.requests: weakref.WeakValueDictionary[int, Span] = weakref.WeakValueDictionary()
+        self.requests = requests
         #: The spans of requests whose response has begun, where no attribute shows that.
         self.sending: weakref.WeakSet[object] = weakref.WeakSet()
-        #: By the identity of their contexts: requests' spans that have ended, and wait for a body to be recorded.
-        self.held: dict[int, ReadableSpan] = {}
+        #: The requests' spans that have ended, and wait for a body to be recorded.
+        self.held: dict[Place, Span] = {}
 
     def status_of(self, span: Span) -> Any:
         """None until the response has begun. WSGI's and ASGI's instrumentations then put its status on the span."""
-        statuses = map(otlp.attributes_of(span).get, HTTP_STATUS_KEYS)
+        statuses = map(span._values.get, HTTP_STATUS_KEYS)
         return next(filter(None, statuses), 200 if span in self.sending else None)
 
-    def watch(self, span: Span) -> None:
-        vars(span)[_KNOWN_NAME] = span.name
-        self.requests[id(span)] = span
-
     def _old_requests(self) -> Iterator[Span]:
-        for reference in self.requests.valuerefs():
+        for place, reference in self.requests.copy().items():
             span = reference()
-            if span is None or not (span.is_recording() or id(span.context) in self.held):
-                continue
-            if time.time_ns() >= (span.start_time or 0) + _STREAM_AGE_NS:
+            if span is None:
+                self.requests.pop(place, None)
+            elif (span.is_recording() or place in self.held) and time.time_ns() >= (
+                span.start_time or 0
+            ) + _STREAM_AGE_NS:
                 yield span
 
     def renamed(self) -> Iterator[tuple[Span, str]]:
         """Some instrumentations name a span by its route only once it has begun."""
         for span in self._old_requests():
-            if (name := span.name) != vars(span)[_KNOWN_NAME]:
+            if (name := span.name) != vars(span).get(_KNOWN_NAME, span._first_name):
                 vars(span)[_KNOWN_NAME] = name
                 yield span, name
 
     def mark(self) -> None:
         for span in self._old_requests():
             if status := self.status_of(span):
-                self.requests.pop(id(span), None)
+                self.requests.pop(span._place, None)
                 parent = set_span_in_context(span, Context())
                 self._tracer.start_span("http send", parent, attributes={HTTP_STATUS_KEYS[0]: status}).end()

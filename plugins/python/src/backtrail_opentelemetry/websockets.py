@@ -8,9 +8,10 @@ from typing import Any
 from opentelemetry.context import Context
 from opentelemetry.trace import Span, get_current_span
 
+from .api import LAST_REQUEST
 from .bodies import is_awaited
 from .patches import STOCK, on_import
-from .processor import LAST_REQUEST, Processor
+from .processor import Processor
 
 # "Internal error", "try again later" and "bad gateway", which are HTTP's 500, 503 and 502.
 _SERVER_FAULTS = (1011, 1013, 1014)

@@ -13,7 +13,7 @@ from opentelemetry.trace import SpanContext, get_current_span
 
 from . import handoffs, pools
 from .patches import on_import
-from .processor import place_of
+from .spans import place_of
 
 # Attributes of a queue, of a process and of a pipe's ends.
 _ITEMS, _STARTER, _WRITER = "_backtrail_items", "_backtrail_starter", "_backtrail_writer"
@@ -112,7 +112,7 @@ def _take(item: object, items: _Items, giver: SpanContext | None) -> None:
     if not own.is_valid:
         if giver or handoffs.has_giver():
             contexts.attach(handoffs.given_by(giver, contexts.get_current()))
-    elif (place := place_of(own)) and place.visit and place.visit.has_ended():
+    elif (place := place_of(own)) and place.has_visit_ended:
         if giver and giver.trace_id != own.trace_id:
             contexts.attach(handoffs.given_by(giver, handoffs.started_by(own)))
     elif type(item).__weakrefoffset__:

@@ -57,9 +57,9 @@ if THEN == "exit":
     # As the workers of multiprocessing and Celery do, it skips the SDK's shutdown.
     os._exit(0)
 if THEN in ("idle", "flood"):
-    # Ever smaller spans leave no room for any line, in a spool that no agent reads.
-    for size in [1 << 20] * 32 + [1 << 15] * 32 + [1 << 10] * 32 + [0] * 32 if THEN == "flood" else []:
-        tracer.start_span("filler", attributes={"text": "x" * size}).end()
+    # Ever smaller spans leave no room for any record, in a ring that no agent reads.
+    for size in [1 << 20] * 64 + [1 << 15] * 1024 + [1 << 10] * 2048 + [0] * 4096 if THEN == "flood" else []:
+        tracer.start_span("filler", attributes={"text": os.urandom(size)}).end()
     for span in (jobs := [tracer.start_span("dies"), tracer.start_span("ends")]):
         log(span)
     signal.signal(signal.SIGUSR2, lambda *_: (jobs[1].end(), os.kill(os.getpid(), signal.SIGKILL)))

@@ -1,0 +1,154 @@
+//! What a plug-in's ring does when it is full, removed, emptied or left behind.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use backtrail_model::record::{Body, records};
+use backtrail_model::{Class, Epoch, Source};
+use backtrail_plugin::{Attributes, Finished, Ids, Kind, Origin, Outlet, Place, Role, Scope, Start, Trail};
+use backtrail_ring::{RINGS_FOLDER, Rings};
+use tempfile::TempDir;
+
+struct Process {
+    data_dir: TempDir,
+    origin: Arc<Origin>,
+    outlet: Arc<Outlet>,
+}
+
+/// What an agent finds.
+#[derive(Default)]
+struct Found {
+    span_sources: Vec<Source>,
+    dropped: u64,
+    triggers: Vec<(u128, Class)>,
+    open_at_death: Vec<u128>,
+}
+
+fn origin(scope: &str) -> Arc<Origin> {
+    let long = "x".repeat(2000);
+    let resource = [("service.name", "rates".into()), ("process.command_line", (&long).into())];
+    Origin::new(&resource, "", Scope { name: scope, ..Scope::default() }).into()
+}
+
+impl Process {
+    fn new() -> Self {
+        let (data_dir, origin) = (tempfile::tempdir().unwrap(), origin("test"));
+        Self { outlet: Outlet::shared(data_dir.path(), &origin).unwrap().into(), data_dir, origin }
+    }
+
+    fn start(&self, trace: u128) -> Place {
+        let (ids, kind) = (Ids { trace: trace.into(), ..Ids::default() }, Some(Kind::Server));
+        let start = Start {
+            ids,
+            name: "GET",
+            kind,
+            unix_ns: 1,
+            origin: &self.origin,
+            takes_request: true,
+            trail: Trail::default(),
+        };
+        Place::start(&start, None, &mut || Some(self.outlet.clone()))
+    }
+
+    fn end(&self, place: Place, attributes: Attributes<'_>) {
+        place.record(&Finished { id: place.ids.span, name: "GET", attributes, ..Finished::default() }, &self.origin);
+    }
+
+    /// Returns the number of records written.
+    fn flood(&self) -> u64 {
+        let sizes = [(1 << 20, 48), (1 << 15, 1024), (1 << 10, 2048), (0, 4096)];
+        for (size, count) in sizes {
+            for number in 0..count {
+                self.end(self.start(1), &[("bytes", vec![number as u8; size].as_slice().into())]);
+            }
+        }
+        sizes.iter().map(|(_, count)| 3 * count).sum()
+    }
+
+    fn ring(&self) -> PathBuf {
+        fs::read_dir(self.data_dir.path().join(RINGS_FOLDER)).unwrap().next().unwrap().unwrap().path()
+    }
+
+    fn die(self) -> Found {
+        drop(self.outlet);
+        let (mut rings, mut found) =
+            (Rings::open(self.data_dir.path(), "host", Epoch(1), 0).unwrap(), Found::default());
+        rings.drain(Instant::now(), 1, |batch| {
+            let spans =
+                records(batch.records).flatten().filter(|(record, _)| matches!(record.body, Body::Templated { .. }));
+            found.span_sources.extend(spans.map(|(record, _)| batch.sources[record.header.source as usize].clone()));
+            found.dropped += batch.dropped_records;
+            found.triggers.extend(batch.triggers.iter().map(|fired| (u128::from_be_bytes(fired.trace.0), fired.class)));
+            found.open_at_death.extend(batch.open_visits.iter().map(|(trace, _)| u128::from_be_bytes(trace.0)));
+        });
+        found.triggers.sort();
+        found
+    }
+}
+
+#[test]
+fn a_full_ring_counts_its_drops_and_still_fires_for_failures_and_a_death() {
+    let process = Process::new();
+    let written = process.flood();
+    for code in [200, 503] {
+        process.end(process.start(code as u128), &[("http.status_code", code.into())]);
+    }
+    let cancelled = process.start(7);
+    cancelled.marks().role = Role::Cancelled;
+    process.end(cancelled, &[]);
+    process.start(9);
+    let found = process.die();
+    assert!((10..written).contains(&found.dropped), "{}", found.dropped);
+    assert_eq!((found.triggers, found.open_at_death), (vec![(7, Class::Slow), (503, Class::Error)], vec![9]));
+}
+
+#[test]
+fn a_removed_ring_is_replaced_with_its_records_and_its_open_visits() {
+    let process = Process::new();
+    let [ended, ends_later, _] = [1, 2, 3].map(|trace| process.start(trace));
+    process.end(ended, &[]);
+    fs::remove_file(process.ring()).unwrap();
+    process.outlet.maintain().unwrap();
+    process.end(ends_later, &[]);
+    let found = process.die();
+    assert_eq!((found.span_sources.len(), found.dropped, found.open_at_death), (2, 0, vec![3]));
+}
+
+#[test]
+fn an_emptied_ring_is_replaced_and_counts_as_a_loss() {
+    let process = Process::new();
+    process.end(process.start(1), &[]);
+    fs::File::create(process.ring()).unwrap();
+    process.outlet.maintain().unwrap();
+    process.end(process.start(2), &[]);
+    let found = process.die();
+    assert_eq!((found.span_sources.len(), found.dropped), (1, 1));
+}
+
+#[test]
+fn a_quiet_process_takes_little_memory_and_many_that_no_agent_has_read_are_kept() {
+    let mut process = Process::new();
+    process.end(process.start(1), &[]);
+    assert!(process.ring().metadata().unwrap().blocks() * 512 < 8 << 20);
+    for trace in 2..=40 {
+        process.outlet = Outlet::shared(process.data_dir.path(), &process.origin).unwrap().into();
+        process.end(process.start(trace), &[]);
+    }
+    let found = process.die();
+    assert_eq!((found.span_sources.len(), found.dropped), (40, 0));
+}
+
+#[test]
+fn hundreds_of_scopes_share_a_large_resource_and_further_ones_lose_no_span() {
+    let mut process = Process::new();
+    for number in 0..2000 {
+        process.origin = origin(&format!("application.module{number}"));
+        process.end(process.start(1), &[]);
+    }
+    let sources = process.die().span_sources;
+    assert!(sources.len() == 2000 && sources.iter().all(|source| source.resource.len() > 2000));
+    assert!(sources[..500].windows(2).all(|pair| pair[0].scope != pair[1].scope));
+}

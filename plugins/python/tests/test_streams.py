@@ -1,0 +1,74 @@
+"""Responses that stay open, which are marked so that they do not count as hung."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import aiohttp.web
+import pytest
+import tornado.web
+import tornado.websocket
+from aiohttp.test_utils import make_mocked_request
+from opentelemetry import trace
+from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
+from servers import call_grpc, traced
+
+
+def marks_around(sdk, exporter, monkeypatch, begin_response):
+    """How many spans show that a request is a stream, before and after its response begins."""
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+    marks = []
+
+    async def handle(*arguments):
+        for step in (begin_response(*arguments), asyncio.sleep(0)):
+            sdk.processor.streams.mark()
+            own = trace.get_current_span().get_span_context()
+            marks.append(sum(span.parent == own and span.name == "http send" for span in exporter.get_finished_spans()))
+            await step
+
+    return handle, marks
+
+
+async def flush_tornado():
+    handler = tornado.web.RequestHandler(tornado.web.Application(), Mock(method="GET", headers={}))
+    handler._transforms = []
+    get_global_response_propagator().inject(handler, setter=FuncSetter(tornado.web.RequestHandler.add_header))
+    handler.flush()
+
+
+async def prepare_aiohttp():
+    await aiohttp.web.StreamResponse().prepare(make_mocked_request("GET", "/"))
+
+
+@pytest.mark.parametrize("begin_response", [flush_tornado, prepare_aiohttp])
+def test_a_stream_of_tornado_or_aiohttp_is_marked_once_it_has_begun(sdk, exporter, monkeypatch, begin_response):
+    handle, marks = marks_around(sdk, exporter, monkeypatch, begin_response)
+
+    async def request():
+        with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
+            await handle()
+
+    asyncio.run(request())
+    assert marks == [0, 1]
+
+
+def test_an_asgi_websocket_is_marked_once_it_is_accepted(sdk, exporter, monkeypatch):
+    handle, marks = marks_around(
+        sdk, exporter, monkeypatch, lambda _scope, _receive, send: send({"type": "websocket.accept"})
+    )
+    scope = {"type": "websocket", "path": "/", "scheme": "ws", "server": ("rates", 80), "headers": []}
+    asyncio.run(traced(sdk, handle)(scope, AsyncMock(), AsyncMock()))
+    assert marks == [0, 1]
+
+
+def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, exporter, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+    marks = []
+
+    def handler(*_):
+        for _ in range(2):
+            sdk.processor.streams.mark()
+            own = trace.get_current_span().get_span_context()
+            marks.append(sum(span.parent == own for span in exporter.get_finished_spans()))
+            yield b"moved"
+
+    assert (call_grpc(sdk, handler), marks) == ("OK", [0, 1])
