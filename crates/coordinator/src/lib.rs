@@ -4,7 +4,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `time`, `ids`, `settings`, `stats` | Plain values |
+//! | `time`, `ids`, `settings`, `snapshot`, `stats` | Plain values |
 //! | `admission` | The limit on work in hand, and the order in which delayed traces go |
 //! | `fleet` | The hosts, their links, and the log of roll calls |
 //! | `intake` | Splits what a link has read into facts and span bytes |
@@ -22,11 +22,12 @@ mod part;
 mod rulings;
 mod settings;
 mod shell;
+mod snapshot;
 mod stats;
 mod time;
 mod trace;
 
-pub use coordinator::{Coordinator, MAX_TICK_INTERVAL};
+pub use coordinator::{Coordinator, Done, Job, MAX_TICK_INTERVAL};
 pub use fleet::LinkAction;
 pub use ids::LinkId;
 pub use intake::{Intake, IntakeError};

@@ -29,6 +29,10 @@ pub struct Settings {
     /// happen. See journal/bugs/direct-replies-skipped-the-roll-call.md.
     pub all_calls_direct: bool,
     pub merger: backtrail_rules::MergerConfig,
+    /// How many parts share the traces: from 1 to 16.
+    pub parts: usize,
+    /// Parts take their turns as [`Job`](crate::Job)s that the caller runs, and not within a tick.
+    pub lends_parts: bool,
 }
 
 impl Default for Settings {
@@ -43,6 +47,8 @@ impl Default for Settings {
             routes: Vec::new(),
             all_calls_direct: false,
             merger: backtrail_rules::MergerConfig::default(),
+            parts: 4,
+            lends_parts: false,
         }
     }
 }

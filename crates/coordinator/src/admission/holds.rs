@@ -7,7 +7,6 @@ use backtrail_model::{Class, Fingerprint, Rank};
 use backtrail_wire::link::HOLD_MS;
 
 use super::Place;
-use crate::ids::PARTS;
 use crate::time::{Time, WALK_LIMIT, millis};
 
 /// The bytes of one pass over a full queue. Renewing its pins then takes about a tenth of a storm's bandwidth.
@@ -16,9 +15,9 @@ const MOST_BYTES: usize = 200_000_000;
 pub(crate) const HOLD_AFTER: Time = WALK_LIMIT / 2;
 pub(crate) const RENEW_HOLDS_EVERY: Time = millis(HOLD_MS) / 3;
 
-/// The traces that may wait in one part.
+/// The traces that may wait in a coordinator.
 pub(crate) fn most_held(hosts: usize) -> usize {
-    (MOST_BYTES / PARTS / (Fingerprint::BYTES * hosts.max(1))).max(1)
+    (MOST_BYTES / (Fingerprint::BYTES * hosts.max(1))).max(1)
 }
 
 /// A leaky bucket that lets a whole queue be held at once, and another in each period of renewal.
@@ -30,7 +29,7 @@ pub(crate) struct Holds {
 impl Holds {
     /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others, and related ones
     /// three quarters.
-    pub(crate) fn take(&mut self, place: Place, hosts: usize, now: Time) -> bool {
+    pub(crate) fn take(&mut self, place: Place, most_held: usize, now: Time) -> bool {
         let depth = match place.rank() {
             Rank::Related => RENEW_HOLDS_EVERY / 4,
             Rank::Slow => RENEW_HOLDS_EVERY / 2,
@@ -38,7 +37,7 @@ impl Holds {
         };
         let has_room = self.empty_at - now < depth || place.class == Class::Manual;
         if has_room {
-            self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held(hosts) as Time;
+            self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held as Time;
         }
         has_room
     }
@@ -47,8 +46,9 @@ impl Holds {
 #[test]
 fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
     let mut holds = Holds::default();
-    let mut taken =
-        |class, now| (0..100_000).filter(|_| holds.take(Place { class, kind: 0, since: now }, 2_000, now)).count();
+    let mut taken = |class, now| {
+        (0..100_000).filter(|_| holds.take(Place { class, kind: 0, since: now }, most_held(2_000) / 4, now)).count()
+    };
     assert_eq!([taken(Class::Slow, 0), taken(Class::Error, 0), taken(Class::Slow, 0)], [2_500, 2_500, 0]);
     assert_eq!([taken(Class::Slow, millis(3_000)), taken(Class::Error, millis(3_000))], [0, 1_000]);
     assert_eq!(taken(Class::Slow, millis(60_000)), 2_500);
@@ -58,7 +58,10 @@ fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
 fn related_traces_leave_holds_for_slow_ones() {
     use backtrail_model::Trigger;
     let mut holds = Holds::default();
-    let mut taken =
-        |kind| (0..100_000).filter(|_| holds.take(Place { class: Class::Slow, kind, since: 0 }, 2_000, 0)).count();
+    let mut taken = |kind| {
+        (0..100_000)
+            .filter(|_| holds.take(Place { class: Class::Slow, kind, since: 0 }, most_held(2_000) / 4, 0))
+            .count()
+    };
     assert_eq!([taken(Trigger::RELATED), taken(0), taken(Trigger::RELATED)], [1_250, 1_250, 0]);
 }

@@ -14,9 +14,7 @@ use crate::trace::Common;
 impl Coordinator {
     pub fn handle_link_closed(&mut self, now: Duration, link: LinkId) {
         self.set_time(now);
-        // Its last messages still count.
-        self.take_turns(false);
-        self.links.forget(link, &mut self.common.fleet, self.common.now);
+        self.end_link(link);
     }
 
     /// Takes messages from one link, in order. A link begins with its first `Hello`. After an error, close it.
@@ -27,7 +25,7 @@ impl Coordinator {
         intake: &mut Intake,
         messages: Vec<ToCoordinator>,
     ) -> Result<(), IntakeError> {
-        self.handle_inbound(now, intake.pass(link, messages)?);
+        self.handle_inbound(now, intake.pass(link, self.parts.len(), messages)?);
         Ok(())
     }
 

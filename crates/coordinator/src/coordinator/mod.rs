@@ -2,6 +2,7 @@
 
 mod agents;
 mod delay;
+mod effects;
 mod names;
 mod report;
 mod tick;
@@ -19,10 +20,12 @@ use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 use self::delay::Delay;
 use self::names::Names;
 use self::report::Report;
+use self::turns::Berth;
+pub use self::turns::{Done, Job};
 use crate::admission::{Limit, Room, Shedding};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
-use crate::ids::{LinkId, PARTS, part_of_ticket, part_of_trace};
-use crate::part::{Errand, MAX_SLOTS, Part};
+use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
+use crate::part::{Errand, MAX_SLOTS};
 use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::time::{LONG_AGO, SILENCE, Time};
@@ -35,10 +38,11 @@ pub const MAX_TICK_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub struct Coordinator {
     common: Common,
-    parts: [Part; PARTS],
-    /// Without them the parts take their turns one after another, and the same input gives the same output.
-    threads: Option<rayon::ThreadPool>,
-    is_sharing: bool,
+    parts: Vec<Berth>,
+    jobs: Vec<Job>,
+    lend_at: Time,
+    /// Some trace has waited for the limit in this period.
+    was_blocked: bool,
     links: Links,
     limit: Limit,
     room: Room,
@@ -71,15 +75,17 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub fn new(mut settings: Settings) -> Self {
-        settings.max_traces = settings.max_traces.min(MAX_SLOTS * PARTS);
+        assert!((1..=MOST_PARTS).contains(&settings.parts), "a ticket has room for its part's number");
+        settings.max_traces = settings.max_traces.min(MAX_SLOTS * settings.parts);
         Self {
+            parts: (0..settings.parts).map(Berth::new).collect(),
             merger: Merger::new(settings.merger, settings.sealer),
             names: Names::default(),
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
-            parts: std::array::from_fn(Part::new),
-            threads: None,
-            is_sharing: false,
+            jobs: Vec::new(),
+            lend_at: 0,
+            was_blocked: false,
             links: Links::default(),
             room: Room::default(),
             shedding: Shedding::default(),
@@ -123,9 +129,15 @@ impl Coordinator {
         &self.tier
     }
 
-    /// Why the trace is not stored yet, if this coordinator is collecting it.
+    /// Why the trace is not stored yet, if this coordinator is collecting it. Ask only while it is not [lent](Self::is_lent).
     pub fn progress(&mut self, trace: TraceId) -> Option<Progress> {
-        self.parts[part_of_trace(trace)].progress(trace, &self.common)
+        let number = part_of_trace(trace, self.parts.len());
+        self.parts[number].part.as_mut()?.progress(trace, &self.common)
+    }
+
+    /// Whether the trace's part is in a [`Job`].
+    pub fn is_lent(&self, trace: TraceId) -> bool {
+        self.parts[part_of_trace(trace, self.parts.len())].part.is_none()
     }
 
     /// Whether it has the store's roster, without which it cannot call the roll.
@@ -136,9 +148,9 @@ impl Coordinator {
     /// Whether it has no trace in progress and nothing to report.
     pub fn is_idle(&self) -> bool {
         self.stats.traces == 0
-            && self.waiting() == 0
+            && self.parts.iter().all(Berth::is_at_rest)
             && self.report.is_idle()
-            && self.common.fleet.is_flushed()
+            && self.common.fleet.outboxes.is_flushed()
             && self.common.rounds.rulings.is_idle()
     }
 
@@ -171,7 +183,7 @@ impl Coordinator {
             }
             StoreReply::Chunk { attempt, .. } => part_of_ticket(attempt.ticket),
             StoreReply::Prior { ticket, .. } | StoreReply::PriorLost(ticket) => part_of_ticket(ticket),
-            StoreReply::IsPending { trace, .. } => part_of_trace(trace),
+            StoreReply::IsPending { trace, .. } => part_of_trace(trace, self.parts.len()),
         };
         self.parts[part].input.replies.push(reply);
     }
@@ -198,7 +210,10 @@ impl Coordinator {
         }
         self.report.acknowledge(fleet);
         for manual in self.report.synced(manual) {
-            self.parts[part_of_trace(manual.trace)].input.errands.push(Errand::Manual(manual));
+            self.parts[part_of_trace(manual.trace, self.common.settings.parts)]
+                .input
+                .errands
+                .push(Errand::Manual(manual));
         }
     }
 

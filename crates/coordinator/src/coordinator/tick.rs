@@ -10,7 +10,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest};
 use super::Coordinator;
 use crate::admission::{Drain, Load, PERIOD};
 use crate::fleet::{Revisit, quantile};
-use crate::ids::{PARTS, part_of_ticket, part_of_trace};
+use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
 use crate::time::{DELIVERY, SILENCE};
@@ -37,11 +37,7 @@ impl Coordinator {
         for ticket in woken {
             self.parts[part_of_ticket(ticket)].input.errands.push(Errand::Wake(ticket));
         }
-        self.take_turns(true);
-        if now - self.swept_at >= DELIVERY {
-            self.swept_at = now;
-            self.sweep_hosts();
-        }
+        self.take_turns_and_sweep();
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
         let sync = self.report.tick(&self.common, &self.delay, &self.tier, || self.merger.to_save(unix_ms));
         self.to_store.extend(sync);
@@ -52,12 +48,11 @@ impl Coordinator {
     fn do_chores(&mut self) {
         let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
         fleet.note_reset(*now);
-        let blocked = self.parts.iter_mut().map(|part| std::mem::take(&mut part.budget.was_blocked));
         let load = Load {
             round_trip: fleet.measure(*now),
             commit: quantile(&mut self.commits, 2),
             in_hand_bytes: self.stats.in_hand_bytes,
-            is_blocked: blocked.fold(false, |any, one| any | one),
+            is_blocked: std::mem::take(&mut self.was_blocked),
         };
         self.commits.clear();
         self.delay.note(&load, &self.stats, *now);
@@ -85,7 +80,7 @@ impl Coordinator {
         rounds.rulings.take_unsettled().for_each(|(hosts, traces)| self.absences.remember(hosts, traces));
         self.to_store.extend(self.inherited.read_back(fleet, *store_clock, *now));
         for (query, trace) in self.unanswered.drain(..) {
-            self.parts[part_of_trace(trace)].input.replies.push(StoreReply::IsPending { query, trace });
+            self.parts[part_of_trace(trace, settings.parts)].input.replies.push(StoreReply::IsPending { query, trace });
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
@@ -97,7 +92,7 @@ impl Coordinator {
         due.extend(rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search)));
         let exported = self.absences.take_exported(*now, room.saturating_sub(due.len()));
         for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
-            self.parts[part_of_trace(trace)].input.errands.push(Errand::Revisit(trace, revisit));
+            self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));
         }
     }
 
@@ -113,16 +108,24 @@ impl Coordinator {
     }
 
     fn announce_shedding(&mut self) {
-        let admitted_share = self.parts.iter().map(|part| part.budget.slow_share).sum::<f64>() / PARTS as f64;
+        let admitted_share = self.parts.iter().map(|part| part.slow_share).sum::<f64>() / self.parts.len() as f64;
         if self.shedding.end_period(admitted_share, self.stats.refused[Class::Slow as usize]) {
             self.common.fleet.broadcast(&ToAgent::Shedding(self.shedding.shed_from()));
         }
     }
 
-    fn sweep_hosts(&mut self) {
-        if self.common.fleet.has_forgotten_hosts() {
-            let in_use = self.parts.iter_mut().flat_map(|part| part.hosts_in_use()).collect();
-            self.common.fleet.free_places(&in_use);
+    /// A forgotten host's place is freed only while every part is here, to say which hosts it refers to.
+    fn take_turns_and_sweep(&mut self) {
+        let is_due = self.common.now - self.swept_at >= DELIVERY;
+        let must_sweep = is_due && self.common.fleet.has_forgotten_hosts();
+        self.take_turns(self.common.settings.lends_parts && !must_sweep);
+        if must_sweep {
+            let parts: Option<Vec<_>> = self.parts.iter_mut().map(|berth| berth.part.as_mut()).collect();
+            let Some(parts) = parts else { return };
+            self.common.fleet.free_places(&parts.into_iter().flat_map(|part| part.hosts_in_use()).collect());
+        }
+        if is_due {
+            self.swept_at = self.common.now;
         }
     }
 }

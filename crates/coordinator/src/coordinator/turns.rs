@@ -1,83 +1,156 @@
-//! The parts' turns: each works on its own traces while the fleet stands still, and then their effects are applied.
+//! The parts' turns. A part takes its turn here, or is lent to another thread as a [`Job`].
+//!
+//! A job has a snapshot of the fleet, and all of its part's input up to that snapshot. So a part has read a host's earlier
+//! pieces and hits before it can see that host's answer counted. No part waits for another, and the fleet waits for none.
 
-use backtrail_wire::link::ToAgent;
-use rayon::iter::{IntoParallelRefMutIterator, ParallelIterator};
-use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+use std::sync::Arc;
 
 use super::Coordinator;
-use crate::ids::{PARTS, part_of_ticket};
-use crate::part::{Errand, Part};
-use crate::trace::{Common, Effect};
+use super::effects::Assumed;
+use crate::ids::{LinkId, part_of_ticket};
+use crate::part::{Errand, Input, Part, Quota};
+use crate::stats::Stats;
+use crate::time::next_beat;
+use crate::trace::Common;
 
-/// Less work than this, about two milliseconds', does not pay for waking other threads.
-const WORTH_SHARING: usize = 600;
-/// Traces that move between cores cost more. So one thread takes every turn until it is this busy, and
-/// again once the others leave it this idle.
-const SHARE_FROM: f64 = 0.85;
-const SHARE_DOWN_TO: f64 = 0.45;
-/// A burst of this much is shared before its strain has been measured.
-const BURST: usize = 8000;
+/// What the coordinator keeps of a part, whether or not it is lent.
+#[derive(Debug)]
+pub(super) struct Berth {
+    pub part: Option<Box<Part>>,
+    pub input: Input,
+    /// As they were after its last turn.
+    pub stats: Stats,
+    pub slow_share: f64,
+    /// Links that have closed, and whose last messages may be in `input`.
+    closed: Vec<LinkId>,
+}
+
+impl Berth {
+    pub(super) fn new(number: usize) -> Self {
+        let (input, stats, closed) = Default::default();
+        Self { part: Some(Box::new(Part::new(number))), input, stats, slow_share: 1.0, closed }
+    }
+
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.input.is_empty() && self.part.as_ref().is_some_and(|part| !part.has_work_left())
+    }
+}
+
+/// One turn of one part, which any thread may run.
+#[derive(Debug)]
+pub struct Job {
+    number: usize,
+    part: Box<Part>,
+    snapshot: Arc<Common>,
+    quota: Quota,
+}
+
+/// A job that has been run. Its part takes no further turn until this is given to [`Coordinator::handle_done`].
+#[derive(Debug)]
+pub struct Done(Job);
+
+impl Job {
+    /// Under [`Settings::parts`](crate::Settings::parts).
+    pub fn part(&self) -> usize {
+        self.number
+    }
+
+    pub fn run(mut self) -> Done {
+        self.part.take_turn(&self.snapshot, self.quota, true);
+        Done(self)
+    }
+}
 
 impl Coordinator {
-    /// Lets up to so many threads decide at once, when there is much to do.
-    pub fn use_threads(&mut self, count: usize) -> Result<(), ThreadPoolBuildError> {
-        let builder = ThreadPoolBuilder::new().num_threads(count.min(PARTS)).thread_name(|_| "parts".into());
-        self.threads = (count > 1).then(|| builder.build()).transpose()?;
-        Ok(())
+    /// There are jobs only with [`Settings::lends_parts`](crate::Settings::lends_parts).
+    pub fn poll_jobs(&mut self) -> std::vec::Drain<'_, Job> {
+        self.jobs.drain(..)
     }
 
-    /// The share of its time that the busiest thread between the links and this has lately been at work.
-    pub fn set_strain(&mut self, strain: f64) {
-        self.is_sharing = strain >= if self.is_sharing { SHARE_DOWN_TO } else { SHARE_FROM };
+    pub fn handle_done(&mut self, Done(Job { number, part, snapshot, .. }): Done) {
+        self.take_back(number, part, Assumed::of(&snapshot));
+        let closed = std::mem::take(&mut self.parts[number].closed);
+        if !closed.is_empty() {
+            self.take_turn(number, false);
+            closed.into_iter().for_each(|link| self.forget_if_read(link));
+        }
     }
 
-    pub(super) fn waiting(&self) -> usize {
-        self.parts.iter().map(Part::waiting).sum()
+    /// A link's last messages still count, so it is forgotten only once every part has read them.
+    pub(super) fn end_link(&mut self, link: LinkId) {
+        for number in 0..self.parts.len() {
+            match &mut self.parts[number] {
+                Berth { input, .. } if !input.has_messages() => {}
+                Berth { part: None, closed, .. } => closed.push(link),
+                Berth { part: Some(_), .. } => self.take_turn(number, false),
+            }
+        }
+        self.forget_if_read(link);
     }
 
-    pub(super) fn take_turns(&mut self, decides: bool) {
-        let is_much = self.waiting() >= if self.is_sharing { WORTH_SHARING } else { BURST };
+    fn forget_if_read(&mut self, link: LinkId) {
+        if self.parts.iter().all(|berth| !berth.closed.contains(&link)) {
+            self.links.forget(link, &mut self.common.fleet, self.common.now);
+        }
+    }
+
+    /// Gives a turn to each part that is here. One with no trace has too little to do to be worth a snapshot.
+    pub(super) fn take_turns(&mut self, may_lend: bool) {
+        let now = self.common.now;
+        let is_due = now >= std::mem::replace(&mut self.lend_at, next_beat(now, self.links.turn_interval()));
+        let mut snapshot = None;
+        for number in 0..self.parts.len() {
+            if !may_lend || self.parts[number].stats.traces == 0 {
+                self.take_turn(number, true);
+            }
+        }
+        for number in 0..self.parts.len() {
+            if may_lend
+                && is_due
+                && self.parts[number].stats.traces > 0
+                && let Some(part) = self.take_out(number)
+            {
+                let snapshot = Arc::clone(snapshot.get_or_insert_with(|| Arc::new(self.common.clone())));
+                self.jobs.push(Job { number, part, snapshot, quota: self.quota() });
+            }
+        }
+    }
+
+    fn take_turn(&mut self, number: usize, decides: bool) {
+        if let Some(mut part) = self.take_out(number) {
+            part.take_turn(&self.common, self.quota(), decides);
+            self.take_back(number, part, Assumed::of(&self.common));
+        }
+    }
+
+    fn quota(&self) -> Quota {
+        let parts = self.parts.len();
+        Quota { limit_bytes: self.limit.bytes() / parts as u64, most_queued: self.room.traces().div_ceil(parts) }
+    }
+
+    /// The part with all its input, unless it is lent.
+    fn take_out(&mut self, number: usize) -> Option<Box<Part>> {
         // A round's tally counts a host's answer, so its hits must reach their traces before those are judged.
         for hit in self.common.rounds.hits.drain(..) {
             self.parts[part_of_ticket(hit.ticket)].input.errands.push(Errand::Hit(hit));
         }
-        let turn = |part: &mut Part| part.take_turn(&self.common, self.limit.bytes(), self.room.traces(), decides);
-        match self.threads.as_ref().filter(|_| is_much) {
-            Some(threads) => threads.install(|| self.parts.par_iter_mut().for_each(turn)),
-            None => self.parts.iter_mut().for_each(turn),
+        let berth = &mut self.parts[number];
+        let mut part = berth.part.take()?;
+        std::mem::swap(&mut part.input, &mut berth.input);
+        assert!(berth.input.is_empty(), "a turn takes all its input");
+        Some(part)
+    }
+
+    fn take_back(&mut self, number: usize, mut part: Box<Part>, assumed: Assumed) {
+        self.apply_output(number, &mut part, assumed);
+        let berth = &mut self.parts[number];
+        if berth.stats.refused != part.stats.refused {
+            self.refused_at = self.common.now;
         }
-        let (refused, Common { settings, fleet, rounds, now, .. }) = (self.stats.refused, &mut self.common);
-        self.stats.sum_up(self.parts.iter().map(|part| &part.stats));
-        if self.stats.refused != refused {
-            self.refused_at = *now;
-        }
-        for Part { output, .. } in &mut self.parts {
-            self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
-            self.to_store.append(&mut output.to_store);
-            self.commits.append(&mut output.commits);
-            for effect in output.effects.drain(..) {
-                match effect {
-                    Effect::Send(host, message) => {
-                        if let ToAgent::Ask { trace, .. } = message {
-                            rounds.rulings.note_ask(fleet[host].id, trace);
-                        }
-                        fleet.send(host, message)
-                    }
-                    Effect::Silent(silent) => rounds.rulings.note_sent(silent),
-                    Effect::Committed(batch, trace) => rounds.rulings.note_committed(batch, trace),
-                    Effect::Roll(entrant) => rounds.enter(entrant),
-                    Effect::Watch(trace) => rounds.watch(trace, settings.cluster_key.fingerprint(trace), *now),
-                    Effect::Absent(hosts, trace) => self.absences.remember(hosts, [trace]),
-                    Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
-                    Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
-                    Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
-                    Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
-                    Effect::Refusal(refusal) => self.report.add_refusal(refusal),
-                    Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
-                    Effect::PutBack(trigger) => self.report.put_back(trigger),
-                }
-            }
-        }
+        self.was_blocked |= std::mem::take(&mut part.budget.was_blocked);
+        (berth.stats, berth.slow_share) = (part.stats, part.budget.slow_share);
+        berth.part = Some(part);
+        self.stats.sum_up(self.parts.iter().map(|berth| &berth.stats));
     }
 }
 
@@ -86,15 +159,14 @@ mod tests {
     use std::time::Duration;
 
     use backtrail_model::{Cause, Class, ClusterKey, Epoch, HostId, HostInfo, Trigger, TriggerId};
-    use backtrail_wire::link::{Hello, Offer, OfferReason, ToCoordinator};
+    use backtrail_wire::link::{Hello, Offer, OfferReason, ToAgent, ToCoordinator};
 
     use super::*;
     use crate::{Intake, LinkAction, LinkId, Settings};
 
     /// One host has offered it so many traces at once.
-    fn offered(count: usize, class: Class, threads: usize) -> Coordinator {
-        let mut core = Coordinator::new(Settings::default());
-        core.use_threads(threads).unwrap();
+    fn offered(count: usize, class: Class, lends_parts: bool) -> Coordinator {
+        let mut core = Coordinator::new(Settings { lends_parts, ..Settings::default() });
         let info = HostInfo { name: "host".into(), epoch: Epoch(1), ..HostInfo::default() };
         let hello = ToCoordinator::Hello(Box::new(Hello {
             info,
@@ -115,7 +187,7 @@ mod tests {
     #[test]
     fn errors_wait_on_where_slow_traces_are_refused() {
         let refused = |class: Class| {
-            let mut core = offered(50_000, class, 1);
+            let mut core = offered(50_000, class, false);
             (1..=20).for_each(|tick| core.tick(Duration::from_millis(tick)));
             assert_eq!(core.stats().offers, 50_000);
             core.stats().refused[class as usize]
@@ -124,21 +196,33 @@ mod tests {
         assert_eq!(refused(Class::Error), 0);
     }
 
-    fn asks_for_a_burst(threads: usize) -> Vec<ToAgent> {
-        let mut core = offered(BURST, Class::Error, threads);
-        (1..=2).for_each(|tick| core.tick(Duration::from_millis(200 * tick)));
-        assert_eq!(core.stats().traces, BURST as u64);
+    fn asks_sent(core: &mut Coordinator) -> usize {
         let sent = core.poll_links().flat_map(|(_, action)| match action {
             LinkAction::Send(messages) => messages,
             LinkAction::Close => panic!("the link was closed"),
         });
-        sent.filter(|message| matches!(message, ToAgent::Ask { .. })).collect()
+        sent.filter(|message| matches!(message, ToAgent::Ask { .. })).count()
     }
 
     #[test]
-    fn several_threads_ask_what_one_would() {
-        let alone = asks_for_a_burst(1);
-        assert_eq!(alone.len(), BURST);
-        assert_eq!(asks_for_a_burst(4), alone);
+    fn a_part_whose_turn_takes_long_holds_up_no_other() {
+        let (mut core, mut slow) = (offered(12_000, Class::Error, true), None);
+        for tick in 1..=3 {
+            core.tick(Duration::from_millis(200 * tick));
+            for job in core.poll_jobs().collect::<Vec<_>>() {
+                match job.part() {
+                    0 => assert!(slow.replace(job).is_none(), "a part has one job at a time"),
+                    _ => core.handle_done(job.run()),
+                }
+            }
+        }
+        let without_it = asks_sent(&mut core);
+        assert!((10_000..11_000).contains(&without_it), "{without_it}");
+        core.handle_done(slow.unwrap().run());
+        for tick in 4..=6 {
+            core.tick(Duration::from_millis(200 * tick));
+            core.poll_jobs().collect::<Vec<_>>().into_iter().for_each(|job| core.handle_done(job.run()));
+        }
+        assert_eq!(without_it + asks_sent(&mut core), 12_000);
     }
 }

@@ -28,7 +28,7 @@ pub(crate) enum Standing {
 }
 
 /// The notes that have come on one link.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Notes {
     /// Oldest first.
     notes: VecDeque<Note>,

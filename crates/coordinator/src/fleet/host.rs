@@ -22,20 +22,13 @@ const LOST_EPOCHS_KEPT: usize = 8;
 /// A boot clock may stand still for this long, as in a live migration. Restoring a snapshot takes longer.
 const LONGEST_STANDSTILL: Time = millis(2000);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Link {
     pub id: LinkId,
-    pub outbox: Vec<ToAgent>,
-    /// The outbox holds something that a walk is waiting for.
-    pub is_urgent: bool,
-    /// The flush interval that the host was last told of.
-    pub interval_ms: u16,
     /// When each unanswered ping was sent.
     pub pings: VecDeque<Time>,
     pub opened_at: Time,
     pub heard_at: Time,
-    /// The messages that it has lately been sent, which is its share of this coordinator's work.
-    pub traffic: usize,
     /// The offers that it has made.
     offers: u64,
     /// How long the last ping took, and when it was answered.
@@ -62,16 +55,12 @@ pub(crate) struct SentRound {
 
 impl Link {
     pub(super) fn new(id: LinkId, now: Time) -> Self {
-        let (outbox, pings, rounds) = Default::default();
+        let (pings, rounds) = Default::default();
         Self {
             id,
-            outbox,
-            is_urgent: false,
-            interval_ms: 0,
             pings,
             opened_at: now,
             heard_at: now,
-            traffic: 0,
             offers: 0,
             round_trip: 0,
             ponged_at: now,
@@ -108,7 +97,7 @@ pub(crate) struct Departure {
     pub is_orderly: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Host {
     pub id: HostId,
     pub info: HostInfo,
@@ -197,7 +186,7 @@ impl Host {
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
     pub(crate) fn is_idle_since(&self, time: Time) -> bool {
-        self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.outbox.is_empty() && link.heard_at < time)
+        self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.heard_at < time)
     }
 
     /// Empty where they are not all known.

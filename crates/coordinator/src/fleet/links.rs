@@ -5,7 +5,8 @@ use backtrail_wire::link::{Hello, ToAgent};
 use foldhash::HashMap;
 
 use super::host::Link;
-use super::{Fleet, PHASES, Rounds};
+use super::outboxes::{Outbox, Outboxes};
+use super::{Fleet, Host, PHASES, Rounds};
 use crate::ids::{HostIndex, LinkId};
 use crate::time::{Time, halved_to, millis, next_beat};
 
@@ -23,10 +24,10 @@ const CLOSE_AFTER: Time = millis(30_000);
 /// An operator can remove only a host that has been silent for longer than this.
 const REMOVED_IF_UNHEARD_FOR: Time = millis(5_000);
 
-/// What the core wants done on a link.
 /// A pool keeps its host's name for this long without a link, so that a restart does not hand it to an earlier one.
 const NAME_KEPT: Time = millis(5_000);
 
+/// What the core wants done on a link.
 #[derive(Debug, PartialEq, Eq)]
 pub enum LinkAction {
     Send(Vec<ToAgent>),
@@ -51,6 +52,11 @@ impl Links {
 
     pub(crate) fn host(&self, link: LinkId) -> Option<HostIndex> {
         self.hosts.get(&link).copied()
+    }
+
+    /// How often parts are lent. A walk waits for its frames anyway, and each turn costs a snapshot and a thread's wake-up.
+    pub(crate) fn turn_interval(&self) -> Time {
+        (self.interval / 8).max(PHASE_STEP)
     }
 
     /// Returns the host if the link is new.
@@ -108,6 +114,8 @@ impl Links {
         self.hosts.insert(id, index);
         self.has_news = true;
         (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);
+        let Host { id: host_id, generation, .. } = fleet[index];
+        fleet.outboxes.open(index, host_id, generation);
         fleet.hello(index, hello, now);
         rounds.catch_up(fleet, index, now);
         if fleet.listening_since > now && fleet.is_gathered() {
@@ -134,6 +142,7 @@ impl Links {
 
     pub(crate) fn forget(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {
         let Some(index) = self.hosts.remove(&id) else { return };
+        fleet.outboxes.close(index);
         let host = &mut fleet[index];
         host.down_since = host.quiet_since().unwrap_or(now);
         let link = host.link.take().expect("a listed link is its host's");
@@ -144,14 +153,14 @@ impl Links {
         }
     }
 
-    fn send(&mut self, link: &mut Link, now: Time) {
-        let room = link.outbox.len() + 4;
-        let mut messages = std::mem::replace(&mut link.outbox, Vec::with_capacity(room.min(64)));
+    fn send(&mut self, link: &mut Link, outbox: &mut Outbox, now: Time) {
+        let room = outbox.messages.len() + 4;
+        let mut messages = std::mem::replace(&mut outbox.messages, Vec::with_capacity(room.min(64)));
         let wants_answer = |message: &ToAgent| {
             matches!(message, ToAgent::Ask { .. } | ToAgent::Allow { .. } | ToAgent::RollCall(_) | ToAgent::Ping)
         };
         let interval_ms = (self.interval / millis(1)) as u16;
-        if std::mem::replace(&mut link.interval_ms, interval_ms) != interval_ms {
+        if std::mem::replace(&mut outbox.interval_ms, interval_ms) != interval_ms {
             messages.push(ToAgent::Beat { interval_ms });
         }
         if messages.iter().any(wants_answer) {
@@ -159,7 +168,7 @@ impl Links {
             messages.push(ToAgent::Ping);
             link.pings.push_back(now);
         }
-        (link.is_urgent, link.traffic) = (false, link.traffic + messages.len());
+        (outbox.is_urgent, outbox.traffic) = (false, outbox.traffic + messages.len());
         self.actions.push((link.id, LinkAction::Send(messages)));
     }
 
@@ -181,15 +190,16 @@ impl Links {
 
     fn flush_phase(&mut self, phase: usize, is_lazy_due: bool, fleet: &mut Fleet, now: Time) {
         let mut dead = Vec::new();
-        fleet.to_flush[phase].retain(|&index| {
-            let host = &mut fleet.hosts[index as usize];
+        let Outboxes { by_host, to_flush } = &mut *fleet.outboxes;
+        to_flush[phase].retain(|&index| {
+            let (host, outbox) = (&mut fleet.hosts[index as usize], &mut by_host[index as usize]);
             let is_dead = host.quiet_since().is_some_and(|since| now - since.max(fleet.listening_since) > CLOSE_AFTER);
-            let Some(link) = host.link.as_mut().filter(|link| !link.outbox.is_empty()) else { return false };
+            let Some(link) = host.link.as_ref().filter(|_| !outbox.messages.is_empty()) else { return false };
             let is_awaited = link.pings.back().is_some_and(|&sent| now - sent < AWAIT_ANSWER);
             if is_dead {
                 dead.push(link.id);
-            } else if !is_awaited && (link.is_urgent || is_lazy_due) {
-                self.send(link, now);
+            } else if !is_awaited && (outbox.is_urgent || is_lazy_due) {
+                host.link.iter_mut().for_each(|link| self.send(link, outbox, now));
             } else {
                 return true;
             }

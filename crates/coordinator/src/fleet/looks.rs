@@ -31,7 +31,7 @@ const LOOK_BYTES_PER_S: Time = 8 << 20;
 pub(super) const TIME_TO_VOUCH: Time = millis(3000);
 
 /// What one pool has done of the watch.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Watching {
     pub(super) looks_unsent: BTreeSet<u64>,
     /// The rounds that it had no room to watch, and when it was last asked about each.

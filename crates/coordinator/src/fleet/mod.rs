@@ -8,12 +8,12 @@ mod inherited;
 mod links;
 mod looks;
 mod lost_entries;
+mod outboxes;
 mod roster;
 mod rounds;
 mod services;
 
 use backtrail_model::conceal::without_port;
-use backtrail_model::fetch::fetch_end;
 use backtrail_model::tier::FULL_WEIGHT;
 use backtrail_model::{HostId, Site, Text};
 use backtrail_proof::Sent;
@@ -30,6 +30,7 @@ pub(crate) use self::links::{Links, PHASE_STEP};
 pub(crate) use self::lost_entries::EntryTracker;
 pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
+use crate::snapshot::{Cow, Private};
 use crate::time::{DEADLINE, SILENCE, Time};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
@@ -53,16 +54,16 @@ const CONGESTED_PATIENCE: (Time, Time) = (2, 5);
 /// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
 const WAITS_OUT_OF_REACH: Time = 3;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Fleet {
     /// A vacant place has the ID zero.
-    hosts: Vec<Host>,
+    hosts: Vec<Cow<Host>>,
     vacant: Vec<HostIndex>,
-    by_id: HashMap<HostId, HostIndex>,
+    by_id: Cow<HashMap<HostId, HostIndex>>,
     /// `None` where several hosts claim the address.
-    by_address: HashMap<Text, Option<HostIndex>>,
+    by_address: Cow<HashMap<Text, Option<HostIndex>>>,
     /// Those of every host.
-    pub services: services::Services,
+    pub services: Cow<services::Services>,
     /// The longest that a stock SDK on any host may hold a span.
     export_delay: Time,
     /// The last three are out of date.
@@ -92,8 +93,7 @@ pub(crate) struct Fleet {
     heard_round_trip: Time,
     /// The waits that a host gets beyond the usual one.
     further_waits: Time,
-    /// By phase, the hosts whose outbox may hold something.
-    to_flush: [Vec<HostIndex>; PHASES],
+    pub outboxes: Private<outboxes::Outboxes>,
 }
 
 impl std::ops::Index<HostIndex> for Fleet {
@@ -134,7 +134,7 @@ impl Fleet {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (HostIndex, &Host)> {
-        (0..).zip(&self.hosts).filter(|(_, host)| host.id != HostId::API)
+        (0..).zip(self.hosts.iter().map(|host| &**host)).filter(|(_, host)| host.id != HostId::API)
     }
 
     fn indices(&self) -> Vec<HostIndex> {
@@ -269,25 +269,11 @@ impl Fleet {
 
     /// Queues a message, unless the host has no link.
     pub(crate) fn send(&mut self, index: HostIndex, message: ToAgent) {
-        let Host { id, link: Some(link), .. } = &mut self.hosts[index as usize] else { return };
-        if link.outbox.is_empty() {
-            self.to_flush[id.0 as usize % PHASES].push(index);
-        }
-        link.is_urgent |=
-            !matches!(message, ToAgent::Release { ticket: Some(_), .. } | ToAgent::Covered { .. } | ToAgent::Queued(_));
-        match (link.outbox.last_mut(), message) {
-            (Some(ToAgent::Queued(batch)), ToAgent::Queued(more)) => batch.extend(more),
-            (_, message) => link.outbox.push(message),
-        }
-        fetch_end(&link.outbox);
+        self.outboxes.send(index, self.hosts[index as usize].generation, message);
     }
 
     pub(crate) fn broadcast(&mut self, message: &ToAgent) {
         self.indices().into_iter().for_each(|index| self.send(index, message.clone()));
-    }
-
-    pub(crate) fn is_flushed(&self) -> bool {
-        self.to_flush.iter().all(Vec::is_empty)
     }
 
     /// Links that all close within a second were more likely reset on this side, so their hosts get a stall's time to dial again.
@@ -315,7 +301,8 @@ impl Fleet {
         self.is_isolated = is_cut_off && (self.is_isolated || now - self.store_heard_at > SILENCE);
         let slow = self.hosts.iter().filter_map(|host| host.link.as_deref()).filter(|link| link.is_heard_slowly(now));
         let is_troubled = self.is_isolated || (is_cut_off && 4 * slow.count() >= self.len());
-        for (host, link) in self.hosts.iter().filter_map(|host| Some((host, host.link.as_deref()?))) {
+        for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
+            let Some(link) = host.link.as_deref() else { continue };
             let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
             let round_trip = link.round_trip.max(owed.unwrap_or(0));
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
@@ -332,7 +319,7 @@ impl Fleet {
             heard.push(if is_idle || (is_mute && !is_troubled) { 0 } else { round_trip });
             // A lost zone's hosts are over a quarter of the traffic, and must not cut the limit as their work arrives here.
             let most = if is_mute { link.round_trip.max(self.quick_round_trip) } else { round_trip };
-            in_use.extend(is_in_use.then_some((round_trip.min(most), link.traffic.max(1))));
+            in_use.extend(is_in_use.then_some((round_trip.min(most), outbox.traffic.max(1))));
             is_any_late |= owed > Some(PROMPT);
         }
         let needs_ping = |host: &Host| {
@@ -351,10 +338,7 @@ impl Fleet {
         if 2 * self.last_wait() <= former_last_wait {
             self.excuse_until(now);
         }
-        self.hosts
-            .iter_mut()
-            .filter_map(|host| host.link.as_mut())
-            .for_each(|link| link.traffic = link.traffic * 3 / 4);
+        self.outboxes.age_traffic();
         upper_quartile(&mut in_use)
     }
 }

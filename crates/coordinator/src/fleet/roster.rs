@@ -28,7 +28,7 @@ impl Fleet {
             Some(_) => Err("its name has the same short ID as another host's; rename one of them"),
             None => {
                 let index = self.vacant.pop().unwrap_or_else(|| {
-                    self.hosts.push(Host::default());
+                    self.hosts.push(Default::default());
                     self.hosts.len() as HostIndex - 1
                 });
                 let info = HostInfo { name: name.clone(), ..HostInfo::default() };
@@ -241,8 +241,8 @@ impl Fleet {
                 }
             }
         }
-        self.services = super::services::Services::of(self.hosts.iter().flat_map(|host| &host.info.services));
+        self.services = super::services::Services::of(self.hosts.iter().flat_map(|host| &host.info.services)).into();
         let present = self.hosts.iter().filter(|host| host.departure.is_none());
-        (self.export_delay, self.by_address) = (present.map(Host::export_delay).max().unwrap_or(0), by_address);
+        (self.export_delay, self.by_address) = (present.map(|host| host.export_delay()).max().unwrap_or(0), by_address);
     }
 }

@@ -20,6 +20,7 @@ use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{Batch, Rulings};
 use crate::settings::Settings;
+use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
@@ -56,7 +57,7 @@ pub(crate) struct Hit {
     pub is_stored: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Round {
     pub asked_at: Time,
     /// When the watch of its first trace began. That is earlier only if it has traces that it does not ask about.
@@ -124,13 +125,13 @@ impl Round {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Rounds {
     /// This process, by which a host's cursor names the log.
     pub(super) sealer: u64,
     /// The number of the first of `log`. The round being filled follows the last.
     pub(super) first: u64,
-    pub(super) log: VecDeque<Round>,
+    pub(super) log: VecDeque<Cow<Round>>,
     bytes: usize,
     /// The rounds before these numbers have given up their tallies, and have settled.
     tallied_from: u64,
@@ -138,14 +139,14 @@ pub(crate) struct Rounds {
     /// The watch of the rounds before this number has ended.
     pub(super) watched_from: u64,
     pub(super) next_look_at: Time,
-    pub rulings: Rulings,
+    pub rulings: Private<Rulings>,
     /// Where all calls are declared direct, a host's loss concerns only some of a round's traces. So no ruling is made.
     pub(super) judges_each_again: bool,
     /// The rounds whose traces are then to be judged again.
     pub(super) in_doubt: BTreeSet<u64>,
-    filling: Vec<Entrant>,
+    filling: Private<Vec<Entrant>>,
     /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
-    unasked: Option<(Time, Vec<TraceId>, Vec<u8>)>,
+    unasked: Private<Option<(Time, Vec<TraceId>, Vec<u8>)>>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,
@@ -155,7 +156,7 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     pub(crate) fn new(&Settings { sealer, all_calls_direct, .. }: &Settings) -> Self {
-        Self { sealer, rulings: Rulings::new(sealer), judges_each_again: all_calls_direct, ..Self::default() }
+        Self { sealer, rulings: Rulings::new(sealer).into(), judges_each_again: all_calls_direct, ..Self::default() }
     }
 
     /// The next decree for the store, if one is due.
@@ -171,19 +172,20 @@ impl Rounds {
         self.filling.push(entrant);
     }
 
-    pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, now: Time) {
-        let (_, traces, fingerprints) = self.unasked.get_or_insert((now, Vec::new(), Vec::new()));
+    pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, sealed_at: Time) {
+        let (since, traces, fingerprints) = self.unasked.get_or_insert((sealed_at, Vec::new(), Vec::new()));
+        *since = sealed_at.min(*since);
         traces.push(trace);
         fingerprint.append_to(fingerprints);
     }
 
     /// `None` if it is still being filled, or has been forgotten.
     pub(crate) fn get(&self, number: u64) -> Option<&Round> {
-        self.log.get(number.checked_sub(self.first)? as usize)
+        Some(self.log.get(number.checked_sub(self.first)? as usize)?)
     }
 
     fn get_mut(&mut self, number: u64) -> Option<&mut Round> {
-        self.log.get_mut(number.checked_sub(self.first)? as usize)
+        Some(self.log.get_mut(number.checked_sub(self.first)? as usize)?)
     }
 
     pub(super) fn first_asked_after(&self, time: Time) -> u64 {
@@ -191,7 +193,7 @@ impl Rounds {
     }
 
     pub(super) fn first_watched_after(&self, time: Time) -> u64 {
-        self.first + self.log.partition_point(|round| round.watched_since <= time) as u64
+        self.first + self.log.iter().rposition(|round| round.watched_since <= time).map_or(0, |last| last as u64 + 1)
     }
 
     pub(crate) fn interval(fleet: &Fleet) -> Time {
@@ -249,7 +251,7 @@ impl Rounds {
             watch: HORIZON,
         };
         self.bytes += round.bytes();
-        self.log.push_back(round);
+        self.log.push_back(round.into());
         fleet.indices().into_iter().for_each(|index| _ = fleet[index].rounds_unsent.insert(number));
         self.catch_up_all(fleet, now);
     }
@@ -379,7 +381,7 @@ impl Rounds {
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };
         for place in numbers.into_iter().filter_map(|number| number.checked_sub(self.first)) {
-            let Round { call, tickets, tally: Some(tally), .. } = &mut self.log[place as usize] else { continue };
+            let Round { call, tickets, tally: Some(tally), .. } = &mut *self.log[place as usize] else { continue };
             if let Some(goodbye) = departure.farewell.as_ref().filter(|goodbye| !goodbye.fingerprints.is_empty()) {
                 let batches = call.asked.iter().chain(&call.standing);
                 let asked = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);

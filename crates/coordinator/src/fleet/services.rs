@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use backtrail_model::{Text, service};
 
 /// By each name to which a service answers: that service, or `None` if several do and none has it as its full name.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Services(BTreeMap<Text, Option<Text>>);
 
 impl Services {

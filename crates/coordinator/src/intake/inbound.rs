@@ -10,7 +10,7 @@ use backtrail_model::{GroupHead, Rank, TraceId};
 use backtrail_wire::link::{Offer, ToCoordinator};
 use backtrail_wire::uplink::Label;
 
-use crate::ids::{LinkId, PARTS};
+use crate::ids::{LinkId, MOST_PARTS};
 
 /// Waiting for more than this would save nothing.
 const MOST_READS: usize = 128;
@@ -24,7 +24,7 @@ pub(crate) struct Inbound {
     pub reads: Vec<Read>,
     /// Those that concern no one trace, in the order of the reads.
     pub messages: Vec<ToCoordinator>,
-    pub shares: [Share; PARTS],
+    pub shares: [Share; MOST_PARTS],
 }
 
 impl Inbound {

@@ -51,6 +51,8 @@ pub(crate) struct Policy<F> {
     pub may_be_named: F,
     /// The link answers a ping itself, so the core need not see it.
     pub answers_ping: bool,
+    /// How many parts share the traces.
+    pub parts: usize,
 }
 
 /// The receiving side of one link.
@@ -83,7 +85,7 @@ impl LinkIntake {
             received => {
                 is_only_bulk &=
                     matches!(received, Received::Message(ToCoordinator::Source { .. }) | Received::Template(_));
-                result = self.sort(received, &mut read, sorter);
+                result = self.sort(received, policy.parts, &mut read, sorter);
             }
         });
         let used = result.and(used.map_err(IntakeError::from));
@@ -98,7 +100,13 @@ impl LinkIntake {
         Ok((used?, is_pinged))
     }
 
-    fn sort(&mut self, received: Received<'_>, read: &mut Read, sorter: &mut Sorter) -> Result<(), IntakeError> {
+    fn sort(
+        &mut self,
+        received: Received<'_>,
+        parts: usize,
+        read: &mut Read,
+        sorter: &mut Sorter,
+    ) -> Result<(), IntakeError> {
         let (part, item) = match received {
             Received::Piece(parcel) => {
                 read.pieces += 1;
@@ -109,12 +117,14 @@ impl LinkIntake {
             }
             Received::Message(ToCoordinator::Offer(offer)) => {
                 read.offers += 1;
-                (part_of_trace(offer.trace), Item::Offer(offer))
+                (part_of_trace(offer.trace, parts), Item::Offer(offer))
             }
             Received::Message(ToCoordinator::GaveUp { trace, rank }) => {
-                (part_of_trace(trace), Item::GaveUp(trace, rank))
+                (part_of_trace(trace, parts), Item::GaveUp(trace, rank))
             }
-            Received::Message(ToCoordinator::Withdrawn { trace }) => (part_of_trace(trace), Item::Withdrawn(trace)),
+            Received::Message(ToCoordinator::Withdrawn { trace }) => {
+                (part_of_trace(trace, parts), Item::Withdrawn(trace))
+            }
             Received::Message(ToCoordinator::Source { number, source }) => {
                 self.origins.insert(number, Arc::new(LinkOrigin::new(source.into(), Arc::clone(&self.templates))));
                 return (self.origins.len() <= MAX_SOURCES).then_some(()).ok_or(IntakeError::TooManySources);
@@ -172,10 +182,15 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub(crate) fn pass(&mut self, link: LinkId, mut messages: Vec<ToCoordinator>) -> Result<Inbound, IntakeError> {
+    pub(crate) fn pass(
+        &mut self,
+        link: LinkId,
+        parts: usize,
+        mut messages: Vec<ToCoordinator>,
+    ) -> Result<Inbound, IntakeError> {
         let (mut codec, mut frames, mut sorter) = (Codec::default(), Vec::new(), Sorter::default());
         self.sender.encode(&mut codec, &mut self.shared, &mut messages, &mut frames);
-        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false };
+        let policy = Policy { may_be_named: |_: &str| true, answers_ping: false, parts };
         self.receiving.take((link, policy), (&mut codec, &frames), &mut sorter)?;
         Ok(sorter.inbound)
     }
@@ -193,7 +208,7 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
         record::Record { header, body: Body::Span(service.as_bytes()) }.append_to(&mut records);
         messages.push(ToCoordinator::Piece(backtrail_wire::link::Piece { records, ..Default::default() }));
     }
-    let inbound = Intake::default().pass(LinkId(1), messages).unwrap();
+    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
     let Contents { spans, bytes } = &inbound.shares[0].contents;
     let groups =
         spans.iter().flatten().map(|(_, head, places)| (&*head.origin.source().service, &bytes[places.range()][2..]));

@@ -8,7 +8,6 @@ use smallvec::smallvec;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::admission::{Admission, Admitted, Place, Seat, most_held};
-use crate::ids::PARTS;
 use crate::time::Time;
 use crate::trace::{Charge, Collection, Effect};
 
@@ -67,10 +66,17 @@ impl Turn<'_> {
         self.room_within(self.most_queued)
     }
 
+    fn most_held(&self) -> usize {
+        most_held(self.shared.fleet.len()).div_ceil(self.shared.settings.parts)
+    }
+
     fn room_within(&self, most_queued: usize) -> (usize, usize) {
         let of = |room: usize, used: usize| (room.saturating_sub(used), room);
-        let in_memory = of(self.shared.settings.max_traces.div_ceil(PARTS), self.table.len() + self.backlog.len());
-        in_memory.min(of(most_queued.min(most_held(self.shared.fleet.len())), self.backlog.len()))
+        let in_memory = of(
+            self.shared.settings.max_traces.div_ceil(self.shared.settings.parts),
+            self.table.len() + self.backlog.len(),
+        );
+        in_memory.min(of(most_queued.min(self.most_held()), self.backlog.len()))
     }
 
     /// An error first takes the place of a lower trace. Only where none waits does it use the further room that errors have.
@@ -131,8 +137,8 @@ impl Turn<'_> {
     /// always displace another.
     fn lowest_rank_to_begin(&self) -> Option<Rank> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
-        let has_room = stats.held_bytes < settings.memory / PARTS as u64
-            && self.table.len() < settings.max_traces.div_ceil(2 * PARTS);
+        let has_room = stats.held_bytes < settings.memory / settings.parts as u64
+            && self.table.len() < settings.max_traces.div_ceil(2 * settings.parts);
         let limits_in_hand = stats.in_hand_bytes / self.limit_bytes.max(1);
         [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied().filter(|_| has_room)
     }
@@ -150,10 +156,11 @@ impl Turn<'_> {
 
     /// Bytes may be delayed, but pins may not. So a new trace that cannot be held is refused.
     fn hold_due(&mut self) {
+        let most_held = self.most_held();
         while let Some((seat, rank)) = self.backlog.next_to_hold(self.shared.now) {
             let Waiting { admitted, place, .. } = self.backlog[seat];
             let is_first = !admitted.is_held && !admitted.is_known_stored;
-            if is_first && !self.budget.holds.take(place, self.shared.fleet.len(), self.shared.now) {
+            if is_first && !self.budget.holds.take(place, most_held, self.shared.now) {
                 self.refuse_waiting(seat, RefusalReason::Overload);
             } else {
                 let renew_at = self.shared.hold(admitted.trace, rank, admitted.fired_at);

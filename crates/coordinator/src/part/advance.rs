@@ -3,7 +3,6 @@
 use backtrail_model::Ticket;
 
 use super::Turn;
-use crate::ids::PARTS;
 use crate::time::NEVER;
 use crate::trace::{Charge, Collection, Next, Phase};
 
@@ -12,7 +11,7 @@ pub(super) const DECISIONS_PER_TURN: usize = 1500;
 
 impl Turn<'_> {
     fn memory(&self) -> u64 {
-        self.shared.settings.memory / PARTS as u64
+        self.shared.settings.memory / self.shared.settings.parts as u64
     }
 
     /// Large traces share half the limit, so neither they nor the others can be starved.

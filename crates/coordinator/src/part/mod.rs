@@ -22,7 +22,7 @@ pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AT_ONCE, Table};
 use crate::admission::{Holds, Offers};
 use crate::fleet::{Fleet, Hit, Revisit};
-use crate::ids::{HostIndex, PARTS};
+use crate::ids::HostIndex;
 use crate::intake::Share;
 use crate::stats::Stats;
 use crate::time::{HORIZON, Time};
@@ -55,6 +55,12 @@ pub(crate) enum Errand {
     Manual(Manual),
     /// The trace's roll call has settled.
     Wake(Ticket),
+    /// The round that the trace meant to join had begun, so it is in a later one.
+    Renumber {
+        ticket: Ticket,
+        assumed: u64,
+        actual: u64,
+    },
     Chores {
         has_new_links: bool,
     },
@@ -64,17 +70,29 @@ pub(crate) enum Errand {
 #[derive(Debug, Default)]
 pub(crate) struct Input {
     shares: Vec<(Share, Senders)>,
-    /// In all the shares.
-    items: usize,
     pub replies: Vec<StoreReply>,
     pub errands: Vec<Errand>,
 }
 
 impl Input {
     pub(crate) fn add(&mut self, share: Share, senders: &Senders) {
-        self.items += share.items.len();
         self.shares.push((share, Arc::clone(senders)));
     }
+
+    pub(crate) fn has_messages(&self) -> bool {
+        !self.shares.is_empty()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.shares.is_empty() && self.replies.is_empty() && self.errands.is_empty()
+    }
+}
+
+/// A part's share of the limit on work in hand, and of the room for traces that wait.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quota {
+    pub limit_bytes: u64,
+    pub most_queued: usize,
 }
 
 #[derive(Debug, Default)]
@@ -145,10 +163,9 @@ impl Part {
         Self { backlog, table: Table::new(number), recently, budget, input, output, stats }
     }
 
-    /// About how many things its next turn will do.
-    pub(crate) fn waiting(&self) -> usize {
-        let Input { items, replies, errands, .. } = &self.input;
-        items + replies.len() + errands.len() + self.table.dirty() + self.budget.offers.len()
+    /// Whether its last turn left work for the next.
+    pub(crate) fn has_work_left(&self) -> bool {
+        self.table.dirty() + self.budget.offers.len() > 0
     }
 
     pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
@@ -172,12 +189,12 @@ impl Part {
     }
 
     /// Takes its input, and then if `decides` advances the collections that are due.
-    pub(crate) fn take_turn(&mut self, common: &Common, limit_bytes: u64, most_queued: usize, decides: bool) {
+    pub(crate) fn take_turn(&mut self, common: &Common, quota: Quota, decides: bool) {
         let Self { backlog, table, recently, budget, input, output, stats } = self;
-        let (limit_bytes, shared) = (limit_bytes / PARTS as u64, Shared::new(common, stats, output));
-        let (most_queued, offers_left) = (most_queued.div_ceil(PARTS), DECISIONS_PER_TURN);
+        let (Quota { limit_bytes, most_queued }, shared) = (quota, Shared::new(common, stats, output));
+        let offers_left = DECISIONS_PER_TURN;
         let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
-        input.items = 0;
+        input.errands.retain(|errand| !turn.renumber(errand));
         input.errands.retain(|errand| !turn.take_early_hit(errand));
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
@@ -222,6 +239,13 @@ impl Turn<'_> {
         }
     }
 
+    /// Nothing may read a trace's round before this.
+    fn renumber(&mut self, errand: &Errand) -> bool {
+        let &Errand::Renumber { ticket, assumed, actual } = errand else { return false };
+        self.table.get(ticket).into_iter().for_each(|found| found.renumber_round(assumed, actual));
+        true
+    }
+
     /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
     /// not answer it. A host that has more after that piece says so in another, before any further hit.
     fn take_early_hit(&mut self, errand: &Errand) -> bool {
@@ -245,6 +269,7 @@ impl Turn<'_> {
             Errand::Revisit(trace, revisit) => self.handle_revisit(trace, revisit),
             Errand::Manual(manual) => self.handle_manual(manual),
             Errand::Wake(ticket) => self.table.touch(ticket).into_iter().for_each(Collection::stop_awaiting),
+            Errand::Renumber { .. } => unreachable!("it is run before the turn's pieces"),
             Errand::Chores { has_new_links } => self.do_chores(has_new_links),
         }
     }

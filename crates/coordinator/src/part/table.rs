@@ -7,7 +7,7 @@ use backtrail_model::{Ticket, TraceId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
-use crate::ids::PARTS;
+use crate::ids::MOST_PARTS;
 use crate::time::{NEVER, Time};
 use crate::trace::Collection;
 
@@ -30,7 +30,7 @@ pub(crate) struct Table {
 }
 
 fn slot(ticket: Ticket) -> usize {
-    ticket.0 as usize / PARTS % MAX_SLOTS
+    ticket.0 as usize / MOST_PARTS % MAX_SLOTS
 }
 
 impl Table {
@@ -49,9 +49,9 @@ impl Table {
     pub(crate) fn open(&mut self, trace: TraceId, new: impl FnOnce(Ticket) -> Collection) -> Ticket {
         let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
         if place == self.slots.len() {
-            self.slots.push((Ticket((place * PARTS + self.part) as u64), None));
+            self.slots.push((Ticket((place * MOST_PARTS + self.part) as u64), None));
         }
-        let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * PARTS) as u64);
+        let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * MOST_PARTS) as u64);
         self.slots[place] = (ticket, Some(Box::new(new(ticket))));
         self.by_trace.insert(trace, ticket);
         ticket

@@ -15,10 +15,11 @@ use tokio_util::sync::CancellationToken;
 use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use super::strain::Strain;
+use super::workers::Workers;
 use crate::fleet::PHASE_STEP;
 use crate::intake::Inbound;
 use crate::time::{Time, next_beat};
-use crate::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Progress};
+use crate::{Coordinator, Done, LinkAction, LinkId, MAX_TICK_INTERVAL, Progress};
 
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -32,6 +33,7 @@ pub(super) enum Event {
     Messages(Box<Inbound>),
     Closed(LinkId),
     Store(Vec<StoreReply>),
+    Done(std::thread::Result<Done>),
     Explain(TraceId, oneshot::Sender<Option<Progress>>),
 }
 
@@ -45,9 +47,15 @@ pub(super) struct Inbox {
     emptied_at: Mutex<Option<Instant>>,
     /// The core's table of coordinators, for the lanes to read.
     tier: Mutex<Arc<Tier>>,
+    /// How many parts the links sort their messages for.
+    pub parts: usize,
 }
 
 impl Inbox {
+    pub(super) fn new(parts: usize) -> Self {
+        Self { parts, ..Self::default() }
+    }
+
     pub(super) fn push(&self, event: Event) {
         let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         state.0.push(event);
@@ -85,6 +93,8 @@ pub(super) struct Driver {
     shutdown: CancellationToken,
     lanes: Lanes,
     links: HashSet<LinkId>,
+    /// Each waits until the part of its trace is back.
+    questions: Vec<(TraceId, oneshot::Sender<Option<Progress>>)>,
 }
 
 impl Driver {
@@ -96,10 +106,10 @@ impl Driver {
         node: Node,
         shutdown: CancellationToken,
     ) -> Self {
-        Self { core, inbox, store, node, shutdown, lanes, links: HashSet::default() }
+        Self { core, inbox, store, node, shutdown, lanes, links: HashSet::default(), questions: Vec::new() }
     }
 
-    pub(super) fn run(mut self, mut strain: Strain) {
+    pub(super) fn run(mut self, mut strain: Strain, workers: &Workers) {
         let rests = strain.add_thread();
         let metrics = CoreMetrics::new(&self.node.metrics);
         // The core's clock starts on a whole second of the wall clock's. Clocks that differ cost the agents only CPU.
@@ -111,12 +121,13 @@ impl Driver {
             rests.end();
             let woke = Instant::now();
             if let Some(share) = strain.measure(woke) {
-                self.core.set_strain(share);
                 self.store.set_hurried(share > HURRIED_STRAIN && self.core.is_hurried());
             }
             events.drain(..).for_each(|event| self.handle(woke - began, event));
+            self.answer_questions();
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
+            self.core.poll_jobs().for_each(|job| workers.run(job));
             self.send();
             let busy = woke.elapsed();
             metrics.update(self.core.stats(), busy);
@@ -152,8 +163,18 @@ impl Driver {
                 self.links.remove(&link);
                 self.core.handle_link_closed(now, link);
             }
-            Event::Explain(trace, asker) => drop(asker.send(self.core.progress(trace))),
+            Event::Done(done) => self.core.handle_done(done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
+            Event::Explain(trace, asker) => self.questions.push((trace, asker)),
             Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
+        }
+    }
+
+    fn answer_questions(&mut self) {
+        for (trace, asker) in std::mem::take(&mut self.questions) {
+            match self.core.is_lent(trace) {
+                true => self.questions.push((trace, asker)),
+                false => drop(asker.send(self.core.progress(trace))),
+            }
         }
     }
 

@@ -202,7 +202,11 @@ impl Link {
     /// Hands the whole frames to the core, and leaves the rest. Returns whether a ping is to be answered here: if a
     /// busy core looked dead, its load would fall on the others and on itself twice.
     fn pass_on(&mut self, Scratch { codec, bytes, sorter }: &mut Scratch, inbox: &Inbox) -> anyhow::Result<bool> {
-        let policy = Policy { may_be_named: |name: &str| self.peer.may_be_named(name), answers_ping: self.owes_pong };
+        let policy = Policy {
+            may_be_named: |name: &str| self.peer.may_be_named(name),
+            answers_ping: self.owes_pong,
+            parts: inbox.parts,
+        };
         let (used, is_pinged) = self.intake.take((self.id, policy), (codec, bytes), sorter)?;
         bytes.drain(..used);
         if sorter.inbound.is_full() {

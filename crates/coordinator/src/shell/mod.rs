@@ -1,5 +1,5 @@
-//! The coordinator as a process. Lanes read, decompress and split pieces, the core decides, and the store's
-//! client packs and sends on the runtime's threads.
+//! The coordinator as a process. Lanes read, decompress and split pieces, the driver keeps the fleet, workers
+//! decide, and the store's client packs and sends on the runtime's threads.
 
 mod door;
 mod driver;
@@ -8,6 +8,7 @@ mod lanes;
 mod link;
 mod metrics;
 mod strain;
+mod workers;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use self::door::Door;
 use self::driver::{Driver, Event, Inbox};
 use self::lanes::Lanes;
 use self::strain::Strain;
+use self::workers::Workers;
+use crate::ids::MOST_PARTS;
 use crate::{Coordinator, LinkId, Route, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -41,7 +44,7 @@ pub struct Config {
     /// The store nodes, as host:port.
     #[arg(long, env = "BACKTRAIL_STORES", default_value = "127.0.0.1:7430", value_delimiter = ',', value_parser = parse::peer_address)]
     pub stores: Vec<String>,
-    /// Threads for links and compression. Half as many, and at most four, decide in a storm. The default is one for each core, up to 8.
+    /// The cores to use. Links, decisions and packing each get half as many threads. The default is every core, up to 8.
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// Span bytes to hold before pulls are delayed. The process needs about twice this at its busiest.
@@ -72,10 +75,14 @@ fn memory(text: &str) -> Result<u64, String> {
 }
 
 impl Config {
-    /// The number of threads that the runtime should have. The links get as many again.
-    pub fn worker_threads(&self) -> usize {
+    fn cores(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-        self.threads.map_or(cores, std::num::NonZeroUsize::get).div_ceil(2)
+        self.threads.map_or(cores, std::num::NonZeroUsize::get)
+    }
+
+    /// The number of threads that the runtime should have. The links and the parts each get as many again.
+    pub fn worker_threads(&self) -> usize {
+        self.cores().div_ceil(2)
     }
 }
 
@@ -115,12 +122,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let stopped = CancellationToken::new();
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
     let mut resharded = std::pin::pin!(store.until_resharded());
-    let inbox = Arc::new(Inbox::default());
+    let (parts, lends_parts) = (config.worker_threads().min(MOST_PARTS), config.cores() > 1);
+    let inbox = Arc::new(Inbox::new(parts));
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
     let lanes = Lanes::start(config.worker_threads(), &inbox, &door, &traffic, &mut strain)?;
-    let mut core = Coordinator::new(Settings {
+    let core = Coordinator::new(Settings {
         identity,
         cluster_key: node.cluster_key,
         sealer: rand::random(),
@@ -130,11 +138,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         routes: config.routes.clone(),
         all_calls_direct: config.all_calls_direct,
         merger: config.merger,
+        parts,
+        lends_parts,
     });
-    core.use_threads(config.worker_threads())?;
+    let workers = Workers::start(if lends_parts { parts } else { 0 }, &inbox, &mut strain)?;
     let stop_driver = shutdown.child_token();
     let driver = Driver::new(core, Arc::clone(&inbox), lanes.clone(), store, node, stop_driver.clone());
-    let mut driver = tokio::task::spawn_blocking(move || driver.run(strain));
+    let mut driver = tokio::task::spawn_blocking(move || driver.run(strain, &workers));
     let mut links = 0;
     let mut lane_stopped = std::pin::pin!(lanes.stopped());
     let result = loop {

@@ -368,6 +368,10 @@ impl Collection {
         }
     }
 
+    pub(crate) fn renumber_round(&mut self, assumed: u64, actual: u64) {
+        self.round = self.round.map(|round| if round == assumed { actual } else { round });
+    }
+
     pub(super) fn last_round<'a>(&self, common: &'a Common) -> Option<&'a Round> {
         common.rounds.get(self.round?)
     }

@@ -12,7 +12,6 @@ use super::decide::is_held_up_only_by;
 use super::walk::Stream;
 use super::{Common, Shared};
 use crate::fleet::{Host, Round};
-use crate::ids::PARTS;
 use crate::time::{DEADLINE, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its roll call can stand in for a stalled one.
@@ -143,7 +142,8 @@ impl Collection {
 
     /// Traces that only wait must leave room for new ones: in their hosts' pins, and in this coordinator's memory and table.
     pub(super) fn has_room_to_wait(&self, shared: &Shared) -> bool {
-        let (settings, stats, shares) = (&shared.settings, &shared.stats, (PARTS * WAITING_SHARE) as u64);
+        let (settings, stats, shares) =
+            (&shared.settings, &shared.stats, (shared.settings.parts * WAITING_SHARE) as u64);
         stats.held_bytes < settings.memory / shares
             && stats.traces < settings.max_traces as u64 / shares
             && !self

@@ -13,7 +13,8 @@ use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::time::{LONGEST_ROUND_INTERVAL, Time, next_beat};
 
-#[derive(Debug, Default)]
+/// A clone is a [snapshot](crate::snapshot), of which there are hundreds a second.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Common {
     pub settings: Settings,
     pub now: Time,
@@ -25,10 +26,11 @@ pub(crate) struct Common {
     pub cluster_version: Version,
 }
 
-/// A change to what the parts share, which is made once they have all had their turn.
+/// A change to what the parts share, which is made once the part has had its turn. The fleet may have changed by then.
 #[derive(Debug)]
 pub(crate) enum Effect {
-    Send(HostIndex, ToAgent),
+    /// For the link of this generation.
+    Send(HostIndex, u32, ToAgent),
     Roll(Entrant),
     /// The trace needs no roll call, but is to be judged again if a host loses work during its watch.
     Watch(TraceId),
@@ -98,6 +100,6 @@ impl<'a> Shared<'a> {
     }
 
     pub(crate) fn send(&mut self, host: HostIndex, message: ToAgent) {
-        self.defer(Effect::Send(host, message));
+        self.defer(Effect::Send(host, self.fleet[host].generation, message));
     }
 }

@@ -11,6 +11,7 @@ mod flow;
 mod headlines;
 mod inventory;
 mod known_issues;
+mod lending;
 mod limits;
 mod losses;
 mod lost_entries;

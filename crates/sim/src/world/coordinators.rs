@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use backtrail_coordinator::{Coordinator, LinkAction, LinkId, MAX_TICK_INTERVAL, Route, Settings};
+use backtrail_coordinator::{Coordinator, Done, LinkAction, LinkId, MAX_TICK_INTERVAL, Route, Settings};
 use backtrail_wire::link::ToAgent;
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
@@ -15,6 +16,8 @@ use crate::{KEY, coordinator_identity, service_name};
 /// The real shell ticks every three milliseconds while it has work. Here ticks thin out while nothing arrives or leaves.
 const BUSY_TICK: Time = MS;
 const WAITING_TICK: Time = 20 * MS;
+/// Long enough for rounds to begin, answers to come and links to change during one part's turn.
+const LONGEST_TURN: Time = 40 * MS;
 
 #[derive(Default)]
 pub struct Sealer {
@@ -34,12 +37,28 @@ pub struct Sealer {
     pub cpu: Drag,
     /// It is draining, and stops by then.
     pub stops_by: Option<Time>,
+    /// The parts that are away on other threads, and when each comes back.
+    lent: Vec<(Time, Done)>,
+    /// How long turns take. It is apart from the world's, so that it does not change which faults a seed has.
+    turn_lengths: Option<SmallRng>,
 }
 
 impl Sealer {
     /// The core and its own clock.
     pub fn at(&mut self, now: Time) -> Option<(&mut Coordinator, Duration)> {
         Some((self.core.as_mut()?, Duration::from_micros(now - self.started)))
+    }
+
+    /// Takes back the parts whose turns have ended, ticks, and runs the new jobs.
+    fn tick(&mut self, now: Time) -> Option<&mut Coordinator> {
+        let (core, rng) = self.core.as_mut().zip(self.turn_lengths.as_mut())?;
+        self.lent.extract_if(.., |(back_at, _)| *back_at <= now).for_each(|(_, done)| core.handle_done(done));
+        core.tick(Duration::from_micros(now - self.started));
+        for job in core.poll_jobs() {
+            let longest = if rng.random_bool(0.02) { LONGEST_TURN } else { BUSY_TICK };
+            self.lent.push((now + rng.random_range(1..=longest), job.run()));
+        }
+        Some(core)
     }
 }
 
@@ -66,6 +85,9 @@ impl World<'_> {
             (settings.memory, settings.max_traces) = (128 << 10, 24);
         }
         (state.sealer, state.started, state.tick, state.stops_by) = (settings.sealer, self.now, NEVER, None);
+        let rng = state.turn_lengths.insert(SmallRng::seed_from_u64(settings.sealer));
+        (settings.parts, settings.lends_parts) = (rng.random_range(1..=4), rng.random_bool(0.75));
+        state.lent.clear();
         state.core = Some(Coordinator::new(settings));
         self.log(|| format!("coordinator-{coordinator} starts"));
         self.tick_soon(coordinator);
@@ -92,8 +114,7 @@ impl World<'_> {
         if self.now < state.paused_until {
             return self.tick_by(coordinator, self.coordinators[coordinator].paused_until);
         }
-        let Some((core, clock)) = state.at(self.now) else { return };
-        core.tick(clock);
+        let Some(core) = state.tick(self.now) else { return };
         let (requests, actions): (Vec<_>, Vec<_>) = (core.poll_store().collect(), core.poll_links().collect());
         let wait = match core.is_idle() {
             true => MAX_TICK_INTERVAL.as_micros() as Time,

@@ -1,0 +1,84 @@
+//! Applying what a part has decided. The fleet may have changed since the snapshot on which it decided.
+
+use backtrail_wire::link::ToAgent;
+
+use super::Coordinator;
+use crate::fleet::{Fleet, Host, Revisit};
+use crate::part::{Errand, Part};
+use crate::rulings::Silent;
+use crate::time::Time;
+use crate::trace::{Common, Effect};
+
+/// The time of a part's turn, and the round that was then being filled.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Assumed {
+    now: Time,
+    round: u64,
+}
+
+impl Assumed {
+    pub(super) fn of(common: &Common) -> Self {
+        Self { now: common.now, round: common.rounds.next_number() }
+    }
+
+    /// Whether a host has lost work or left since then, when the turn's watches were not yet in the log.
+    fn has_missed_a_loss(self, fleet: &Fleet, now: Time) -> bool {
+        let left_at = |host: &Host| host.departure.as_ref().map(|departure| departure.at).filter(|&at| at <= now);
+        let lost_at = |host: &Host| if host.departure.is_some() { left_at(host) } else { host.lost_at(now) };
+        self.now < now && fleet.iter().any(|(_, host)| lost_at(host) >= Some(self.now))
+    }
+}
+
+impl Coordinator {
+    pub(super) fn apply_output(&mut self, number: usize, Part { output, .. }: &mut Part, assumed: Assumed) {
+        let Common { settings, fleet, rounds, now, .. } = &mut self.common;
+        self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
+        self.to_store.append(&mut output.to_store);
+        self.commits.append(&mut output.commits);
+        let mut has_missed_a_loss = None;
+        for effect in output.effects.drain(..) {
+            match effect {
+                Effect::Send(host, generation, message) => {
+                    if let ToAgent::Ask { trace, .. } = message {
+                        rounds.rulings.note_ask(fleet[host].id, trace);
+                    }
+                    fleet.outboxes.send(host, generation, message)
+                }
+                Effect::Silent(silent) => {
+                    let Silent { trace, batch, .. } = silent;
+                    let tally = rounds.get(batch).and_then(|round| round.tally.as_deref());
+                    // No ruling follows from an answer that has come and gone.
+                    match tally.is_some_and(|tally| silent.hosts.iter().all(|&id| tally.awaits(id))) {
+                        true => rounds.rulings.note_sent(silent),
+                        false => self.absences.remember(silent.hosts, [trace]),
+                    }
+                }
+                Effect::Committed(batch, trace) => rounds.rulings.note_committed(batch, trace),
+                Effect::Roll(entrant) => {
+                    let (assumed, actual) = (assumed.round, rounds.next_number());
+                    let missed = entrant.ticket.filter(|_| actual != assumed);
+                    self.parts[number].input.errands.extend(missed.map(|ticket| Errand::Renumber {
+                        ticket,
+                        assumed,
+                        actual,
+                    }));
+                    rounds.enter(entrant);
+                }
+                Effect::Watch(trace) => {
+                    rounds.watch(trace, settings.cluster_key.fingerprint(trace), assumed.now);
+                    if *has_missed_a_loss.get_or_insert_with(|| assumed.has_missed_a_loss(fleet, *now)) {
+                        self.absences.put_off(trace, Revisit::Search, *now);
+                    }
+                }
+                Effect::Absent(hosts, trace) => self.absences.remember(hosts, [trace]),
+                Effect::Running(pool, trace) => self.absences.note_running(pool, trace),
+                Effect::AwaitExport(trace, until) => self.absences.await_export(trace, until),
+                Effect::Revisit(trace, revisit) => self.absences.put_off(trace, revisit, *now),
+                Effect::Unanswered(query, trace) => self.unanswered.push((query, trace)),
+                Effect::Refusal(refusal) => self.report.add_refusal(refusal),
+                Effect::Manual(trigger, outcome) => self.report.manual_outcomes.push((trigger, outcome)),
+                Effect::PutBack(trigger) => self.report.put_back(trigger),
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The fleet changes while a part takes its turn on another thread.
+
+use backtrail_coordinator::{Done, Settings};
+use backtrail_model::{Cause, Class, Epoch, HostId, Trigger, TriggerId};
+use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
+
+use crate::rig::{Rig, TICK_MS, Via};
+
+/// A failed request on hosts 0 and 1, with a mirrored call on host 2 that only a roll call finds.
+struct Lender {
+    rig: Rig,
+    /// The last turn of the request's part, which has yet to be given back.
+    turn: Option<Done>,
+    part: Option<usize>,
+}
+
+impl Lender {
+    fn after_turns(turns: usize) -> Self {
+        let mut rig = Rig::new(8);
+        let (entry, trail) = rig.pair(Via::Proxy);
+        let copy = rig.begin(2, entry, &trail);
+        rig.end(&[copy], 0);
+        rig.replace_coordinator_with(Settings { lends_parts: true, ..Settings::default() });
+        rig.fire(0, Class::Error);
+        let mut lender = Self { rig, turn: None, part: None };
+        lender.run(turns);
+        lender
+    }
+
+    fn tick(&mut self) {
+        self.rig.run(TICK_MS);
+        for job in self.rig.core.poll_jobs().collect::<Vec<_>>() {
+            match *self.part.get_or_insert(job.part()) == job.part() {
+                true => self.turn = Some(job.run()),
+                false => self.rig.core.handle_done(job.run()),
+            }
+        }
+    }
+
+    fn run(&mut self, turns: usize) {
+        for _ in 0..turns {
+            self.turn.take().into_iter().for_each(|done| self.rig.core.handle_done(done));
+            self.tick();
+        }
+    }
+
+    /// Host 7 offers traces that are overdue for their pins, so the other parts call the roll at once.
+    fn cause_a_round(&mut self) {
+        for sequence in 1..=16 {
+            let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
+            let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+            let reason = OfferReason::Fired { repeats: 0, trigger, cause: Cause::default() };
+            let offer =
+                Offer { trace: u128::from(sequence).into(), reason, waited_ms: 900, crumbs: Default::default() };
+            self.rig.send(7, ToCoordinator::Offer(Box::new(offer)));
+        }
+    }
+}
+
+/// The verdicts, where `meanwhile` happens during a long turn that follows so many others.
+fn verdicts_after(turns: usize, meanwhile: impl Fn(&mut Lender)) -> Vec<String> {
+    let mut lender = Lender::after_turns(turns);
+    meanwhile(&mut lender);
+    (0..20).for_each(|_| lender.tick());
+    lender.run(200);
+    lender.rig.verdicts()
+}
+
+#[test]
+fn a_round_that_begins_during_a_turn_does_not_count_for_that_turns_traces() {
+    for turns in 1..15 {
+        assert_eq!(verdicts_after(turns, Lender::cause_a_round), ["3 spans"], "after {turns} turns");
+    }
+}
+
+#[test]
+fn an_ask_for_a_link_that_ends_during_the_turn_is_not_sent_on_the_next() {
+    for turns in 1..15 {
+        let verdicts = verdicts_after(turns, |lender| lender.rig.describe(1, |_| {}));
+        assert_eq!(verdicts, ["3 spans"], "after {turns} turns");
+    }
+}
+
+#[test]
+fn a_piece_counts_though_its_link_closed_while_its_part_was_lent() {
+    let mut lender = Lender::after_turns(0);
+    lender.rig.hosts[1].delay_ms = 100;
+    lender.run(10);
+    assert_eq!(lender.rig.hosts[1].asked_as, None);
+    (0..30).for_each(|_| lender.tick());
+    lender.rig.kill(1);
+    lender.run(2000);
+    assert!(lender.rig.verdicts()[0].starts_with("3 spans"), "{:?}", lender.rig.verdicts());
+}
