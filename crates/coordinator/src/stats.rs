@@ -23,6 +23,8 @@ pub struct Stats {
     pub traces: u64,
     /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
+    /// The errors and manual triggers among those.
+    pub urgent_backlog: u64,
     pub held_bytes: u64,
     /// The work in hand, and its limit, in span bytes.
     pub in_hand_bytes: u64,
@@ -50,7 +52,7 @@ impl Stats {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(traces, backlog, held_bytes, in_hand_bytes);
+        sum!(traces, backlog, urgent_backlog, held_bytes, in_hand_bytes);
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());
     }
 }

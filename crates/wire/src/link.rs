@@ -398,6 +398,8 @@ pub enum ToAgent {
     /// The coordinator has the host's offers of these traces, which wait their turn. For each, an `Ask` or a `Release` with
     /// no ticket follows. The host sends nothing in return.
     Queued(SmallVec<[TraceId; 2]>),
+    /// Whether traces have lately had to wait there, so that it has no room for its peers'. A link begins with `false`.
+    Full(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

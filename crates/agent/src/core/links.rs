@@ -47,6 +47,8 @@ pub struct Link {
     pub draining: bool,
     /// It has been at its limit lately.
     pub is_busy: bool,
+    /// As in [`ToAgent::Full`].
+    pub is_full: bool,
     /// As in [`ToAgent::Shedding`].
     pub shed_from: Option<u16>,
     pub window: Window,
@@ -170,19 +172,23 @@ impl Links {
     }
 
     /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new
-    /// traces, since a coordinator that is a little slow finishes its own sooner than another could begin them.
+    /// traces, since a coordinator that is a little slow finishes its own sooner than another could begin them. A full
+    /// coordinator would only queue them again, so it takes them only from one that has no weight at all.
     pub fn has_lost(&self, link: &Link, trace: TraceId) -> bool {
         let claim = |link: &Link| claim(trace, link.id, link.weight);
-        let is_better = |other: &Link| other.weight > link.weight && claim(other) > claim(link);
+        let is_better = |other: &Link| {
+            other.weight > link.weight && claim(other) > claim(link) && (!other.is_full || link.weight == 0)
+        };
         link.weight < FULL_WEIGHT / 2 && self.iter().any(|other| other.is_live() && !other.draining && is_better(other))
     }
 
-    /// It is the trace's first choice and busy, and the second is not. Trying no third keeps a whole tier's traces from
+    /// It is the trace's first choice and busy, and the second has room. Trying no third keeps a whole tier's traces from
     /// falling on its one idle coordinator.
     fn spills(&self, link: &Link, trace: TraceId) -> bool {
         let claim = |link: &&Link| claim(trace, link.id, link.weight);
         let others = || self.iter().filter(|other| other.id != link.id && other.is_live() && !other.draining);
-        let is_second_and_free = |next: &Link| !next.is_busy && next.weight > 0 && claim(&next) < claim(&link);
+        let is_second_and_free =
+            |next: &Link| !next.is_busy && !next.is_full && next.weight > 0 && claim(&next) < claim(&link);
         link.is_busy && others().max_by_key(claim).is_some_and(is_second_and_free)
     }
 
@@ -339,8 +345,8 @@ impl Agent {
     /// roll and passing on tables, so those are none. Returns whether the link is up.
     pub(super) fn heard(&mut self, place: usize, message: &ToAgent) -> bool {
         let link = &mut self.links[place];
-        use ToAgent::{Beat, Busy, Ping, RollCall, Shedding, Tier};
-        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Shedding(_) | Beat { .. }) {
+        use ToAgent::{Beat, Busy, Full, Ping, RollCall, Shedding, Tier};
+        if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Full(_) | Shedding(_) | Beat { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
                 self.pins.touch_all();

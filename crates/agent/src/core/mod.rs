@@ -295,6 +295,10 @@ impl Agent {
                 self.links[link].is_busy = is_busy;
                 self.pins.touch_offered_soon();
             }
+            ToAgent::Full(is_full) => {
+                self.links[link].is_full = is_full;
+                self.pins.touch_offered_soon();
+            }
             ToAgent::OffersRead(offers) => self.links[link].window.note_read(offers),
             ToAgent::Shedding(from) => self.links[link].shed_from = from,
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),

@@ -5,6 +5,7 @@
 //! do most of the refusing, as [`Shedding`] tells them.
 
 mod admitted;
+mod crowding;
 mod holds;
 mod limit;
 mod offers;
@@ -13,6 +14,7 @@ mod room;
 mod shedding;
 
 pub(crate) use admitted::Admitted;
+pub(crate) use crowding::Crowding;
 pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, trace_time};
 pub(crate) use offers::Offers;

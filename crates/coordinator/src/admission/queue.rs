@@ -1,16 +1,20 @@
 //! The traces that wait their turn, in one order: by class, then those that can still be in time, then in turns between
-//! kinds, then newest first. Related traces come after every class.
+//! kinds. Related traces come after every class.
 //!
-//! So no error waits behind a slow trace, and within a class fresh traces keep their 10 s. Refusal starts from the other
-//! end: the lowest class, a kind with at least its share of that class, then the ID's hash.
+//! Errors of a kind go oldest first while all can be in time, so that a burst makes none late. Once one cannot, they go
+//! newest first, so that only the excess is late. Slow traces always do, since one that begins at once needs no hold.
+//!
+//! Refusal starts from the other end: the lowest class, a kind with at least its share of that class, then the ID's hash.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use backtrail_model::{Class, Rank, TraceId, Trigger};
 
-use crate::time::{DEADLINE, LONG_AGO, Time};
+use crate::time::{DEADLINE, LAST_CALL, LONG_AGO, NEVER, Time, WALK_LIMIT};
 
+/// A trace that has waited no longer than this still ends its walk by the last call.
+const LONGEST_IN_ORDER: Time = LAST_CALL - WALK_LIMIT;
 /// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
 /// nothing, and few are of traces that hosts have already pinned.
 const RATIONED_SHARE: usize = 10;
@@ -55,11 +59,11 @@ impl Kinds {
         later.chain(self.queues.range(..=kind)).map(|(&kind, queue)| (kind, queue))
     }
 
-    /// The newest trace of the next kind that has one from after `time`.
-    fn next_newer_than(&mut self, time: Time) -> Option<Seat> {
-        let newest = |(kind, queue): (u32, &BTreeSet<(Time, Seat)>)| Some((kind, *queue.last()?));
-        let (kind, (_, seat)) =
-            self.in_turn_after(self.served).filter_map(newest).find(|&(_, (since, _))| since > time)?;
+    /// A trace of the next kind that has one from after `time`: the oldest if that came after `in_order_from`, or else the newest.
+    fn next_newer_than(&mut self, time: Time, in_order_from: Time) -> Option<Seat> {
+        let has_one = |(_, queue): &(u32, &BTreeSet<(Time, Seat)>)| queue.last().is_some_and(|newest| newest.0 > time);
+        let (kind, queue) = self.in_turn_after(self.served).find(has_one)?;
+        let &(_, seat) = queue.first().filter(|oldest| oldest.0 > in_order_from).or(queue.last())?;
         self.served = kind;
         Some(seat)
     }
@@ -73,9 +77,9 @@ impl Kinds {
 pub(crate) struct Queue([Kinds; Rank::ALL.len()]);
 
 impl Queue {
-    #[cfg(test)]
-    fn len(&self) -> usize {
-        self.0.iter().map(|kinds| kinds.len).sum()
+    /// The traces of this rank and above.
+    pub(crate) fn len_from(&self, lowest: Rank) -> usize {
+        self.0[lowest as usize..].iter().map(|kinds| kinds.len).sum()
     }
 
     pub(crate) fn push(&mut self, place: Place, seat: Seat) {
@@ -97,8 +101,10 @@ impl Queue {
 
     /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it.
     pub(crate) fn next(&mut self, lowest: Rank, now: Time) -> Option<Seat> {
+        let is_urgent = self.len_from(Rank::Error) > 0;
         let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
-        kinds.next_newer_than(now - DEADLINE).or_else(|| kinds.next_newer_than(LONG_AGO))
+        let in_order_from = if is_urgent { now - LONGEST_IN_ORDER } else { NEVER };
+        kinds.next_newer_than(now - DEADLINE, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
     }
 
     /// The share of a common kind's slow traces that [`Self::admit`] takes.
@@ -137,17 +143,17 @@ mod tests {
 
     const ROOM: usize = 1000;
 
-    /// Offers each (class, kind, traces a step) for 2,000 steps and serves ten a step. Returns for each how many were
+    /// Offers each (class, kind, traces a step) for 2,000 steps of 100 ms and serves ten a step. Returns for each how many were
     /// served in their own step, and how many were refused.
     fn run(demand: &[(Class, u32, u64)]) -> Vec<(u64, u64)> {
         let (mut queue, mut places, mut counts) =
             (Queue::default(), Vec::<(Place, usize)>::new(), vec![(0, 0); demand.len()]);
-        for since in 0..2000 {
+        for since in (0..2000).map(|step| step * crate::admission::PERIOD) {
             for (source, &(class, kind, count)) in demand.iter().enumerate() {
                 for _ in 0..count {
                     let (place, seat) = (Place { class, kind, since }, places.len());
                     places.push((place, source));
-                    match queue.admit((seat as u128 + 1).into(), place, ROOM - queue.len(), ROOM) {
+                    match queue.admit((seat as u128 + 1).into(), place, ROOM - queue.len_from(Rank::Related), ROOM) {
                         Admission::Admit => queue.push(place, seat),
                         Admission::Refuse => counts[source].1 += 1,
                         Admission::Displace(victim) => {
@@ -198,6 +204,14 @@ mod tests {
             assert_eq!(queue.next(Rank::Related, now), Some(0));
             assert_eq!(queue.next(Rank::Error, now), Some(0));
         }
+    }
+
+    #[test]
+    fn a_burst_of_errors_that_can_all_be_in_time_is_not_overtaken_by_later_ones() {
+        let mut queue = Queue::default();
+        (0..3).for_each(|seat| queue.push(Place { class: Class::Error, kind: 1, since: seat as Time }, seat));
+        assert_eq!(queue.next(Rank::Related, LONGEST_IN_ORDER - 1), Some(0));
+        assert_eq!(queue.next(Rank::Related, LONGEST_IN_ORDER), Some(2));
     }
 
     #[test]

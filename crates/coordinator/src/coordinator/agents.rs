@@ -86,10 +86,12 @@ impl Coordinator {
         let news = [
             (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
             self.is_draining.then_some(ToAgent::Draining),
-            self.busy_until.map(|_| ToAgent::Busy(true)),
             self.shedding.shed_from().map(|from| ToAgent::Shedding(Some(from))),
         ];
-        news.into_iter().flatten().for_each(|message| self.common.fleet.send(host, message));
+        news.into_iter()
+            .chain(self.crowding.greeting())
+            .flatten()
+            .for_each(|message| self.common.fleet.send(host, message));
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {

@@ -6,6 +6,9 @@ use crate::time::{DELIVERY, SILENCE, Time, millis};
 
 /// The rate is averaged over about this long: two of the longest waits for a pack, since traces end a pack at a time.
 const AVERAGED_OVER: f64 = millis(500) as f64;
+/// Waiting slow traces count for at most this. In an overload every queue is full of them, and their length says nothing of
+/// which coordinator is slow: weights that followed it swung all the time.
+const LONGEST_SLOW_WAIT: Time = 2 * SILENCE;
 
 #[derive(Debug, Default)]
 pub(super) struct Delay {
@@ -15,6 +18,7 @@ pub(super) struct Delay {
     ended: u64,
     rate: f64,
     backlog: u64,
+    urgent_backlog: u64,
     noted_at: Time,
 }
 
@@ -41,6 +45,7 @@ impl Delay {
         let kept = (-elapsed / AVERAGED_OVER).exp();
         self.rate = self.rate * kept + (1.0 - kept) * ended.saturating_sub(self.ended) as f64 / elapsed;
         (self.ended, self.backlog, self.noted_at) = (ended, stats.backlog, now);
+        self.urgent_backlog = stats.urgent_backlog;
     }
 
     pub(super) fn traces_per_s(&self) -> u32 {
@@ -48,7 +53,8 @@ impl Delay {
     }
 
     pub(super) fn expected(&self) -> Time {
-        let wait = (self.backlog as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY as f64) as Time;
+        let wait_behind = |traces: u64| (traces as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY as f64) as Time;
+        let wait = wait_behind(self.backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog));
         trace_time(self.round_trip.0, self.commit.0) + wait
     }
 }

@@ -22,7 +22,7 @@ use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;
 pub use self::turns::{Done, Job};
-use crate::admission::{Limit, Room, Shedding};
+use crate::admission::{Crowding, Limit, Room, Shedding};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
@@ -53,8 +53,7 @@ pub struct Coordinator {
     tier: Arc<Tier>,
     /// Its own, in that table.
     weight: u8,
-    /// Set while agents have been told that it is busy.
-    busy_until: Option<Time>,
+    crowding: Crowding,
     absences: Absences,
     inherited: Inherited,
     entries: EntryTracker,
@@ -93,7 +92,7 @@ impl Coordinator {
             delay: Delay::default(),
             tier: Arc::default(),
             weight: 0,
-            busy_until: None,
+            crowding: Crowding::default(),
             absences: Absences::default(),
             inherited: Inherited::default(),
             entries: EntryTracker::default(),

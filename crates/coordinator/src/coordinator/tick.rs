@@ -13,7 +13,7 @@ use crate::fleet::{Revisit, quantile};
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
-use crate::time::{DELIVERY, SILENCE};
+use crate::time::DELIVERY;
 use crate::trace::Common;
 
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
@@ -96,15 +96,9 @@ impl Coordinator {
         }
     }
 
-    /// Agents send new traces past a busy coordinator, long before the store could cut its weight. It stays busy until
-    /// nothing has waited for a while, so that no trace moves between two that are both near their limits.
     fn announce_load(&mut self) {
-        let (was_busy, now) = (self.busy_until.is_some(), self.common.now);
-        let is_at_limit = self.limit.are_hosts_delayed() || was_busy && self.stats.backlog > 0;
-        self.busy_until = if is_at_limit { Some(now + SILENCE) } else { self.busy_until.filter(|&until| now < until) };
-        if self.busy_until.is_some() != was_busy {
-            self.common.fleet.broadcast(&ToAgent::Busy(!was_busy));
-        }
+        let news = self.crowding.end_period(self.limit.are_hosts_delayed(), self.stats.backlog > 0, self.common.now);
+        news.iter().flatten().for_each(|message| self.common.fleet.broadcast(message));
     }
 
     fn announce_shedding(&mut self) {

@@ -219,6 +219,7 @@ impl Part {
             turn.grant_in_line();
         }
         (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.len() as u64);
+        stats.urgent_backlog = backlog.queue.len_from(Rank::Error) as u64;
         let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
         assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");
     }

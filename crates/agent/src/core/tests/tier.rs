@@ -114,6 +114,26 @@ fn a_young_trace_is_withdrawn_from_a_busy_coordinator_once_and_an_old_one_stays(
 }
 
 #[test]
+fn a_full_coordinator_takes_waiting_traces_only_from_one_with_no_weight() {
+    let [first, second, third] = choices(1);
+    let mut rig = rig();
+    rig.receive(0, table(1, [100; LINKS]));
+    (0..LINKS).for_each(|link| rig.receive(link, ToAgent::Full(true)));
+    rig.receive(first, ToAgent::Busy(true));
+    rig.fire(1, Class::Error);
+    rig.ask(first, 1, Class::Error);
+    let mut weights = [100; LINKS];
+    (weights[first], weights[third]) = (1, 0);
+    rig.receive(0, table(2, weights));
+    rig.wait(1_000);
+    assert_eq!(rig.offered_to(), [first]);
+    weights[first] = 0;
+    rig.receive(0, table(3, weights));
+    rig.wait(1_000);
+    assert_eq!(rig.offered_to(), [second]);
+}
+
+#[test]
 fn a_coordinator_with_no_weight_stands_in_for_a_silent_one() {
     let mut rig = rig();
     rig.receive(0, table(1, [100, 0, 0]));
