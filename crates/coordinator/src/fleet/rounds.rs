@@ -125,6 +125,9 @@ impl Round {
     }
 }
 
+/// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
+type Unasked = (Time, Vec<TraceId>, Vec<u8>);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rounds {
     /// This process, by which a host's cursor names the log.
@@ -145,8 +148,7 @@ pub(crate) struct Rounds {
     /// The rounds whose traces are then to be judged again.
     pub(super) in_doubt: BTreeSet<u64>,
     filling: Private<Vec<Entrant>>,
-    /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
-    unasked: Private<Option<(Time, Vec<TraceId>, Vec<u8>)>>,
+    unasked: Private<Option<Unasked>>,
     next_at: Time,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,

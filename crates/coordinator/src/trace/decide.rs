@@ -369,7 +369,8 @@ impl Collection {
     }
 
     pub(crate) fn renumber_round(&mut self, assumed: u64, actual: u64) {
-        self.round = self.round.map(|round| if round == assumed { actual } else { round });
+        let rounds = [&mut self.round, &mut self.named_round].into_iter().flatten();
+        rounds.filter(|round| **round == assumed).for_each(|round| *round = actual);
     }
 
     pub(super) fn last_round<'a>(&self, common: &'a Common) -> Option<&'a Round> {
