@@ -7,6 +7,7 @@ mod files;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use backtrail_model::open_calls::HostMask;
 use backtrail_model::ruling::{Change, Cohort, Decree, HostSum};
 use backtrail_model::{Doubt, HostId, TraceId};
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,11 @@ impl Case {
     pub(crate) fn is_doubted_for_good(&self, until: u64) -> bool {
         let mut earlier = self.hits().take_while(|hit| hit.filed.position < until);
         earlier.any(|hit| hit.filed.ruling.change.added().is_some_and(|(_, cause)| cause != Doubt::Unreachable))
+    }
+
+    /// Whether a ruling may have made the doubt of a seal with these suspects near, or remote.
+    pub(crate) fn may_change_doubt(&self, suspects: HostMask) -> bool {
+        self.changes().any(|change| change.may_concern(suspects))
     }
 
     /// The hosts whose silence rulings have added to the seal.

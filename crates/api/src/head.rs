@@ -1,9 +1,11 @@
 //! A revision's fields in JSON, apart from its spans.
 
+use backtrail_model::open_calls::Proximity;
 use backtrail_model::{Basis, Category, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote, Wait};
 use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
+use crate::doubt::{MayLack, nearness};
 use crate::json::{time_ns, time_us};
 use crate::reader::Opened;
 
@@ -20,6 +22,8 @@ pub(crate) struct Summary {
     stored_at: String,
     complete: bool,
     verdict: Verdict,
+    doubt: Option<Proximity>,
+    may_lack: Vec<MayLack>,
     service: Text,
     operation: Text,
     start: String,
@@ -107,7 +111,7 @@ fn has_gap(evidence: &Evidence, reasons: &[GapReason]) -> bool {
     evidence.gaps.iter().any(|gap| reasons.contains(&gap.reason))
 }
 
-fn span_id(span: u64) -> Option<String> {
+pub(crate) fn span_id(span: u64) -> Option<String> {
     (span != 0).then(|| format!("{span:016x}"))
 }
 
@@ -124,6 +128,8 @@ impl Summary {
             stored_at: time_us(opened.committed_unix_us()),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,
+            doubt: outline.doubt(),
+            may_lack: MayLack::all(evidence, outline),
             service: evidence.headline.service.clone(),
             operation: evidence.headline.operation.clone(),
             start: time_ns(outline.start_unix_ns),
@@ -166,6 +172,9 @@ struct ShownGap<'a> {
     cause: Option<Doubt>,
     detail: &'a str,
     parent_span_id: Option<String>,
+    /// It is `unverified`, and none of the trace's calls is known to lead to its host.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    bystander: bool,
 }
 
 #[derive(Serialize)]
@@ -184,12 +193,14 @@ struct ShownTrigger<'a> {
 
 impl<'a> Head<'a> {
     pub fn of(opened: &'a Opened) -> Self {
+        let is_near = nearness(&opened.evidence);
         let gap = |gap: &'a Gap| ShownGap {
             host: gap.host.as_deref(),
             reason: gap.reason,
             cause: gap.cause,
             detail: &gap.detail,
             parent_span_id: span_id(gap.parent_span),
+            bystander: gap.reason == GapReason::Unverified && !is_near(gap),
         };
         let trigger = |note: &'a TriggerNote| ShownTrigger {
             host: &note.host,
@@ -215,21 +226,4 @@ impl<'a> Head<'a> {
             may_have_more_triggers: !opened.evidence.trigger_count.is_exact() || has_gap(&opened.evidence, LOST_HOST),
         }
     }
-}
-
-/// The gaps as lines of text, each with its parent span, for products that have only text to show them in. The worst
-/// come first, and past a hundred the rest are counted.
-pub(crate) fn warnings(gaps: &[Gap]) -> impl Iterator<Item = (u64, String)> {
-    const SHOWN: usize = 100;
-    let mut sorted: Vec<&Gap> = gaps.iter().collect();
-    sorted.sort_by_key(|gap| gap.reason);
-    let line = |gap: &Gap| {
-        let host = gap.host.as_deref().unwrap_or("an unknown host");
-        let what =
-            if gap.reason == GapReason::Unverified { "nothing known to be missing on" } else { "missing spans of" };
-        let detail = if gap.detail.is_empty() { String::new() } else { format!(" ({})", gap.detail) };
-        (gap.parent_span, format!("{what} {host}: {}{detail}", gap.reason.name()))
-    };
-    let rest = (gaps.len() > SHOWN).then(|| (0, format!("and {} more gaps", gaps.len() - SHOWN)));
-    sorted.into_iter().take(SHOWN).map(line).chain(rest)
 }

@@ -3,6 +3,7 @@
 mod bulk;
 mod compat;
 pub mod docket;
+mod doubt;
 mod error;
 mod fleet;
 mod forward;

@@ -16,8 +16,8 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::doubt::warnings;
 use crate::error::Failure;
-use crate::head::warnings;
 use crate::json::time_us;
 use crate::{Absence, BlindSpots, Revision, Store, Stored, Stretch, Unavailable};
 
@@ -344,7 +344,7 @@ impl Opened {
 
     /// Its gaps as [lines of text](warnings), after its [`Self::loss_warning`].
     pub fn warnings(&self) -> impl Iterator<Item = (u64, String)> {
-        self.loss_warning().map(|text| (0, text.into())).into_iter().chain(warnings(&self.evidence.gaps))
+        self.loss_warning().map(|text| (0, text.into())).into_iter().chain(warnings(&self.evidence, &self.outline))
     }
 
     pub fn loss_warning(&self) -> Option<&'static str> {

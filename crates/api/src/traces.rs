@@ -52,7 +52,8 @@ impl Api {
             ("backtrail-latest-revision", opened.latest_revision.map_or("unknown".into(), |it| it.to_string())),
             ("backtrail-verdict", opened.outline.verdict.name().to_owned()),
         ];
-        Ok(([(header::CONTENT_TYPE, content_type)], verdict, body).into_response())
+        let doubt = opened.outline.doubt().map(|doubt| [("backtrail-doubt", doubt.name())]);
+        Ok(([(header::CONTENT_TYPE, content_type)], verdict, doubt, body).into_response())
     }
 }
 

@@ -23,6 +23,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "causes.js",
     "details.js",
     "dom.js",
+    "doubt.js",
     "filters.js",
     "findings.js",
     "fleet.js",

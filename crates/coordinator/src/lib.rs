@@ -8,6 +8,7 @@
 //! | `admission` | The limit on work in hand, and the order in which delayed traces go |
 //! | `fleet` | The hosts, their links, and the log of roll calls |
 //! | `intake` | Splits what a link has read into facts and span bytes |
+//! | `routes` | Where calls have led, by which doubts are ranked |
 //! | `trace` | One trace, from its offer to its seal |
 //! | `part` | A share of the traces, which one thread works on at a time |
 //! | `coordinator` | [`Coordinator`]: all of the above as one state machine, with no I/O and no clock |
@@ -19,6 +20,7 @@ mod fleet;
 mod ids;
 mod intake;
 mod part;
+mod routes;
 mod rulings;
 mod settings;
 mod shell;

@@ -108,6 +108,12 @@ impl Digest {
         compacted
     }
 
+    /// The service of a host's span with this parent, or else of any of the host's spans.
+    pub fn service_under(&self, parent: u64, host: &str) -> Option<&Text> {
+        let children = self.nodes[node::children(&self.nodes, parent)].iter();
+        children.chain(&self.nodes).find(|node| node.host == host).map(|node| &node.service)
+    }
+
     /// The pieces that are kept beside the nodes. The first is all that the digest had until then.
     fn spare_callees(&mut self) -> &mut Callees {
         let mut first = Callees::default();

@@ -10,6 +10,7 @@ mod fleet;
 pub mod grpc;
 mod id;
 pub mod identity;
+pub mod open_calls;
 pub mod outcome;
 pub mod plain;
 pub mod proto;

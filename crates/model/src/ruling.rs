@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::open_calls::HostMask;
 use crate::{Doubt, Gap, GapReason, HostId, RosterEntry, Text, TraceId};
 
 /// What a seal says so that rulings can reach it without its gaps being read.
@@ -82,6 +83,15 @@ impl Change {
                 }
             }
             Self::Lift(host) => gaps.retain(|gap| gap.silent_bystander() != Some(*host)),
+        }
+    }
+
+    /// Whether it can make the doubt of a seal with these [suspects](crate::open_calls::OpenCalls::suspects) near or remote.
+    pub fn may_concern(&self, suspects: HostMask) -> bool {
+        match self {
+            Self::Add { host, .. } if RosterEntry::stands_for_many(host) => suspects != HostMask::default(),
+            Self::Add { host, .. } => suspects.may_have(HostId::of(host)),
+            Self::Lift(host) => suspects.may_have(*host),
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::open_calls::OpenCalls;
 use crate::ruling::Filing;
 use crate::{Cause, Class, SpanBuffer, Text, TraceId};
 
@@ -154,6 +155,7 @@ pub struct Headline {
     pub wait_excess_ns: u64,
     /// The cause is a call, and the failure may have begun in its callee, which was one of too many to remember.
     pub is_cause_approximate: bool,
+    pub open_calls: OpenCalls,
 }
 
 /// A span, by the names that on-call knows it by.

@@ -2,6 +2,7 @@
 //!
 //! Postcard names no fields, so these types must keep exactly the fields that those versions had, in their order.
 
+use backtrail_model::open_calls::HostMask;
 use backtrail_model::{Category, Class, GapReason, Text};
 use serde::Deserialize;
 
@@ -94,7 +95,18 @@ impl From<Evidence> for crate::Evidence {
 
 impl From<Outline> for crate::Outline {
     fn from(Outline { start_unix_ns, duration_ns, spans, class, verdict, kind }: Outline) -> Self {
-        let is_manual = class == Category::Manual;
-        Self { start_unix_ns, duration_ns, active_ns: duration_ns, spans, class, is_manual, verdict, kind }
+        let (is_manual, is_near, suspects) = (class == Category::Manual, verdict == Verdict::Unverified, HostMask::ALL);
+        Self {
+            start_unix_ns,
+            duration_ns,
+            active_ns: duration_ns,
+            spans,
+            class,
+            is_manual,
+            verdict,
+            kind,
+            is_near,
+            suspects,
+        }
     }
 }

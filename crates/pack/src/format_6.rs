@@ -3,6 +3,7 @@
 //!
 //! Postcard names no fields, so these types must keep exactly these fields, in their order.
 
+use backtrail_model::open_calls::HostMask;
 use backtrail_model::{Category, Gap, TriggerCount, TriggerNote};
 use serde::Deserialize;
 
@@ -23,8 +24,8 @@ pub struct Outline {
 
 impl From<Outline> for crate::Outline {
     fn from(Outline { start_unix_ns, duration_ns, active_ns, spans, class, verdict, kind }: Outline) -> Self {
-        let is_manual = class == Category::Manual;
-        Self { start_unix_ns, duration_ns, active_ns, spans, class, is_manual, verdict, kind }
+        let (is_manual, is_near, suspects) = (class == Category::Manual, verdict == Verdict::Unverified, HostMask::ALL);
+        Self { start_unix_ns, duration_ns, active_ns, spans, class, is_manual, verdict, kind, is_near, suspects }
     }
 }
 

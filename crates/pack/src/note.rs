@@ -1,5 +1,6 @@
 //! Notes: what search knows of an entry without decompressing it.
 
+use backtrail_model::open_calls::{HostMask, Proximity};
 use backtrail_model::{
     Basis, Category, Class, Gap, GapReason, Headline, RootCause, Seal, Site, TraceId, TriggerNote, plain,
 };
@@ -58,6 +59,10 @@ pub struct Outline {
     pub verdict: Verdict,
     /// A hash of the class and of [`Outline::cause`]'s service, operation and error.
     pub kind: u64,
+    /// It is unverified, and one of its gaps bears on its own calls.
+    pub is_near: bool,
+    /// The hosts whose gap would do so.
+    pub suspects: HostMask,
 }
 
 impl Outline {
@@ -77,7 +82,15 @@ impl Outline {
             is_manual: triggers.iter().any(|trigger| trigger.class == Class::Manual),
             verdict: Verdict::of(gaps),
             kind: parts.iter().fold(class as u64, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)),
+            is_near: Verdict::of(gaps) == Verdict::Unverified && headline.open_calls.near(gaps).next().is_some(),
+            suspects: headline.open_calls.suspects(),
         }
+    }
+
+    /// `None` unless it is unverified.
+    #[inline]
+    pub fn doubt(&self) -> Option<Proximity> {
+        (self.verdict == Verdict::Unverified).then_some(if self.is_near { Proximity::Near } else { Proximity::Remote })
     }
 
     /// Corrects the start for its host's clock. A note's outline has been corrected.

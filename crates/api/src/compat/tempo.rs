@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::viewable::{NeverEmpty, Strict};
 use crate::Api;
+use crate::doubt::DOUBT_KEY;
 use crate::error::Failure;
 use crate::otlp::{Dialect, Json, Protobuf, SPAN, tidy, write_attribute};
 use crate::reader::{Opened, Wanted};
@@ -41,7 +42,11 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
 
 fn viewable<R>(opened: &Opened, format: R) -> NeverEmpty<Marked<Strict<R>>> {
     let verdict = Some(opened.outline.verdict).filter(|verdict| *verdict != Verdict::Complete);
-    let marks = [(VERDICT_KEY, verdict.map(Verdict::name)), ("backtrail.warning", opened.loss_warning())];
+    let marks = [
+        (VERDICT_KEY, verdict.map(Verdict::name)),
+        (DOUBT_KEY, opened.outline.doubt().map(|doubt| doubt.name())),
+        ("backtrail.warning", opened.loss_warning()),
+    ];
     let marks = marks.into_iter().filter_map(|(key, text)| Some((key, text?))).collect();
     NeverEmpty::new(opened, Marked { inner: Strict::new(opened, format), marks })
 }

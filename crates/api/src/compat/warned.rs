@@ -5,9 +5,10 @@ use std::sync::Arc;
 use backtrail_model::proto::{SpanHead, Value};
 use backtrail_model::record::VERDICT_KEY;
 use backtrail_model::{Source, Text};
-use backtrail_pack::Verdict;
+use backtrail_pack::Outline;
 
 use super::model::parent_of;
+use crate::doubt::DOUBT_KEY;
 use crate::otlp::{SPAN, text_array, tidy, write_attribute};
 use crate::reader::Opened;
 use crate::spans::Render;
@@ -19,7 +20,7 @@ pub(super) const WARNINGS: &str = "@jaeger@warnings";
 /// held back to the end, when everything to warn of is known.
 pub(super) struct Warned<R> {
     inner: R,
-    verdict: Verdict,
+    outline: Outline,
     /// The service and operation of the request's entry.
     entry: (Text, Text),
     /// Each with its parent span.
@@ -38,7 +39,7 @@ impl<R: Render> Warned<R> {
     pub fn new(opened: &Opened, also: Option<&str>, most_spans: usize, inner: R) -> Self {
         let warnings = opened.warnings().chain(also.map(|text| (0, text.to_owned()))).collect();
         let entry = (opened.evidence.headline.service.clone(), opened.evidence.headline.operation.clone());
-        Self { inner, verdict: opened.outline.verdict, entry, warnings, top: None, room: most_spans - 1, is_cut: false }
+        Self { inner, outline: opened.outline, entry, warnings, top: None, room: most_spans - 1, is_cut: false }
     }
 
     fn take_room(&mut self) -> bool {
@@ -56,7 +57,10 @@ impl<R: Render> Warned<R> {
             write_attribute(span.to_mut(), 9, WARNINGS, (5, Value::Bytes(&list)));
         }
         if is_top {
-            write_attribute(span.to_mut(), 9, VERDICT_KEY, (1, Value::Bytes(self.verdict.name().as_bytes())));
+            let doubt = self.outline.doubt().map(|doubt| (DOUBT_KEY, doubt.name()));
+            for (key, text) in [(VERDICT_KEY, self.outline.verdict.name())].into_iter().chain(doubt) {
+                write_attribute(span.to_mut(), 9, key, (1, Value::Bytes(text.as_bytes())));
+            }
         }
         self.inner.spans(source, &[&span], out);
     }

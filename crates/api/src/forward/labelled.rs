@@ -8,7 +8,7 @@ use backtrail_model::{Source, TraceId, TriggerNote};
 use backtrail_pack::Verdict;
 use bytes::Bytes;
 
-use crate::head::warnings;
+use crate::doubt::{DOUBT_KEY, warnings};
 use crate::otlp::{text_array, write_attribute, write_resource_spans};
 use crate::reader::Opened;
 use crate::spans::Render;
@@ -59,7 +59,7 @@ impl Labelled {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline, mut attributes) = (&opened.evidence, &opened.outline, Vec::new());
         let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
-        let gaps = text_array(warnings(&evidence.gaps).take(GAPS_SHOWN).map(|(_, line)| line));
+        let gaps = text_array(warnings(evidence, outline).into_iter().take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [
             (VERDICT_KEY, text(outline.verdict.name())),
@@ -70,7 +70,12 @@ impl Labelled {
             ("backtrail.gap_count", (3, Value::Varint(evidence.gaps.len() as u64))),
         ];
         let gaps = (!gaps.is_empty()).then_some(("backtrail.gaps", (5, Value::Bytes(&gaps))));
-        always.into_iter().chain(gaps).for_each(|(key, value)| write_attribute(&mut attributes, 1, key, value));
+        let doubt = outline.doubt().map(|doubt| (DOUBT_KEY, text(doubt.name())));
+        always
+            .into_iter()
+            .chain(doubt)
+            .chain(gaps)
+            .for_each(|(key, value)| write_attribute(&mut attributes, 1, key, value));
         Self { trace: opened.trace, marker: Some(marker(opened, &attributes)), attributes }
     }
 }

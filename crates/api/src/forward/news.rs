@@ -1,10 +1,10 @@
-//! Which revisions a commit gives the backend: every seal's, and each ruling's that changed a verdict.
+//! Which revisions a commit gives the backend: every seal's, and each ruling's that changed a verdict or a doubt.
 
 use std::collections::BTreeSet;
 
 use backtrail_model::TraceId;
 
-use super::unsettled::Unsettled;
+use super::unsettled::{Unsettled, once_doubted_for_good, suspects_of};
 use crate::{Commit, Docket, Entered, Revision, Store, Unavailable};
 
 const COMMITS_AT_ONCE: usize = 32;
@@ -14,24 +14,40 @@ const COMMITS_AT_ONCE: usize = 32;
 pub(super) enum News {
     /// Seals count from 1.
     Seal(u32),
-    /// The ruling at this position.
-    Ruling(u64),
+    Ruling {
+        position: u64,
+        names_suspect: bool,
+    },
+}
+
+pub(super) struct Found {
+    pub revision: usize,
+    /// How many of the trace's seals were sent before it.
+    pub seals_sent: usize,
+    /// It is news only if its doubt differs from that of the revision before.
+    pub needs_new_doubt: bool,
 }
 
 impl News {
-    /// The revision's number, and how many of the trace's seals were sent before it.
-    pub fn find(self, all: &[Revision]) -> Option<(usize, usize)> {
+    pub fn find(self, all: &[Revision]) -> Option<Found> {
         match self {
             Self::Seal(number) => {
                 let (_, earlier) = all.get(..number as usize)?.split_last()?;
-                Some((Revision::count(earlier) + 1, earlier.len()))
+                Some(Found {
+                    revision: Revision::count(earlier) + 1,
+                    seals_sent: earlier.len(),
+                    needs_new_doubt: false,
+                })
             }
-            Self::Ruling(position) => {
+            Self::Ruling { position, names_suspect } => {
                 let (seal, earlier) = all[..all.partition_point(|it| it.seal.position < position)].split_last()?;
                 let place = seal.rulings.iter().position(|ruled| ruled.position == position)?;
                 let (_, was_complete) = seal.verdicts().nth(place)?;
-                let number = Revision::count(earlier) + 2 + place;
-                (seal.rulings[place].complete != was_complete).then_some((number, earlier.len() + 1))
+                let (revision, seals_sent) = (Revision::count(earlier) + 2 + place, earlier.len() + 1);
+                let needs_new_doubt = seal.rulings[place].complete == was_complete;
+                // The suspects were those of the seal that the ruling names, which may not be the latest.
+                let may_be_news = !needs_new_doubt || names_suspect || !earlier.is_empty();
+                may_be_news.then_some(Found { revision, seals_sent, needs_new_doubt })
             }
         }
     }
@@ -86,7 +102,8 @@ impl<'a> Parts<'a> {
         }
         named.sort_unstable();
         named.dedup();
-        Ok(Some(named.into_iter().map(|trace| (trace, News::Ruling(position))).collect()))
+        let news = |(trace, names_suspect)| (trace, News::Ruling { position, names_suspect });
+        Ok(Some(named.into_iter().map(news).collect()))
     }
 
     /// False for a ruling on a trace with several seals that has been met before.
@@ -95,13 +112,21 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// The commit's traces whose verdict the decree may have changed.
-fn named_in(commit: &Commit, entered: &Entered, docket: &Docket) -> Result<impl Iterator<Item = TraceId>, Unavailable> {
+/// The commit's traces whose verdict or doubt the decree may have changed, each with whether it names a suspect.
+fn named_in(
+    commit: &Commit,
+    entered: &Entered,
+    docket: &Docket,
+) -> Result<impl Iterator<Item = (TraceId, bool)>, Unavailable> {
     Ok(commit.seals()?.into_iter().filter_map(|(entry, _)| {
         let (trace, sealer, cohort) = (entry.trace, entry.attempt.sealer, entry.filing.cohort?);
-        let is_named = entered.decree.rulings.iter().any(|ruling| ruling.names(trace, sealer, cohort));
-        let is_settled =
-            || docket.case_in_memory(trace, sealer, cohort, commit.position).is_doubted_for_good(entered.position);
-        (is_named && !is_settled()).then_some(trace)
+        let own = || entered.decree.rulings.iter().filter(|ruling| ruling.names(trace, sealer, cohort));
+        own().next()?;
+        let names_any = |suspects| own().any(|ruling| ruling.change.may_concern(suspects));
+        let suspects = suspects_of(commit, &entry);
+        match docket.case_in_memory(trace, sealer, cohort, commit.position).is_doubted_for_good(entered.position) {
+            true => names_any(once_doubted_for_good(suspects)).then_some((trace, true)),
+            false => Some((trace, names_any(suspects))),
+        }
     }))
 }

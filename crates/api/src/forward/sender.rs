@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use backtrail_model::TraceId;
+use futures::future::OptionFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::labelled::{Labelled, probe};
-use super::news::Parts;
+use super::news::{Found, Parts};
 use super::outbox::{Origin, Outbox, Request, new_backoff};
 use super::request::{count_spans, each_field, traces_in};
 use super::unsettled::Unsettled;
@@ -26,7 +27,7 @@ const TRACES_AHEAD: usize = 16;
 /// A failed request may hang each time, so a backlog gets this many times as long as sending it again took.
 const BACKLOG_SHARE: u32 = 3;
 
-type Wanted = (TraceId, Vec<Revision>, (usize, usize));
+type Wanted = (TraceId, Vec<Revision>, Found);
 
 /// What a shard's sender shares with the tasks beside it.
 pub(super) struct Shard<'a> {
@@ -136,15 +137,22 @@ impl<'a> Sender<'a> {
         Ok((revisions, has_sent))
     }
 
-    /// Each comes with what [`News::find`](super::news::News::find) gave. Returns whether a full batch was sent.
+    /// Returns whether a full batch was sent.
     async fn add_revisions(&mut self, wanted: Vec<Wanted>, origin: Origin) -> Result<bool, Unavailable> {
         let (reader, mut has_sent) = (self.shard.api.reader(), false);
-        let open = move |(trace, all, (number, sent)): Wanted| {
+        let open = move |(trace, all, found): Wanted| {
             let reader = reader.clone();
-            async move { Ok::<_, Unavailable>((reader.open(trace, all, number).await?, sent)) }
+            async move {
+                let before = found.needs_new_doubt.then(|| reader.open(trace, all.clone(), found.revision - 1));
+                let before = OptionFuture::from(before).await.transpose()?;
+                let opened = reader.open(trace, all, found.revision).await?;
+                let is_news = before.is_none_or(|before| before.outline.doubt() != opened.outline.doubt());
+                Ok::<_, Unavailable>(is_news.then_some((opened, found.seals_sent)))
+            }
         };
         let mut opened = stream::iter(wanted).map(open).map(ahead).buffered(TRACES_AHEAD).boxed();
-        while let Some((opened, sent)) = opened.try_next().await? {
+        while let Some(news) = opened.try_next().await? {
+            let Some((opened, sent)) = news else { continue };
             self.unconfirmed.entry(origin.position).or_default().push(opened.trace);
             let earlier = &opened.revisions[..sent];
             let window =

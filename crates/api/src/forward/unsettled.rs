@@ -1,23 +1,44 @@
-//! Which commits have seals whose verdict a ruling may still change, so that a decree need not have all read again.
+//! Which commits have seals whose verdict or doubt a ruling may still change, so that a decree need not have all read again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use backtrail_model::Doubt;
+use backtrail_model::open_calls::HostMask;
 use backtrail_model::ruling::{Decree, Ruling};
+use backtrail_pack::{Entry, Note};
 
 use crate::{Commit, Unavailable};
 
-/// About 4 MB. Past it the older half is forgotten, and a decree that reaches back there has its commits scanned.
+/// About 7 MB. Past it the older half is forgotten, and a decree that reaches back there has its commits scanned.
 const MOST_PLACES: usize = 100_000;
 
 /// A sealer, its batch, and the position of a commit with seals of that.
 type Place = (u64, u64, u64);
 
+/// Which rulings may still change the seals at a place.
+#[derive(Default)]
+struct Exposure {
+    /// They have a doubt that never ends, so their verdicts stand.
+    is_doubted_for_good: bool,
+    /// The hosts that can still make one of them near after that.
+    suspects: HostMask,
+}
+
+pub(super) fn suspects_of(commit: &Commit, entry: &Entry) -> HostMask {
+    let note = entry.location.note.of(&commit.head).and_then(Note::parse).ok();
+    note.and_then(|note| note.outline).map_or(HostMask::ALL, |outline| outline.suspects)
+}
+
+/// A seal that suspects every host is near for good once it is doubted for good.
+pub(super) fn once_doubted_for_good(suspects: HostMask) -> HostMask {
+    if suspects == HostMask::ALL { HostMask::default() } else { suspects }
+}
+
 pub(super) struct Unsettled {
     /// It knows nothing of the commits up to this position.
     pub known_after: u64,
-    places: BTreeSet<Place>,
+    places: BTreeMap<Place, Exposure>,
 }
 
 fn named_by(Ruling { sealer, batches, .. }: &Ruling) -> RangeInclusive<Place> {
@@ -32,28 +53,37 @@ fn settles(ruling: &Ruling) -> bool {
 
 impl Unsettled {
     pub fn after(position: u64) -> Self {
-        Self { known_after: position, places: BTreeSet::new() }
+        Self { known_after: position, places: BTreeMap::new() }
     }
 
     /// Takes each commit in order, once its news has been read.
     pub fn note(&mut self, commit: &Commit) -> Result<(), Unavailable> {
         for (entry, _) in commit.seals()? {
-            self.places.extend(entry.filing.cohort.map(|it| (entry.attempt.sealer, it.batch, commit.position)));
+            let Some(cohort) = entry.filing.cohort else { continue };
+            let exposure = self.places.entry((entry.attempt.sealer, cohort.batch, commit.position)).or_default();
+            exposure.suspects = exposure.suspects.union(once_doubted_for_good(suspects_of(commit, &entry)));
         }
         for ruling in commit.decree.iter().flat_map(|entered| &entered.decree.rulings).filter(|it| settles(it)) {
-            self.places.extract_if(named_by(ruling), |_| true).for_each(drop);
+            let settle = |_: &Place, exposure: &mut Exposure| {
+                exposure.is_doubted_for_good = true;
+                exposure.suspects == HostMask::default()
+            };
+            self.places.extract_if(named_by(ruling), settle).for_each(drop);
         }
         if self.places.len() > MOST_PLACES {
-            let mut positions: Vec<u64> = self.places.iter().map(|&(.., position)| position).collect();
+            let mut positions: Vec<u64> = self.places.keys().map(|&(.., position)| position).collect();
             self.known_after = *positions.select_nth_unstable(MOST_PLACES / 2).1;
-            self.places.retain(|&(.., position)| position > self.known_after);
+            self.places.retain(|&(.., position), _| position > self.known_after);
         }
         Ok(())
     }
 
-    /// The positions of the known commits whose verdicts the decree may change.
+    /// The positions of the known commits whose verdicts or doubts the decree may change.
     pub fn concerned_by(&self, decree: &Decree) -> BTreeSet<u64> {
-        let places = decree.rulings.iter().flat_map(|ruling| self.places.range(named_by(ruling)));
-        places.map(|&(.., position)| position).collect()
+        let places = decree.rulings.iter().flat_map(|ruling| {
+            let named = self.places.range(named_by(ruling));
+            named.filter(|(_, it)| !it.is_doubted_for_good || ruling.change.may_concern(it.suspects))
+        });
+        places.map(|(&(.., position), _)| position).collect()
     }
 }

@@ -29,7 +29,6 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use backtrail_pack::Verdict;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -38,6 +37,7 @@ pub use index::SearchBytes;
 pub(crate) use indexer::Indexer;
 pub(crate) use kinds::kinds;
 pub(crate) use query::Bounds;
+use query::Judgement;
 pub(crate) use scheduler::{Scheduler, on_search_threads};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -165,10 +165,10 @@ impl Api {
                 let traces: Vec<_> = batch.iter().map(|candidate| candidate.key.trace).collect();
                 let confirm = |(candidate, revisions): (Candidate, Result<Vec<Revision>, Unavailable>)| {
                     let (reader, terms, scheduler) = (reader.clone(), terms.clone(), self.scheduler.clone());
-                    let (through, verdict) = (page.through[&candidate.key.trace.shard(shards)], bounds.verdict);
+                    let (through, wanted) = (page.through[&candidate.key.trace.shard(shards)], bounds.judgement());
                     ahead(async move {
                         let examined =
-                            scheduler.read(confirm(&reader, &terms, verdict, candidate, revisions?, through)).await?;
+                            scheduler.read(confirm(&reader, &terms, wanted, candidate, revisions?, through)).await?;
                         Ok(examined.map(|opened| keep(&opened)))
                     })
                 };
@@ -267,7 +267,7 @@ impl<T> Examined<T> {
 async fn confirm(
     reader: &Reader,
     terms: &Terms,
-    verdict: Option<Verdict>,
+    wanted: Judgement,
     candidate: Candidate,
     revisions: Vec<Revision>,
     through: u64,
@@ -275,14 +275,14 @@ async fn confirm(
     if revisions.iter().take_while(|revision| revision.seal.position <= through).count() > candidate.revision as usize {
         return Ok(Examined::Differs);
     }
-    examine(reader, terms, verdict, candidate, revisions).await
+    examine(reader, terms, wanted, candidate, revisions).await
 }
 
 /// Opens the candidate's seal with all its rulings, and checks it against the terms and the verdict.
 async fn examine(
     reader: &Reader,
     terms: &Terms,
-    verdict: Option<Verdict>,
+    wanted: Judgement,
     candidate: Candidate,
     revisions: Vec<Revision>,
 ) -> Result<Examined<Opened>, Unavailable> {
@@ -295,7 +295,7 @@ async fn examine(
     let read = async {
         let number = Revision::count(&revisions[..number]);
         let opened = reader.open(trace, revisions, number).await?;
-        let has_verdict = verdict.is_none_or(|verdict| verdict == opened.outline.verdict);
+        let has_verdict = wanted.admit(&opened.outline);
         Ok(if has_verdict && terms.are_met_by(&opened).await? { Examined::Matches(opened) } else { Examined::Differs })
     };
     match read.await {

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use backtrail_model::Category;
+use backtrail_model::open_calls::Proximity;
 use backtrail_pack::{Outline, Verdict};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,12 +20,35 @@ pub(crate) struct Bounds {
     /// `manual` is met by any trace with a manual trigger.
     pub class: Option<Category>,
     pub verdict: Option<Verdict>,
+    pub doubt: Option<Proximity>,
     pub kind: Option<u64>,
+}
+
+/// The bounds that a ruling can bring a trace into, or take it out of.
+#[derive(Clone, Copy)]
+pub(super) struct Judgement(Option<Verdict>, Option<Proximity>);
+
+impl Judgement {
+    pub fn is_any(self) -> bool {
+        self.0.is_none() && self.1.is_none()
+    }
+
+    #[inline]
+    pub fn admit(self, outline: &Outline) -> bool {
+        self.0.is_none_or(|verdict| verdict == outline.verdict) && (self.1.is_none() || self.1 == outline.doubt())
+    }
 }
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { active_unix_ns: 0..=u64::MAX, duration_ns: 0..=u64::MAX, class: None, verdict: None, kind: None }
+        Self {
+            active_unix_ns: 0..=u64::MAX,
+            duration_ns: 0..=u64::MAX,
+            class: None,
+            verdict: None,
+            doubt: None,
+            kind: None,
+        }
     }
 }
 
@@ -37,6 +61,7 @@ impl Bounds {
             duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
             class: params.variant("class", "error, slow, manual, sampled or related")?,
             verdict: params.variant("verdict", "complete, unverified or partial")?,
+            doubt: params.variant("doubt", "near or remote")?,
             kind: params.hex("kind")?,
         }
         .checked()
@@ -60,13 +85,16 @@ impl Bounds {
         facets.into_iter().flatten().map(|facet| vec![facet.hash()]).collect()
     }
 
+    pub(super) fn judgement(&self) -> Judgement {
+        Judgement(self.verdict, self.doubt)
+    }
+
     #[inline]
-    pub fn admit(&self, outline: &Outline) -> bool {
+    pub(super) fn admit_unjudged(&self, outline: &Outline) -> bool {
         outline.start_unix_ns <= *self.active_unix_ns.end()
             && outline.last_unix_ns() >= *self.active_unix_ns.start()
             && self.duration_ns.contains(&outline.duration_ns)
             && self.class.is_none_or(|class| class == outline.class || class == Category::Manual && outline.is_manual)
-            && self.verdict.is_none_or(|verdict| verdict == outline.verdict)
             && self.kind.is_none_or(|kind| kind == outline.kind)
     }
 }

@@ -1,8 +1,8 @@
-//! Verdicts as rulings have left them. A row has its seal's own verdict, and a ruling writes no row.
+//! Verdicts and doubts as rulings have left them. A row has its seal's own, and a ruling writes no row.
 //!
-//! Rulings turn `complete` into `unverified` and back, and never touch `partial`.
+//! Rulings turn `complete` into `unverified` and back, and a remote doubt into a near one and back. They never touch `partial`.
 
-use backtrail_pack::Verdict;
+use backtrail_pack::{Outline, Verdict};
 
 use super::Bounds;
 use super::index::View;
@@ -12,7 +12,7 @@ use super::segment::Row;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Admitted {
     No,
-    /// A ruling on one of its trace's earlier seals may have changed its verdict, so only a read can tell.
+    /// A ruling may have changed its verdict or its doubt, and only a read can tell.
     Perhaps,
     Yes,
 }
@@ -20,27 +20,31 @@ pub(super) enum Admitted {
 impl View {
     /// The bounds that hold for the seals' own outlines, and so for the term index.
     pub(super) fn unruled(&self, bounds: &Bounds) -> Bounds {
-        let verdict = bounds.verdict.filter(|&verdict| verdict == Verdict::Partial || self.docket.is_none());
-        Bounds { verdict, ..bounds.clone() }
+        let verdict = bounds.verdict.or(bounds.doubt.map(|_| Verdict::Unverified));
+        Bounds { verdict: verdict.filter(|&it| it == Verdict::Partial || self.docket.is_none()), ..bounds.clone() }
     }
 
     #[inline]
     pub(super) fn admits(&self, bounds: &Bounds, row: &Row) -> Admitted {
-        let sure = |is_admitted| if is_admitted { Admitted::Yes } else { Admitted::No };
-        let may_differ = |wanted| wanted != Verdict::Partial && row.outline.verdict != Verdict::Partial;
-        let Some((docket, wanted)) = self.docket.as_ref().zip(bounds.verdict.filter(|&it| may_differ(it))) else {
-            return sure(bounds.admit(&row.outline));
-        };
-        if !bounds.admit(&backtrail_pack::Outline { verdict: wanted, ..row.outline }) {
+        let (wanted, own) = (bounds.judgement(), &row.outline);
+        let sure = |outline: &Outline| if wanted.admit(outline) { Admitted::Yes } else { Admitted::No };
+        if !bounds.admit_unjudged(own) {
             return Admitted::No;
         }
-        match row.cohort {
-            _ if row.revision > 1 => Admitted::Perhaps,
+        let may_differ =
+            !wanted.is_any() && bounds.verdict != Some(Verdict::Partial) && own.verdict != Verdict::Partial;
+        let (docket, cohort) = match (self.docket.as_ref().filter(|_| may_differ), row.cohort) {
+            // Rulings on its trace's earlier seals reach it too.
+            (Some(_), _) if row.revision > 1 => return Admitted::Perhaps,
+            (Some(docket), Some(cohort)) => (docket, cohort),
+            _ => return sure(own),
+        };
+        match docket.case(row.trace, row.sealer, cohort, row.position) {
+            Ok(case) if case.is_complete() => sure(&Outline { verdict: Verdict::Complete, ..*own }),
+            Ok(case) if bounds.doubt.is_some() && case.may_change_doubt(own.suspects) => Admitted::Perhaps,
+            Ok(_) => sure(&Outline { verdict: Verdict::Unverified, ..*own }),
             // If the rulings cannot be read, the trace's read says why.
-            Some(cohort) => docket
-                .case(row.trace, row.sealer, cohort, row.position)
-                .map_or(Admitted::Perhaps, |case| sure(case.is_complete() == (wanted == Verdict::Complete))),
-            None => sure(row.outline.verdict == wanted),
+            Err(_) => Admitted::Perhaps,
         }
     }
 }

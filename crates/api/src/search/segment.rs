@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use backtrail_model::open_calls::HostMask;
 use backtrail_model::ruling::{Cohort, HostSum};
 use backtrail_model::{Category, TraceId};
 use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
@@ -30,7 +31,7 @@ use super::timeline::covering;
 const MAGIC: [u8; 4] = *b"BTS\x06";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
-const ROW_LEN: usize = 96;
+const ROW_LEN: usize = 104;
 /// See [`Table::stretches`].
 const MOST_STRETCHES: usize = 16;
 pub(super) const EXTENSION: &str = "segment";
@@ -63,7 +64,7 @@ impl Row {
         let rest = rest | u64::from(self.has_exact_filters) << 48 | u64::from(is_manual) << 49;
         let (batch, silent, state) =
             self.cohort.map_or((0, 0, 0), |it| (it.batch, it.silent.0, 1 + u64::from(it.lacks_nothing_else)));
-        let rest = rest | state << 56;
+        let rest = rest | u64::from(self.outline.is_near) << 50 | state << 56;
         out.extend_from_slice(&self.trace.0);
         out.extend(
             [
@@ -77,6 +78,7 @@ impl Row {
                 self.sealer,
                 batch,
                 silent,
+                self.outline.suspects.0,
             ]
             .iter()
             .flat_map(|word| word.to_le_bytes()),
@@ -110,6 +112,8 @@ impl Row {
                 is_manual: word(4) >> 49 & 1 == 1,
                 verdict,
                 kind: word(3),
+                is_near: word(4) >> 50 & 1 == 1,
+                suspects: HostMask(word(10)),
             },
         }
     }

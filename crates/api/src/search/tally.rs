@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::View;
-use super::query::all_of;
+use super::query::{Judgement, all_of};
 use super::ruled::Admitted;
 use super::scheduler::Allowance;
 use super::segment::Row;
@@ -151,7 +151,7 @@ pub(super) struct Census {
     held: Vec<Row>,
     /// Such rows that will not be read.
     unread: Tallies,
-    verdict: Option<Verdict>,
+    wanted: Judgement,
     allowance: Allowance,
 }
 
@@ -207,7 +207,7 @@ impl View {
             scanned.map_err(|error| Unreadable(segment.clone(), error))?;
         }
         tallies.searched_back_to_unix_ns = segments.map(|segment| segment.table.times.end().saturating_add(1)).max();
-        Ok(Census { tallies, timeline, held, unread, verdict: bounds.verdict, allowance: allowance.clone() })
+        Ok(Census { tallies, timeline, held, unread, wanted: bounds.judgement(), allowance: allowance.clone() })
     }
 }
 
@@ -293,7 +293,7 @@ impl Census {
         let check = async |row: Row, revisions: Result<Vec<Revision>, Unavailable>| {
             Ok::<_, Unavailable>((
                 row,
-                examine(reader, terms, self.verdict, row.candidate(), revisions?).await?.map(drop),
+                examine(reader, terms, self.wanted, row.candidate(), revisions?).await?.map(drop),
             ))
         };
         let lookups = batch.iter().copied().zip(reader.revisions(&traces).await);

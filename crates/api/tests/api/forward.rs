@@ -13,6 +13,7 @@ use opentelemetry_proto::tonic::common::v1::KeyValue;
 use opentelemetry_proto::tonic::trace::v1::{Span, TracesData};
 use prost::Message;
 
+use crate::doubt::reaching;
 use crate::memory::SHARDS;
 use crate::rulings::{decree, filed, lost};
 use crate::support::*;
@@ -121,6 +122,21 @@ async fn a_ruling_that_changes_a_verdict_is_forwarded_once_and_with_no_span_agai
     let taken = &backend.lock().unwrap().taken;
     let (_, labels) = taken.iter().find(|(name, _)| name == "backtrail.revision").unwrap();
     assert!(labels.contains(&text("backtrail.verdict", "unverified")) && format!("{labels:?}").contains("on gone:"));
+}
+
+#[tokio::test]
+async fn a_ruling_that_makes_a_remote_doubt_near_is_forwarded() {
+    let (node, _, backend) = start().await;
+    node.put(&[filed(reaching(one(1, 0, "a"), &["callee"]), 1, &[])]);
+    for (serial, host) in (1..).zip(["stranger", "other stranger", "callee", "last stranger"]) {
+        node.store.rule(&decree(serial, [lost(1..=1, host)]));
+    }
+    node.put(&[one(1, 1, "z")]);
+    until(async || backend.lock().unwrap().taken.iter().any(|(name, _)| name == "z")).await;
+    let doubt =
+        |labels: &[KeyValue]| ["near", "remote"].into_iter().find(|it| labels.contains(&text("backtrail.doubt", it)));
+    let doubts = Vec::from_iter(backend.lock().unwrap().taken.iter().map(|(_, labels)| doubt(labels)));
+    assert_eq!(doubts, [None, Some("remote"), Some("near"), Some("near")]);
 }
 
 #[tokio::test]

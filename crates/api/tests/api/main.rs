@@ -3,6 +3,7 @@
 mod bounds;
 mod clocks;
 mod compat;
+mod doubt;
 mod filters;
 mod fleet;
 mod forward;

@@ -31,13 +31,13 @@ pub fn lost(batches: RangeInclusive<u64>, host: &str) -> Ruling {
     added(batches, host, Doubt::Crashed)
 }
 
-fn lift(batch: u64, host: &str, silent: &[&str], except: &[u128]) -> Ruling {
+pub fn lift(batch: u64, host: &str, silent: &[&str], except: &[u128]) -> Ruling {
     let silent = Some(HostSum::of(silent.iter().map(|name| HostId::of(name))));
     let (except, change) = (except.iter().map(|&trace| trace.into()).collect(), Change::Lift(HostId::of(host)));
     Ruling { sealer: SEALER, batches: batch..=batch, silent, except, change }
 }
 
-fn plain(trace: u64, base: u32) -> Seal {
+pub fn plain(trace: u64, base: u32) -> Seal {
     seal(trace, base, vec![group("h", "s", [span(u64::from(base) + 1, 0, "work")])])
 }
 

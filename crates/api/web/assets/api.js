@@ -5,7 +5,14 @@ import { setNow } from "./now.js";
 /** @typedef {{service: string, operation: string, host: string | null, span_id: string | null}} Site */
 /** @typedef {Site & {basis: "failure" | "missing" | "wait" | "trigger", error: string, rule: string,
  *   approximate?: boolean, timed_out?: boolean}} Cause */
-/** @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null}} Gap */
+/**
+ * @typedef {{host: string | null, reason: string, cause?: string, detail: string, parent_span_id: string | null,
+ *   bystander?: boolean}} Gap
+ */
+/**
+ * @typedef {{callee: string | null, caller: string | null, parent_span_id: string | null, received: boolean,
+ *   hosts: string[]}} MayLack
+ */
 /**
  * @typedef {{host: string, class: string, time: string, rule: string, operation: string, error: string,
  *   threshold_ns: number | null, related: string[], related_to: string | null}} Trigger
@@ -18,6 +25,8 @@ import { setNow } from "./now.js";
  * @property {string} trace_id
  * @property {number} revision
  * @property {string} verdict
+ * @property {"near" | "remote" | null} doubt
+ * @property {MayLack[]} may_lack
  * @property {string} service
  * @property {string} operation
  * @property {string} start

@@ -1,8 +1,8 @@
 // The side panel: everything that one span holds, or what one gap means.
 
 import { ask, traceLink } from "./api.js";
-import { badge, h, note, warning } from "./dom.js";
-import { gapLabel } from "./findings.js";
+import { h, note, warning } from "./dom.js";
+import { gapBadge } from "./findings.js";
 import { duration } from "./format.js";
 import { searchAround } from "./range.js";
 
@@ -52,7 +52,7 @@ const DROP_REMEDY =
 const EVICTION_REMEDY = "A larger pool keeps more history.";
 
 /** @param {Gap} gap */
-function meaning({ host, reason, cause, detail }) {
+export function gapMeaning({ host, reason, cause, detail }) {
   if (cause && !host) return "Nothing is known to be missing, but that cannot be proven.";
   const text = cause ? DOUBT_MEANINGS.get(cause) : GAP_MEANINGS.get(reason);
   if ((cause ?? reason) !== "evicted") return text;
@@ -64,10 +64,10 @@ function meaning({ host, reason, cause, detail }) {
  * @param {Gap} gap
  */
 export function gapDetails(trace, gap) {
-  const title = h("h2", {}, badge("gap", gapLabel(gap)), " ", gap.host ?? "unknown host");
+  const title = h("h2", {}, gapBadge(gap), " ", gap.host ?? "unknown host");
   const traces =
     gap.host && h("p", {}, h("a", { href: searchAround(trace, { host: gap.host }) }, "Other traces through this host"));
-  return [title, h("p", {}, gap.detail), note(meaning(gap)), traces];
+  return [title, h("p", {}, gap.detail), note(gapMeaning(gap)), traces];
 }
 
 /**

@@ -1,5 +1,7 @@
 // Builds elements. Strings only ever become text nodes, so nothing in a span can become markup.
 
+import { someOf } from "./format.js";
+
 import { number } from "./format.js";
 
 /** @typedef {Node | string | null | undefined | false} Child */
@@ -71,11 +73,18 @@ export function badge(kind, label = kind) {
 
 /**
  * A trace with no spans lacks everything, whatever its hosts could say.
- * @param {{verdict: string, span_count: number}} trace
+ * @param {import("./api.js").Summary} trace
  */
-export function verdictBadge({ verdict, span_count: spans }) {
+export function verdictBadge({ verdict, doubt, may_lack: calls, span_count: spans }) {
   if (spans === 0) return badge("partial", "no spans");
-  return badge(verdict, verdict === "unverified" ? "nothing known to be missing" : verdict);
+  if (verdict !== "unverified") return badge(verdict);
+  if (doubt === "remote") return badge("remote", "all known calls accounted for");
+  return badge("near", `may lack ${someOf([...new Set(calls.map(calleeOf))], 1) || "spans"}`);
+}
+
+/** @param {import("./api.js").MayLack} call */
+export function calleeOf({ callee, received }) {
+  return `${received ? "more of " : ""}${callee ?? "a callee"}`;
 }
 
 /**

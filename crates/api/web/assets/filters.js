@@ -18,6 +18,7 @@ const FIELDS = [
   ["class", "Class", ["error", "slow", "manual", "sampled", "related"]],
   ["rule", "Rule", "any"],
   ["verdict", "Verdict", ["complete", "partial", "unverified"]],
+  ["doubt", "Doubt", ["near", "remote"]],
 ];
 
 /** @param {string[][]} filters */

@@ -2,11 +2,11 @@
 
 import { ask, traceLink } from "./api.js";
 import { symptom } from "./causes.js";
-import { badge, button, h } from "./dom.js";
-import { clock, duration, number } from "./format.js";
+import { badge, button, calleeOf, h } from "./dom.js";
+import { clock, duration, number, someOf } from "./format.js";
 import { NONE } from "./tree.js";
 
-/** @import { Found, Gap, Outline, Site, Trigger } from "./api.js" */
+/** @import { Found, Gap, MayLack, Outline, Site, Trigger } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Tree } from "./tree.js" */
 
@@ -17,8 +17,13 @@ const CLOCK_SLACK_MS = 60_000;
  * Why a host is listed, with the cause of an `unverified` gap.
  * @param {Gap} gap
  */
-export function gapLabel({ reason, cause }) {
+function gapLabel({ reason, cause }) {
   return cause ? `${reason} (${cause.replace("_", " ")})` : reason;
+}
+
+/** @param {Gap} gap */
+export function gapBadge(gap) {
+  return badge(gap.reason === "unverified" ? "near" : "gap", gapLabel(gap));
 }
 
 /**
@@ -64,6 +69,16 @@ export function findings(trace, tree, select) {
   const unnamed = listed.length > GAPS_NAMED && h("span", {}, `and ${number(listed.length - GAPS_NAMED)} more`);
   const doubts = gaps.length > listed.length && h("small", {}, `${number(gaps.length - listed.length)} unverified`);
   const isKnownMissing = known.length > 0 || trace.span_count === 0;
+  /** @param {MayLack} call */
+  const mayLack = (call) =>
+    h(
+      "div",
+      {},
+      jump(calleeOf(call), tree.byId.get(call.parent_span_id ?? "") ?? NONE),
+      call.hosts.length > 0 && ` on ${someOf(call.hosts, GAPS_NAMED)}`,
+      h("small", {}, call.received ? "such calls have had a further receiver" : "a call has no receiver here"),
+    );
+  const calls = isKnownMissing ? [] : trace.may_lack.map(mayLack);
   return h(
     "div",
     { class: "findings" },
@@ -83,9 +98,9 @@ export function findings(trace, tree, select) {
       ),
     gaps.length > 0 &&
       card(
-        "gap",
-        isKnownMissing ? "Missing" : "Not proven complete",
-        h("span", { class: "list" }, ...named, unnamed, doubts),
+        isKnownMissing ? "gap" : "near",
+        isKnownMissing ? "Missing" : "May lack",
+        ...(calls.length ? calls : [h("span", { class: "list" }, ...named, unnamed, doubts)]),
       ),
     triggerCard(trace),
     relatedCard(trace),

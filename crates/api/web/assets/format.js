@@ -46,3 +46,12 @@ export function clock(time) {
   const text = new Date(time).toJSON() ?? "";
   return text.slice(text.startsWith(new Date(now()).toJSON().slice(0, 10)) ? 11 : 0, 19).replace("T", " ");
 }
+
+/**
+ * The first names, and a count of the rest.
+ * @param {string[]} names
+ * @param {number} most
+ */
+export function someOf(names, most) {
+  return names.slice(0, most).join(", ") + (names.length > most ? ` and ${number(names.length - most)} more` : "");
+}

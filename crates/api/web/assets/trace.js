@@ -4,6 +4,7 @@ import { absencePanel } from "./absent.js";
 import { Absent, Invalid, ask, traceLink } from "./api.js";
 import { gapDetails, spanDetails } from "./details.js";
 import { button, fill, h, note, verdictBadge, warning } from "./dom.js";
+import { bystandersLine, withoutBystanders } from "./doubt.js";
 import { causeNode, findings, namedByCard } from "./findings.js";
 import { clock, count, duration, number } from "./format.js";
 import { keepFresh, persist } from "./live.js";
@@ -29,7 +30,7 @@ export async function showTrace(main, id, query) {
   document.title = `${title(trace)} · Backtrail`;
   const [progress, body] = [h("div"), h("div", { class: "trace" })];
   main.classList.add("fixed");
-  fill(main, [heading(trace), progress, body]);
+  fill(main, [heading(trace), bystandersLine(trace), progress, body]);
 
   const spans = new Spans(trace);
   const wanted = Math.min(trace.span_count, MOST_SPANS);
@@ -37,7 +38,7 @@ export async function showTrace(main, id, query) {
   // The trace is worth showing though the search for its namers fails.
   const namedBy = namedByCard(trace).catch(() => null);
   const draw = () => {
-    explore(body, trace, spans);
+    explore(body, withoutBystanders(trace), spans);
     namedBy.then((card) => card && body.querySelector(".findings")?.append(card));
   };
   draw();

@@ -1,7 +1,7 @@
 // The waterfall. Only the rows in view exist as elements.
 
 import { badge, fill, h } from "./dom.js";
-import { gapLabel } from "./findings.js";
+import { gapBadge } from "./findings.js";
 import { duration, number } from "./format.js";
 import { NONE } from "./tree.js";
 
@@ -189,6 +189,7 @@ export class Waterfall {
       "div",
       {
         class: gap ? "row gap" : spans.failed[node] ? "row failed" : "row",
+        "data-doubt": gap?.reason === "unverified",
         id: `node-${node}`,
         role: "treeitem",
         "aria-level": tree.depth[node] + 1,
@@ -200,11 +201,7 @@ export class Waterfall {
     );
     if (gap) {
       const parent = tree.parent[node];
-      label.append(
-        badge("gap", gapLabel(gap)),
-        h("b", {}, gap.host ?? "unknown host"),
-        h("span", { class: "name" }, gap.detail),
-      );
+      label.append(gapBadge(gap), h("b", {}, gap.host ?? "unknown host"), h("span", { class: "name" }, gap.detail));
       lane.append(parent === NONE ? "" : this.#span("bar", spans.starts[parent], tree.end(parent)));
       return row;
     }

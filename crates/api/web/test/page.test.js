@@ -129,10 +129,10 @@ test("a trace says why it is in doubt, until when it holds, and what counted as 
   const times = { as_of: "2020-01-01T08:00:01Z", watched_until: "2020-01-01T08:05:01Z" };
   await alterOutline((trace) => {
     const triggers = [{ ...trace.triggers[0], class: "slow", threshold_ns: 48e6 }];
-    return { ...trace, ...times, gaps, triggers, verdict: "unverified" };
+    return { ...trace, ...times, gaps, triggers, verdict: "unverified", doubt: "near", may_lack: [] };
   });
   await page.goto(`${site}/trace/${id}`);
-  await shows("h1", "nothing known to be missing");
+  await shows("h1", "may lack spans");
   await shows(".facts", /as of 2020-01-01 08:00:01.*until 2020-01-01 08:05:01/);
   await shows(".findings", "took over 48 ms");
   await page.getByRole("button", { name: "host-7: unverified (no counts)" }).click();
@@ -141,7 +141,7 @@ test("a trace says why it is in doubt, until when it holds, and what counted as 
   await alterOutline((trace) => ({ ...trace, gaps, verdict: "unverified", spans: [], span_count: 0 }));
   await page.reload();
   await shows("h1", "no spans");
-  assert.equal(await page.getByText("nothing known to be missing").count(), 0);
+  assert.equal(await page.getByText(/may lack spans|accounted for/).count(), 0);
 });
 
 test("a failed consumer and its producer open from each other's pages, as do traces that a trigger names", async () => {

@@ -101,9 +101,8 @@ test("a dead host that served the request is not said to have had no part in it"
   // Host-3 is dead and host-1 has had OTLP from a stock SDK, and the trace has spans of each.
   for (const host of ["host-3", "host-1"]) {
     await shows(".row:not(.gap)", host);
-    await page.locator(".row.gap", { hasText: host }).first().click();
-    await shows(".details h2", host);
-    assert.doesNotMatch(await page.locator(".details").innerText(), /nothing (names|shows)/i);
+    const line = page.locator(".bystanders li", { hasText: host }).first();
+    assert.doesNotMatch(await line.textContent(), /nothing (names|shows)/i);
   }
 });
 
@@ -116,9 +115,8 @@ test("a gap for a pool that was lost after the request says when", async () => {
   await restart("host-2", () => rmSync(named("host-2").data_dir, { recursive: true }));
   await until(async () => (await host()).epoch !== epoch);
   await page.goto(`${site}/trace/${await trigger(id)}`);
-  await page.locator(".row.gap", { hasText: "host-2" }).click();
-  await shows(".details h2", /crashed.*host-2/);
-  const text = await page.locator(".details").innerText();
+  await page.locator(".bystanders summary").click();
+  const text = await page.locator(".bystanders li", { hasText: "host-2" }).innerText();
   const lost = Date.parse(/lost its pool by (\S+Z)/.exec(text)?.[1]);
   assert.ok(before <= lost && lost <= Date.now() + 1000, text);
 });

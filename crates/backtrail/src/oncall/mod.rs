@@ -1,6 +1,7 @@
 //! On-call's commands, which are clients of the HTTP API.
 
 mod client;
+mod doubt;
 pub mod inventory;
 pub mod remove_host;
 pub mod search;

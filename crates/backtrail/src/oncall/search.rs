@@ -7,6 +7,7 @@ use backtrail_model::Category;
 use serde::Deserialize;
 
 use super::client::{Client, ClientArgs, print_json};
+use super::doubt::{self, MayLack};
 use super::text::{self, harmless, table};
 
 const MOST_BARS: usize = 24;
@@ -40,6 +41,10 @@ pub struct Args {
     /// Traces with this verdict
     #[arg(long, value_parser = ["complete", "unverified", "partial"])]
     verdict: Option<String>,
+
+    /// Unverified traces that may lack a callee (near), or whose known calls are all accounted for (remote)
+    #[arg(long, value_parser = ["near", "remote"])]
+    doubt: Option<String>,
 
     /// Traces of this kind of failure, as --kinds lists it
     #[arg(long, value_name = "ID")]
@@ -82,6 +87,9 @@ pub struct Summary {
     pub trace_id: String,
     pub revision: u32,
     pub verdict: String,
+    doubt: Option<String>,
+    #[serde(default)]
+    pub may_lack: Vec<MayLack>,
     pub service: String,
     pub operation: String,
     pub start: String,
@@ -93,6 +101,13 @@ pub struct Summary {
     time: String,
     pub response_ns: Option<u64>,
     pub longest_wait: Option<Wait>,
+}
+
+impl Summary {
+    /// What an `unverified` verdict means for this trace.
+    pub fn describe_doubt(&self) -> String {
+        doubt::headline(self.doubt.as_deref(), &self.may_lack)
+    }
 }
 
 /// The cause of a trace, or of a kind of traces.
@@ -185,6 +200,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("class", args.class),
         ("rule", args.rule),
         ("verdict", args.verdict),
+        ("doubt", args.doubt),
         ("kind", args.kind),
         ("min_duration", args.min_duration),
         ("max_duration", args.max_duration),
@@ -240,7 +256,7 @@ impl Found {
                 text::time(&trace.time),
                 text::duration(trace.duration_ns),
                 trace.class.clone(),
-                trace.verdict.clone(),
+                trace.verdict.clone() + &trace.doubt.as_ref().map(|doubt| format!(", {doubt}")).unwrap_or_default(),
                 trace.revision.to_string(),
                 format!("{} {}", trace.service, trace.operation),
                 trace.cause.describe(),

@@ -11,9 +11,10 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::client::{Client, ClientArgs, Unavailable, decode, print_json};
+use super::doubt::{self, MayLack};
 use super::search::{Summary, Wait};
 use super::text::{self, count, harmless};
-use super::waterfall::Waterfall;
+use super::waterfall::{Gap, Waterfall};
 
 /// How long to wait for a trace that is being collected.
 pub const COLLECTION_TIME: Duration = Duration::from_secs(15);
@@ -114,10 +115,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if total > failed.len() {
         writeln!(out, "  and {} more", total - failed.len())?;
     }
-    if !waterfall.gaps.is_empty() {
-        writeln!(out, "\nGaps:")?;
-    }
-    Ok(waterfall.gaps.iter().try_for_each(|gap| writeln!(out, "  {}", gap.describe()))?)
+    Ok(write!(out, "{}", list_gaps(&heading.summary, &waterfall.gaps))?)
+}
+
+fn list_gaps(summary: &Summary, gaps: &[Gap]) -> String {
+    let (bystanders, own): (Vec<&Gap>, Vec<&Gap>) = gaps.iter().partition(|gap| gap.bystander);
+    let section =
+        |title: &str, lines: Vec<String>| (!lines.is_empty()).then(|| format!("{title}:\n  {}", lines.join("\n  ")));
+    let sections = [
+        section("May lack", summary.may_lack.iter().map(MayLack::describe).collect()),
+        section("Gaps", own.into_iter().map(Gap::describe).collect()),
+        (!bystanders.is_empty()).then(|| doubt::bystanders(&bystanders)),
+    ];
+    sections.into_iter().flatten().map(|text| format!("\n{text}\n")).collect()
 }
 
 /// A failed span, by its place in the revision and its name and host.
@@ -231,7 +241,7 @@ fn introduce(heading: &Heading, gaps: usize) -> String {
     let verdict = match &*summary.verdict {
         _ if summary.span_count == 0 => "NO SPANS".into(),
         "complete" => "complete".into(),
-        "unverified" => "nothing known to be missing".into(),
+        "unverified" => summary.describe_doubt(),
         _ => format!("PARTIAL, with {}", count(gaps as u64, "gap")),
     };
     let mut lines = vec![

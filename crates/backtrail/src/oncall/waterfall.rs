@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use serde::Deserialize;
 
+use super::doubt::MayLack;
 use super::text::{self, fit, harmless};
 
 const NAME_WIDTH: usize = 46;
@@ -33,11 +34,13 @@ pub struct Source {
 
 #[derive(Deserialize)]
 pub struct Gap {
-    host: Option<String>,
+    pub host: Option<String>,
     reason: String,
-    cause: Option<String>,
+    pub cause: Option<String>,
     detail: String,
     parent_span_id: Option<String>,
+    #[serde(default)]
+    pub bystander: bool,
 }
 
 impl Gap {
@@ -56,6 +59,8 @@ pub struct Waterfall {
     pub spans: Vec<Span>,
     sources: Vec<Source>,
     pub gaps: Vec<Gap>,
+    #[serde(default)]
+    may_lack: Vec<MayLack>,
     #[serde(default)]
     pub more_spans: bool,
 }
@@ -102,6 +107,9 @@ impl Waterfall {
             drawing += &format!("{}\n", line.trim_end());
             for gap in gaps.remove(&Some(&*span.id)).unwrap_or_default() {
                 drawing += &format!("! {indent}  [gap] {}\n", gap.headline());
+            }
+            for call in self.may_lack.iter().filter(|call| call.parent_span_id.as_ref() == Some(&span.id)) {
+                drawing += &format!("? {indent}  [may lack] {}\n", call.describe());
             }
         }
         drawing

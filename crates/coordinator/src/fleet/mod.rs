@@ -146,7 +146,7 @@ impl Fleet {
         self.host_at(&sent.target.as_ref()?.dialled)
     }
 
-    fn host_at(&self, address: &str) -> Option<HostIndex> {
+    pub(crate) fn host_at(&self, address: &str) -> Option<HostIndex> {
         self.by_address.get(address).or_else(|| self.by_address.get(without_port(address))).copied().flatten()
     }
 

@@ -14,6 +14,7 @@ use super::reasons::{Finding, Reasons};
 use super::skeleton::{Base, Head};
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::{Host, Revisit};
+use crate::routes::Sighting;
 use crate::time::{DEADLINE, HORIZON, LONG_AGO, NEVER, SILENCE, Time};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
@@ -259,7 +260,17 @@ impl Collection {
         // Each passage between clocks errs early, which must not take a revision back before its base.
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
-        let digest = self.digest.merged();
+        let (digest, spans) = (self.digest.merged(), self.spool.lend(shared));
+        let sighting = Sighting {
+            facts: &self.facts,
+            digest,
+            spans: Some(&spans).filter(|_| self.spool.chunks == 0),
+            open: &verdict.open,
+            gaps: &gaps,
+            earlier: self.base.as_ref().map(|base| &base.headline.open_calls),
+            lacks_facts: self.base.as_ref().is_some_and(|base| base.lacks_facts),
+        };
+        let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
         let clocks = super::clocks::measure(&digest.hosts(), self.born_at, as_of_unix_us, common, now);
         let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
         // The host's clock may have been set right since.
@@ -296,8 +307,8 @@ impl Collection {
             base,
             class: self.triggers.class,
             chunks: self.spool.chunks,
-            spans: self.spool.lend(shared),
-            headline: Headline { spans: counts.0, hosts: counts.1, ..self.with_unread_spans(headline) },
+            spans,
+            headline: Headline { spans: counts.0, hosts: counts.1, open_calls, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),
             trigger_count: self.triggers.count_after(base, self.is_over_limit),

@@ -1,5 +1,7 @@
 //! The state that all of a coordinator's collections share, and how a collection sees it during its part's turn.
 
+use std::sync::Arc;
+
 use backtrail_model::version::Version;
 use backtrail_model::{Crumb, HostId, Rank, Refusal, TraceId, TriggerId};
 use backtrail_wire::link::ToAgent;
@@ -8,6 +10,7 @@ use backtrail_wire::store::{ManualOutcome, StoreRequest};
 use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
+use crate::routes::Routes;
 use crate::rulings::Silent;
 use crate::settings::Settings;
 use crate::stats::Stats;
@@ -20,6 +23,7 @@ pub(crate) struct Common {
     pub now: Time,
     pub fleet: Fleet,
     pub rounds: Rounds,
+    pub routes: Arc<Routes>,
     /// The time of day that the store's nodes agree on. A coordinator's own wall clock dates nothing.
     pub store_clock: RemoteClock,
     /// The version of the formats in which everything is stored.

@@ -20,6 +20,7 @@ mod races;
 mod ranks;
 mod reasons;
 mod rig;
+mod routes;
 mod rulings;
 mod scaling;
 mod shard;

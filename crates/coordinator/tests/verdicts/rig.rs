@@ -413,6 +413,21 @@ impl Rig {
         format!("1{caller:016x}{number:x}.{}", self.crumb(from))
     }
 
+    /// Records a call to an address, and a reply with no trail.
+    pub fn dial(&mut self, caller: u64, address: &str) {
+        let number = self.visits[&caller].1;
+        self.write(caller, 0, Body::Call { span: caller, number, dialled: address.as_bytes(), service: b"" });
+        self.write(caller, 0, Body::Reply { number, trail: b"" });
+    }
+
+    /// Goes on to another request. The hosts and the store forget the last one.
+    pub fn begin_trace(&mut self, trace: TraceId) {
+        (self.trace, self.revisions, self.shard) = (trace, Vec::new(), Shard::default());
+        for host in &mut self.hosts {
+            (host.records, host.stream, host.oldest_ms, host.believes_stored) = Default::default();
+        }
+    }
+
     pub fn call(&mut self, caller: u64, host: usize, via: Via) -> u64 {
         let trail = self.send_call(caller, host, via);
         self.begin(host, caller, &trail)

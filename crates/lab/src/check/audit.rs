@@ -70,6 +70,7 @@ pub struct Audited {
     /// The fate of every request that can have been stored is known.
     pub is_whole: bool,
     pub later_revisions: u64,
+    pub doubts: BTreeMap<String, u64>,
     pub spans_checked: u64,
     pub compared_on_every_store: u64,
     pub unflagged_checked: u64,
@@ -85,6 +86,7 @@ impl Audited {
         self.outcomes.extend(other.outcomes);
         self.unflagged_stored += other.unflagged_stored;
         self.later_revisions += other.later_revisions;
+        other.doubts.into_iter().for_each(|(doubt, count)| *self.doubts.entry(doubt).or_default() += count);
         self.spans_checked += other.spans_checked;
         self.compared_on_every_store += other.compared_on_every_store;
         self.unflagged_checked += other.unflagged_checked;
@@ -229,6 +231,9 @@ impl Audit {
         audited.later_revisions += u64::from(latest.head.revision > 1);
         audited.spans_checked += latest.tally.visits.iter().map(|visit| u64::from(visit.spans)).sum::<u64>();
         let whole = revisions.iter().find(|one| case.is_whole(one)).map(|one| &one.head);
+        if let Some(doubt) = whole.and_then(|head| head.doubt.clone()) {
+            *audited.doubts.entry(doubt).or_default() += 1;
+        }
         let (whole_revision, is_remote) = whole.map_or((0, false), |head| (head.revision, head.is_remote()));
         let whole_ms = if whole_revision == 1 { self.watched.sighting(key).readable_ms } else { NEVER };
         let read = |outcome| Outcome { is_read: true, whole_revision, is_remote, whole_ms, ..outcome };

@@ -144,7 +144,9 @@ impl Load for Schedule {
                 visit.operation = self.topology.operation(visit.process, visit.operation);
             }
         }
-        self.rota.reroute(&mut visits, &self.topology, stream.due_us(key.index()));
+        if !matches!(stream.shape, Shape::Fixed(_)) {
+            self.rota.reroute(&mut visits, &self.topology, stream.due_us(key.index()));
+        }
         Arc::new(Request::new(self.trace(key), random.bits(), visits))
     }
 

@@ -30,6 +30,8 @@ pub struct Mix {
     pub queues: f64,
     pub proxies: f64,
     pub stripped: f64,
+    /// The share of visits that also call an API outside the fleet.
+    pub outside_calls: f64,
     /// The share of messages and proxied calls that are delivered again, up to `delivery_us` later.
     pub copies: f64,
     pub delivery_us: u64,
@@ -52,6 +54,7 @@ impl Mix {
         queues: 0.006,
         proxies: 0.006,
         stripped: 0.0,
+        outside_calls: 0.0,
         copies: 0.25,
         delivery_us: 40_000,
         redelivery_us: 0,
@@ -76,7 +79,7 @@ pub enum Shape {
     Behind {
         host: u32,
     },
-    /// These visits, but for the entry's host and the operations.
+    /// These visits, but for the entry's host and the operations. They also run on a host that is out of service.
     Fixed(Vec<Visit>),
     /// Twelve visits on as many hosts, four levels deep, each with one span as small as can be.
     Bare,
@@ -245,6 +248,7 @@ impl Mixer<'_> {
             span_bytes: (300.0 + 202.0 * random.heavy()).min(32_000.0) as u32,
             work_us: (self.mix.work_us as f64 * random.heavy().min(20.0)) as u64,
             parallel: random.chance(0.5),
+            calls_outside: self.mix.outside_calls > 0.0 && random.chance(self.mix.outside_calls),
             ..Visit::default()
         }
     }

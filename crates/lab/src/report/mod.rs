@@ -192,6 +192,8 @@ pub struct Report {
     pub on_unharmed_hosts: Figures,
     pub gaps: BTreeMap<String, u64>,
     pub later_revisions: u64,
+    /// The traces that were found whole and `unverified`, by their doubt.
+    pub doubts: BTreeMap<String, u64>,
     pub refusals: BTreeMap<String, u64>,
     #[serde(flatten)]
     pub accounts: Accounts,
@@ -408,6 +410,7 @@ impl Report {
             on_unharmed_hosts: those(&|outcome| !outcome.is_harmed),
             gaps: audited.gaps.clone(),
             later_revisions: audited.later_revisions,
+            doubts: audited.doubts.clone(),
             refusals: audited.refusals.clone(),
             accounts,
             by_role: ROLES.into_iter().zip((0..).map(role_cost)).collect(),

@@ -78,6 +78,9 @@ impl Report {
             )?;
         }
         writeln!(f, "gaps      {:?} in first revisions; {} traces have later ones", self.gaps, self.later_revisions)?;
+        if !self.doubts.is_empty() {
+            writeln!(f, "doubts    {:?} in whole traces", self.doubts)?;
+        }
         if self.figures.refused > 0 {
             writeln!(f, "refusals  {:?}, as lookups gave them", self.refusals)?;
             let (triggers, hosts) = (&self.accounts.triggers_refused, self.accounts.hosts_with_refusals);

@@ -144,7 +144,7 @@ impl<'a> Saboteur<'a> {
         let (role, places) = places(who, &self.nodes, &self.victims);
         let hosts = match who {
             Who::Applications if act == Act::Kill => self.victims.clone(),
-            Who::IdleAgent if act != Act::Export => return,
+            Who::IdleAgent => return,
             _ if role == Role::Agent as usize => places.into_iter().map(|host| host as u32).collect(),
             _ => return,
         };

@@ -1,12 +1,13 @@
 //! Scenarios of a fleet that never stands still. They are sized for `--hosts 120 --coordinators 3 --stores 6` on ten cores.
 
+use backtrail_model::Class;
 use backtrail_node::Role::{Agent, Coordinator};
 
 use super::Act::*;
 use super::Expect::*;
-use super::Who::{Host, IdleAgent, One};
+use super::Who::{Agents, Host, One};
 use super::{Changes, STORM, Scenario, Size, Step};
-use crate::load::{Mix, Stream, Topology};
+use crate::load::{Hop, Mix, Shape, Stream, Topology, Visit};
 
 /// A fifth of the requests are errors, a tenth have a hidden mirror, and a fifth a queue.
 const LIVELY: Mix = Mix { errors: 0.2, inner_triggers: 0.02, proxies: 0.018, queues: 0.018, copies: 0.5, ..Mix::USUAL };
@@ -28,9 +29,27 @@ fn redelivery_s(size: &Size) -> f64 {
 /// Each phase has a name, its shares of the run, and a multiple of the rate. One request in a hundred of the usual rate
 /// has a message that is delivered again much later.
 fn lively(size: &Size, phases: &[(&str, (f64, f64), f64)]) -> Vec<Stream> {
-    let redelivered = Mix { redelivery_us: (redelivery_s(size) * 1e6) as u64, ..LIVELY };
-    let phases = phases.iter().flat_map(|&(name, when, times)| size.traffic(name, LIVELY, when, times));
+    phased(size, LIVELY, phases)
+}
+
+fn phased(size: &Size, mix: Mix, phases: &[(&str, (f64, f64), f64)]) -> Vec<Stream> {
+    let redelivered = Mix { redelivery_us: (redelivery_s(size) * 1e6) as u64, ..mix };
+    let phases = phases.iter().flat_map(|&(name, when, times)| size.traffic(name, mix, when, times));
     phases.chain(size.traffic("redelivered", redelivered, (0.0, 1.0), 0.01).into_iter().take(1)).collect()
+}
+
+/// A third of the requests call an API outside the fleet, so a call with no receiver is nothing rare.
+fn with_outside_calls(size: &Size) -> Vec<Stream> {
+    phased(size, Mix { outside_calls: 0.035, ..LIVELY }, &[("usual", (0.0, 1.0), 1.0)])
+}
+
+/// Requests that reach the victim through a proxy which strips trails, whether or not its agent runs. Without that
+/// agent, only the call's route shows that their callee is missing.
+fn behind_a_proxy(size: &Size) -> Stream {
+    let visit = Visit { spans: 2, span_bytes: 400, ..Visit::default() };
+    let entry = Visit { error: true, trigger: Some(Class::Error), ..visit };
+    let callee = Visit { process: size.victims[0], hop: Hop::Routed, stripped: true, ..visit };
+    Stream::flagged("behind a proxy", Shape::Fixed(vec![entry, callee]), size.window(0.0, 1.0), 10.0)
 }
 
 /// From an eighth of the run to seven eighths, every `every_s`.
@@ -92,8 +111,9 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "fleet-dead-host",
-        about: "A host stays dead: the traces that never ran there must show only a remote doubt",
+        about: "A host stays dead: the traces that never ran there must show only a remote doubt, and no other may",
         seconds: 40.0,
+        streams: |size| [with_outside_calls(size), vec![behind_a_proxy(size)]].concat(),
         victims: |_| 1,
         changes: Some(|size| of_victim(size, |changes, host| changes.lose(host, 0.25 * size.seconds, None))),
         expects: &[Gap(&["unverified"]), RemoteShare(0.9)],
@@ -101,9 +121,11 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "fleet-stock-sdk",
-        about: "A further host has a stock SDK, which no request calls: the traces must show only a remote doubt",
+        about: "A host that serves requests has a stock SDK: the whole traces must show only a remote doubt",
         seconds: 40.0,
-        steps: &[Step(-1.0, Export, IdleAgent)],
+        streams: with_outside_calls,
+        victims: |_| 1,
+        steps: &[Step(-1.0, Export, Agents)],
         expects: &[Gap(&["unverified"]), RemoteShare(0.9)],
         ..FLEET
     },

@@ -1,0 +1,141 @@
+//! What is known of one route.
+
+use backtrail_model::{HostId, Text};
+use smallvec::SmallVec;
+
+use super::Sighting;
+use crate::time::{Time, millis};
+
+/// A second receiver is remembered for this long, and for at least [`LATELY_CALLS`] calls.
+pub(super) const LATELY: Time = millis(600_000);
+const LATELY_CALLS: u16 = 200;
+/// A route is new until it has been in so many whole traces, over [`NEW_FOR`].
+const NEW_TRACES: u8 = 3;
+/// A stock SDK that dies takes up to 5 s of spans with it, so a shorter run of calls with no receiver shows nothing.
+const NEW_FOR: Time = millis(6000);
+const MOST_SERVICES: usize = 8;
+/// A trace with more blind spots than this does not show where a route leads.
+const MOST_UNHEARD: usize = 64;
+
+/// How many receivers each service has. It keeps the first [`MOST_SERVICES`].
+#[derive(Clone, Debug, Default)]
+pub(super) struct Census(SmallVec<[(Text, u8); 1]>);
+
+impl Census {
+    pub fn of<'a>(services: impl Iterator<Item = &'a str>) -> Self {
+        let mut census = Self::default();
+        services.for_each(|service| census.raise(service, census.count(service).saturating_add(1)));
+        census
+    }
+
+    fn count(&self, service: &str) -> u8 {
+        self.0.iter().find(|(name, _)| name == service).map_or(0, |&(_, count)| count)
+    }
+
+    fn raise(&mut self, service: &str, count: u8) {
+        match self.0.iter().position(|(name, _)| name == service) {
+            Some(place) => self.0[place].1 = self.0[place].1.max(count),
+            None if self.0.len() < MOST_SERVICES => self.0.push((service.into(), count)),
+            None => {}
+        }
+    }
+
+    pub fn raise_to(&mut self, other: &Self) {
+        other.0.iter().for_each(|(service, count)| self.raise(service, *count));
+    }
+
+    pub fn has(&self, service: &str) -> bool {
+        self.count(service) > 0
+    }
+
+    pub fn services(&self) -> impl Iterator<Item = &Text> {
+        self.0.iter().map(|(service, _)| service)
+    }
+
+    /// The services that have more receivers here than in `other`.
+    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Text> {
+        self.services().filter(|service| self.count(service) > other.count(service))
+    }
+}
+
+/// Where a route's calls have led.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Route {
+    /// The most that any one call has had.
+    pub receivers: Census,
+    /// The most services that any one call has reached.
+    widest: u8,
+    whole_traces: u8,
+    first_whole_at: Time,
+    is_known: bool,
+    /// The hosts that were blind spots in all of those traces, so that the route may lead to them unseen.
+    unheard: Box<[HostId]>,
+}
+
+impl Route {
+    pub fn learn(&mut self, received: &Census, trace: &Sighting<'_>, now: Time) {
+        self.receivers.raise_to(received);
+        self.widest = self.widest.max(received.0.len() as u8);
+        if self.is_known && self.unheard.is_empty() || !trace.is_whole() {
+            return;
+        }
+        let unheard = trace.blind_spots().filter(|host| self.whole_traces == 0 || self.unheard.contains(host));
+        let unheard: Box<[HostId]> = unheard.take(MOST_UNHEARD + 1).collect();
+        if unheard.len() > MOST_UNHEARD {
+            return;
+        } else if self.whole_traces == 0 {
+            self.first_whole_at = now;
+        }
+        (self.unheard, self.whole_traces) = (unheard, self.whole_traces.saturating_add(1));
+        self.is_known |=
+            trace.gaps.is_empty() || self.whole_traces >= NEW_TRACES && now - self.first_whole_at >= NEW_FOR;
+    }
+
+    /// Whether it is new, or picks among services as a shared proxy does.
+    pub fn may_lead_anywhere(&self) -> bool {
+        !self.is_known || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
+    }
+
+    pub fn unheard(&self) -> impl Iterator<Item = HostId> {
+        self.unheard.iter().copied()
+    }
+}
+
+/// The receivers of a route's calls that were lately mirrored, retried or delivered again.
+#[derive(Debug, Default)]
+pub(super) struct Copies(Vec<Recipient>);
+
+#[derive(Debug)]
+struct Recipient {
+    service: Text,
+    /// The most receivers that the service has had of one call, and when it last had so many.
+    count: u8,
+    seen_at: Time,
+    calls_since: u16,
+}
+
+impl Copies {
+    /// A service is not forgotten while it `is_partly_unseen`, since that may be why its copies no longer show.
+    pub fn learn(&mut self, received: &Census, is_copied: bool, now: Time, is_partly_unseen: impl Fn(&str) -> bool) {
+        self.0.retain_mut(|it| {
+            let (count, is_stale) =
+                (received.count(&it.service), it.calls_since > LATELY_CALLS && now - it.seen_at > LATELY);
+            let is_renewed = count >= it.count || is_stale && is_partly_unseen(&it.service);
+            it.calls_since = it.calls_since.saturating_add(1);
+            if is_renewed {
+                (it.count, it.seen_at, it.calls_since) = (it.count.max(count), now, 0);
+            }
+            is_renewed || !is_stale
+        });
+        for (service, count) in received.0.iter().filter(|_| is_copied) {
+            if self.0.len() < MOST_SERVICES && self.0.iter().all(|it| it.service != service) {
+                self.0.push(Recipient { service: service.clone(), count: *count, seen_at: now, calls_since: 0 });
+            }
+        }
+    }
+
+    /// The services that have had more receivers of one call than in `received`.
+    pub fn beyond<'a>(&'a self, received: &'a Census) -> impl Iterator<Item = &'a Text> {
+        self.0.iter().filter(|it| it.count > received.count(&it.service)).map(|it| &it.service)
+    }
+}

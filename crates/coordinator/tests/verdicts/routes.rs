@@ -1,0 +1,141 @@
+//! Whether an `unverified` trace's doubt is near or remote, by the routes that earlier traces have shown.
+
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record};
+use backtrail_model::{Seal, TraceId};
+use backtrail_pack::Outline;
+
+use crate::rig::{Rig, Via};
+
+/// The latest revision's doubt, and each callee that it may lack with that one's hosts in doubt.
+fn doubt(rig: &Rig) -> String {
+    let (_, Seal { headline, triggers, gaps, .. }) = rig.revisions.last().expect("a revision");
+    let outline = Outline::of(headline, triggers, gaps);
+    let suspects = headline.open_calls.iter().flat_map(|call| call.suspects(gaps).map(move |gap| (call, gap)));
+    let suspects = suspects.map(|(call, gap)| format!(", {} on {}", call.callee, gap.host.as_deref().unwrap_or("?")));
+    outline.doubt().map_or(outline.verdict.name(), |doubt| doubt.name()).to_owned() + &suspects.collect::<String>()
+}
+
+/// Collects a new request that enters at host 0, and whose further records `play` makes.
+fn request(rig: &mut Rig, play: impl FnOnce(&mut Rig, u64)) -> String {
+    rig.begin_trace(TraceId::from(u128::from(rig.now_ms)));
+    let entry = rig.begin(0, 0, "");
+    play(rig, entry);
+    rig.end(&[entry], 0);
+    rig.collect(0, 3500);
+    doubt(rig)
+}
+
+/// A call to this address, whose reply has no trail, and which these hosts receive.
+fn dial(rig: &mut Rig, address: &str, receivers: &[usize]) -> String {
+    request(rig, |rig, entry| {
+        rig.dial(entry, address);
+        receivers.iter().for_each(|&host| _ = rig.visit(host, entry, ""));
+    })
+}
+
+#[test]
+fn a_call_with_no_receiver_is_near_only_to_the_services_that_its_route_has_led_to() {
+    let mut rig = Rig::new(8);
+    assert_eq!([dial(&mut rig, "balancer", &[1]), dial(&mut rig, "bank.example", &[])], ["complete"; 2]);
+    [5, 6].into_iter().for_each(|host| rig.kill(host));
+    assert_eq!(dial(&mut rig, "balancer", &[5]), "near, service-1 on host-5");
+    assert_eq!([dial(&mut rig, "balancer", &[1]), dial(&mut rig, "bank.example", &[])], ["remote"; 2]);
+    assert_eq!(dial(&mut rig, "new", &[6]), "near, new on host-5, new on host-6");
+}
+
+#[test]
+fn a_proxy_that_picks_among_services_may_have_picked_any() {
+    let mut rig = Rig::new(4);
+    assert_eq!([1, 2].map(|host| dial(&mut rig, "mesh", &[host])), ["complete"; 2]);
+    rig.kill(3);
+    assert_eq!(dial(&mut rig, "mesh", &[3]), "near, mesh on host-3");
+}
+
+#[test]
+fn a_new_coordinator_never_learns_from_a_dead_hosts_silence_that_a_route_leaves_the_fleet() {
+    // Host 3 alone runs its service, and host 5 runs that of host 1.
+    for (dead, learned) in [(3, "near, balancer on host-3"), (5, "remote")] {
+        let mut rig = Rig::new(6);
+        rig.kill(dead);
+        rig.replace_coordinator();
+        rig.run(10_000);
+        let doubts = [(); 5].map(|()| dial(&mut rig, "balancer", &[]));
+        assert_eq!([&*doubts[0], &doubts[4]], [&format!("near, balancer on host-{dead}"), learned]);
+    }
+}
+
+#[test]
+fn a_route_that_has_had_a_second_receiver_is_near_to_that_ones_service() {
+    let mut rig = Rig::new(8);
+    assert_eq!(dial(&mut rig, "mirrored", &[1, 2]), "complete");
+    [5, 6].into_iter().for_each(|host| rig.kill(host));
+    assert_eq!(dial(&mut rig, "mirrored", &[1, 6]), "near, service-2 on host-6");
+    assert_eq!([dial(&mut rig, "mirrored", &[1, 2]), dial(&mut rig, "plain", &[1])], ["remote"; 2]);
+}
+
+#[test]
+fn a_direct_call_that_has_been_copied_is_near_too() {
+    let mut rig = Rig::new(8);
+    let call = |rig: &mut Rig, copy| {
+        request(rig, |rig, entry| {
+            let trail = rig.send_call(entry, 1, Via::Direct);
+            [1, copy].into_iter().for_each(|host| _ = rig.visit(host, entry, &trail));
+        })
+    };
+    assert_eq!(call(&mut rig, 2), "complete");
+    rig.kill(6);
+    assert_eq!(call(&mut rig, 6), "near, service-2 on host-6");
+}
+
+#[test]
+fn two_receivers_of_one_call_do_not_stand_for_its_sibling() {
+    let mut rig = Rig::new(8);
+    let both = |rig: &mut Rig, hosts: [usize; 2]| {
+        request(rig, |rig, entry| {
+            ["one", "other"].into_iter().for_each(|address| rig.dial(entry, address));
+            hosts.into_iter().for_each(|host| _ = rig.visit(host, entry, ""));
+        })
+    };
+    assert_eq!(both(&mut rig, [1, 2]), "complete");
+    rig.kill(6);
+    assert_eq!([both(&mut rig, [1, 2]), both(&mut rig, [1, 5])], ["remote", "near, service-2 on host-6"]);
+}
+
+#[test]
+fn a_ruling_makes_a_complete_trace_remote_or_near_by_its_host() {
+    let mut rig = Rig::new(8);
+    assert_eq!([dial(&mut rig, "mirrored", &[1, 2]), dial(&mut rig, "mirrored", &[1])], ["complete"; 2]);
+    for (host, expected) in [(7, "remote"), (6, "near, service-2 on host-6")] {
+        rig.lose_pool(host);
+        rig.run(3000);
+        assert_eq!(doubt(&rig), expected);
+    }
+}
+
+#[test]
+fn a_stock_sdks_client_span_is_a_call_in_later_revisions_too() {
+    let mut rig = Rig::new(8);
+    let through_stock = |rig: &mut Rig, callee| {
+        request(rig, |rig, entry| {
+            rig.dial(entry, "stock");
+            for (id, parent, kind) in [(1000_u64, entry, 2), (1001, 1000, 3)] {
+                let (mut span, mut record) = (Vec::new(), Vec::new());
+                write_field(&mut span, 2, Value::Bytes(&id.to_be_bytes()));
+                write_field(&mut span, 4, Value::Bytes(&parent.to_be_bytes()));
+                write_field(&mut span, 5, Value::Bytes(b"charge"));
+                write_field(&mut span, 6, Value::Varint(kind));
+                let header = Header { trace: rig.trace, visit: LOOSE_VISIT, source: 0, flags: 0 };
+                Record { header, body: Body::Span(&span) }.append_to(&mut record);
+                rig.append(1, &record);
+            }
+            rig.visit(callee, 1001, "");
+        })
+    };
+    assert_eq!([2; 3].map(|callee| through_stock(&mut rig, callee)), ["remote"; 3]);
+    [6, 7].into_iter().for_each(|host| rig.kill(host));
+    assert_eq!(through_stock(&mut rig, 6), "near, service-2 on host-6");
+    rig.visit(3, 1000, "");
+    assert!(rig.revise(3, 3500).starts_with("4 spans"));
+    assert_eq!(doubt(&rig), "near, service-2 on host-6");
+}
