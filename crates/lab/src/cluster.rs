@@ -43,6 +43,11 @@ impl Node {
         }
     }
 
+    /// With `None` the node keeps its program.
+    pub fn set_program(&mut self, program: Option<&Path>) {
+        program.into_iter().for_each(|program| self.command[0] = program.display().to_string());
+    }
+
     /// A node like this one that has not started, with addresses and a folder of its own.
     pub fn sibling(&self, name: String, dir: PathBuf) -> Result<Self> {
         let (listen, http, dir_text) = (free_address()?, free_address()?, dir.display().to_string());

@@ -61,6 +61,10 @@ pub struct Args {
     #[arg(long, conflicts_with = "scenario")]
     pub fault: Option<Fault>,
 
+    /// The program with which the coordinators and store nodes restart under --fault churn [default: the one that they ran]
+    #[arg(long, value_name = "FILE", requires = "fault")]
+    pub upgrade_to: Option<PathBuf>,
+
     /// The figures that the run must reach, for the faults that you inject [default: the scenario's; for the phases
     /// healthy, or giants if it has any, or none in an overload]
     #[arg(long)]

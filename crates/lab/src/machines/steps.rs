@@ -24,6 +24,9 @@ impl Machine {
         for &Step(at, act, who) in &self.programme.steps {
             for node in nodes.iter_mut().filter(|node| who.includes(&node.name)) {
                 self.clock.reach(at * self.programme.size.seconds).await;
+                if act == Act::Stop {
+                    node.set_program(self.args.upgrade_to.as_deref());
+                }
                 take(act, node, site, meter).await.with_context(|| format!("{act:?} {}", node.name))?;
             }
         }

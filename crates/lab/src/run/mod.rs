@@ -61,6 +61,10 @@ pub struct Args {
     #[arg(long, value_name = "KIND", default_value = "bandwidth")]
     slowness: Slowness,
 
+    /// The program to which tier-upgrade rolls the nodes [default: the one that they ran]
+    #[arg(long, value_name = "FILE")]
+    upgrade_to: Option<PathBuf>,
+
     /// Decides the traffic [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -193,6 +197,7 @@ impl Run<'_> {
         let manifest = site.up(self.up_flags()).await?;
         let mut saboteur =
             Saboteur::new(site, &manifest, self.scenario, &self.size, self.setting.seed, self.args.slowness)?;
+        saboteur.upgrade_to.clone_from(&self.args.upgrade_to);
         saboteur.prepare(self.scenario.steps).await?;
         Ok(saboteur)
     }

@@ -40,6 +40,7 @@ pub struct Saboteur<'a> {
     pub history: Vec<String>,
     /// The processes that were ended on purpose.
     pub ended: Vec<u32>,
+    pub upgrade_to: Option<PathBuf>,
 }
 
 pub const APPLICATIONS: usize = 3;
@@ -100,6 +101,7 @@ impl<'a> Saboteur<'a> {
             circumstances: scenario.circumstances(),
             history: Vec::new(),
             ended: Vec::new(),
+            upgrade_to: None,
         })
     }
 
@@ -179,6 +181,12 @@ impl<'a> Saboteur<'a> {
             Act::Resume => node.signal(Signal::CONT),
             Act::Start => self.start(node)?,
             Act::Join => {
+                self.start(node)?;
+                self.await_ready(node).await?
+            }
+            Act::Upgrade => {
+                self.end(std::slice::from_ref(node), Signal::TERM).await?;
+                node.set_program(self.upgrade_to.as_deref());
                 self.start(node)?;
                 self.await_ready(node).await?
             }

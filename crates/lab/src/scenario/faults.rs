@@ -154,6 +154,13 @@ pub const SCENARIOS: &[Scenario] = &[
         ..NODE
     },
     Scenario {
+        name: "tier-upgrade",
+        about: "The store nodes and then the coordinators are upgraded, one by one",
+        seconds: 40.0,
+        steps: &[Step(0.3, Upgrade, Every(Store)), Step(0.65, Upgrade, Every(Coordinator))],
+        ..NODE
+    },
+    Scenario {
         name: "store-killed",
         about: "A store node is killed at the peak, and started again after the load",
         steps: &[Step(0.5, Kill, One(Store, 0)), Step(1.0, Start, One(Store, 0))],

@@ -72,6 +72,8 @@ pub enum Act {
     Resume,
     Start,
     AwaitReady,
+    /// Stops each node in turn, starts it as the program of `--upgrade-to`, and waits until it is ready.
+    Upgrade,
     /// Removes a stopped node's data directory.
     Wipe,
     /// Copies a stopped node's data directory, and later puts the copy in its place.
