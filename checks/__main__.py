@@ -67,7 +67,8 @@ def main() -> int:
             print(*report.story(facts, trace), sep="\n")
         return 0
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    names = list(PROFILES) if "all" in arguments.profiles else arguments.profiles
+    of_one_build = [name for name, profile in PROFILES.items() if not profile.upgrades_to]
+    names = of_one_build if "all" in arguments.profiles else arguments.profiles
     statuses = {_run(name, seed, arguments) for seed in arguments.seeds for name in names}
     return min(statuses - {0}, default=0)
 

@@ -1,6 +1,7 @@
 """The mixes of load and faults that can be run."""
 
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Profile:
     p99_seconds: float = 0
     all_calls_direct: bool = False
     calm_seconds: float = 0  # the lanes begin after this, and so does the measuring of usual rates
+    upgrades_to: Path | None = None  # the nodes are rolled to this program and back
 
 
 EXPORT_WAIT_SECONDS = 5.4
@@ -145,6 +147,14 @@ PROFILES = {
     ),
     "otlp": Profile(
         "stock OTLP beside the SDK, with agent and coordinator faults", (AGENTS, COORDINATORS), otlp_rps=50
+    ),
+    "upgrade": Profile(
+        "every node is rolled to the build that .ci/upgrade makes, back, and forward; then the version is raised",
+        seconds=55,
+        rps=300,
+        otlp_rps=25,
+        pool_mib=32,
+        upgrades_to=Path("target/upgrade/backtrail-next"),
     ),
     "everything": Profile("faults of every role together", (AGENTS, AGENTS, COORDINATORS, STORES), coordinators=3),
     "fleet": Profile(

@@ -37,6 +37,10 @@ class Node:
     def data_dir(self) -> Path:
         return Path(self._entry["data_dir"])
 
+    @property
+    def log(self) -> Path:
+        return Path(self._entry["log"])
+
     def signal(self, number: int) -> None:
         with suppress(ProcessLookupError):
             signal.pidfd_send_signal(self._pidfd, number)
@@ -53,18 +57,23 @@ class Node:
             self._child.wait()
 
     def start(self) -> None:
-        with Path(self._entry["log"]).open("a") as log:
+        with self.log.open("a") as log:
             self._child = subprocess.Popen(self.command, stdout=log, stderr=log)
         self.pid.value = self._child.pid
         os.close(self._pidfd)
         self._pidfd = os.pidfd_open(self._child.pid)
 
-    def is_ready(self) -> bool:
+    def get(self, path: str, timeout: float = 10) -> str | None:
+        """The body of a successful answer."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{self.http}/ready", timeout=1):
-                return True
+            with opener.open(self.http + path, timeout=timeout) as answer:
+                return str(answer.read(), "utf-8")
         except OSError:
-            return False
+            return None
+
+    def is_ready(self) -> bool:
+        return self.get("/ready", timeout=1) is not None
 
 
 class Cluster:

@@ -16,6 +16,7 @@ from checks.drive.cluster import Cluster
 from checks.drive.faults import Injector
 from checks.drive.network import Network
 from checks.drive.traffic import Traffic
+from checks.drive.upgrade import Upgrade
 from checks.drive.workload import generate
 from checks.events import Mishap, Setup, Start
 from checks.history import Recorder
@@ -71,7 +72,10 @@ class Run:
 
             clients = [partial(load, share) for share in range(_CLIENTS)]
             join = self._fork([partial(probe.run, self._folder, stop), *clients])
-            self._inject(injector)
+            if self._profile.upgrades_to:
+                Upgrade(cluster, self._profile.upgrades_to.resolve(strict=True), recorder).run()
+            else:
+                self._inject(injector)
             if any(statuses := [player.wait() for player in players]):
                 raise RuntimeError(f"the replays ended with {statuses}:\n{(self._folder / 'replay.log').read_text()}")
             for trigger in logs.new():
