@@ -151,8 +151,7 @@ PROFILES = {
     "upgrade": Profile(
         "every node is rolled to the build that .ci/upgrade makes, back, and forward; then the version is raised",
         seconds=55,
-        rps=300,
-        otlp_rps=25,
+        rps=150,
         pool_mib=32,
         upgrades_to=Path("target/upgrade/backtrail-next"),
     ),

@@ -198,7 +198,7 @@ pub(crate) async fn hosts(api: State<Api>) -> Result<Json<Value>, Failure> {
             "history_ms": status.history_ms, "evicting": status.evicting,
             "pins": status.pins, "pinned_bytes": status.pinned_bytes, "dropped_records": status.dropped_records,
             "fired": count(|counts| counts.fired), "refused": count(Counts::refused_total),
-            "pending": count(Counts::pending),
+            "pending": count(Counts::pending), "build": status.build,
         })
     };
     let fleet = sorted_fleet(&api).await?;

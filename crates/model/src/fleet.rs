@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::{Build, Since};
 use crate::{Epoch, Ledger, Text};
 
 /// A host's registration.
@@ -32,6 +33,9 @@ pub struct HostStatus {
     pub pins: u64,
     pub pinned_bytes: u64,
     pub dropped_records: u64,
+    /// `None` for an agent that last reported before 0.6.0.
+    #[serde(default, with = "Since::<10>")]
+    pub build: Option<Build>,
 }
 
 /// A host in the store's roster.

@@ -32,6 +32,10 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Text;
+
+const NEWEST_NUMBER: u8 = 10 + cfg!(feature = "next-version") as u8;
+
 /// The number of one release's formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u8);
@@ -51,7 +55,7 @@ impl Version {
     pub const FIRST: Self = Self(10);
     /// The oldest that this program writes. It is never later than the previous release's newest.
     pub const OLDEST: Self = Self::FIRST;
-    pub const NEWEST: Self = Self(10);
+    pub const NEWEST: Self = Self(NEWEST_NUMBER);
 
     /// Runs `work`, which encodes or decodes in this version.
     #[inline]
@@ -146,6 +150,32 @@ impl fmt::Display for Versions {
 pub struct TooFarApart {
     pub ours: Versions,
     pub theirs: Versions,
+}
+
+/// The program that a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Build {
+    pub release: Text,
+    /// The newest that it knows.
+    pub format_version: Version,
+    /// It makes links, calls, Raft entries and snapshots differ between the two builds that `.ci/upgrade` runs.
+    #[cfg(feature = "next-version")]
+    #[serde(default, with = "Since::<NEWEST_NUMBER>")]
+    architecture: Text,
+}
+
+impl Build {
+    pub const THIS: Self = Self::knowing(Version::NEWEST);
+
+    /// This release, as if it had that version.
+    pub const fn knowing(format_version: Version) -> Self {
+        Self {
+            release: Text::const_new(env!("CARGO_PKG_VERSION")),
+            format_version,
+            #[cfg(feature = "next-version")]
+            architecture: Text::const_new(std::env::consts::ARCH),
+        }
+    }
 }
 
 /// Marks a field or a variant that version `N` added; see [the module](self).

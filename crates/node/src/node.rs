@@ -10,6 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use axum::{Router, middleware};
 use backtrail_model::ClusterKey;
+use backtrail_model::version::Version;
 use tokio_util::sync::CancellationToken;
 
 use crate::guard::{self, Token, Tokens};
@@ -48,6 +49,9 @@ impl Node {
         let metrics = Metrics::new(role);
         let build = metrics.gauge_vec("build_info", "Always 1, labelled with the release.", &["version"]);
         build.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
+        metrics
+            .gauge("format_version", "The newest cluster version that this node can run in.")
+            .set(Version::NEWEST.0.into());
         let zone = config.zone.clone().filter(|zone| !zone.is_empty());
         if let Some(zone) = &zone {
             let info = metrics.gauge_vec("zone_info", "Always 1, labelled with the node's zone.", &["zone"]);

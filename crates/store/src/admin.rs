@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use backtrail_model::ClusterKey;
+use backtrail_model::version::Version;
 use backtrail_node::{Role, Security, parse};
 use tokio::time::sleep;
 
+use crate::beat::BEAT;
 use crate::layout::{Layout, REPLICAS};
 use crate::protocol::{Inner, ReplicaStatus, Request, Status};
 use crate::raft::node_id;
@@ -62,6 +64,8 @@ pub enum Action {
         #[arg(long)]
         despite_damage: bool,
     },
+    /// Finish an upgrade: store everything in this release's formats. No older release can run afterwards
+    RaiseVersion,
     /// Move a node's replicas to the others, and wait until it can be stopped
     Remove {
         #[arg(value_name = "HOST:PORT", value_parser = parse::peer_address)]
@@ -78,6 +82,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
     let view = View::start(Dialer::new(security, command.cluster_key), Viewer::Command, &command.stores);
     view.until_all_tried().await;
+    view.check_version()?;
     ensure!(!view.live().is_empty(), "no store node answers: check --stores, --cluster-key and --tls-dir");
     let outcome = match command.action {
         Action::Bootstrap { shards } => bootstrap(&view, shards).await?,
@@ -87,6 +92,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let founders = founders(&view)?.with_context(|| format!("these nodes are in a cluster: {advice}"))?;
             backup::restore(founders, folders, despite_damage).await?
         }
+        Action::RaiseVersion => raise_version(&view).await?,
         Action::Remove { address } => remove(&view, address).await?,
         Action::Abandon { address } => abandon(&view, address).await?,
     };
@@ -110,6 +116,11 @@ fn founders(view: &View) -> anyhow::Result<Option<Vec<Live>>> {
     }
     for peer in view.peers() {
         ensure!(peer.fresh().is_some(), "{} does not answer, and might hold a cluster's data", peer.address);
+    }
+    for (_, status) in view.live() {
+        let (name, release) = (&status.name, &status.build.release);
+        let advice = "a new cluster's nodes and this command must be of one release";
+        ensure!(status.build.format_version == Version::NEWEST, "{name} runs {release}: {advice}");
     }
     Ok(Some(view.live()))
 }
@@ -137,6 +148,25 @@ async fn bootstrap(view: &View, shards: u32) -> anyhow::Result<String> {
         return Err(anyhow!("{error}"));
     }
     Ok(format!("Made a cluster of {} store nodes with {shards} shards.", founders.len()))
+}
+
+async fn raise_version(view: &View) -> anyhow::Result<String> {
+    let layout = view.layout().context("these nodes are in no cluster, or not in the same one")?;
+    let (from, to) = (layout.cluster_version, Version::NEWEST);
+    if from == to {
+        return Ok(format!("The cluster version is {to} already. Nothing was changed."));
+    }
+    view.call_leader::<Result<(), String>>(layout.fleet_group(), &Inner::RequireVersion(to).into(), None, PATIENCE)
+        .await
+        .map_err(|error| anyhow!("{error}; {}", stall_advice(view)))?
+        .map_err(|refusal| anyhow!("{}", refusal.escape_debug()))?;
+    let began = Instant::now();
+    while view.cluster_version() < to {
+        let waiting = "the raise has begun, and ends by itself once every store node has saved it";
+        ensure!(began.elapsed() < PATIENCE, "{waiting}; {}", stall_advice(view));
+        sleep(BEAT / 4).await;
+    }
+    Ok(format!("Raised the cluster version from {from} to {to}."))
 }
 
 async fn remove(view: &View, address: String) -> anyhow::Result<String> {

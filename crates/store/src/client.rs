@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::{Duration, Instant};
 
 use backtrail_model::ruling::Decree;
+use backtrail_model::version::{Build, TooNew};
 use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
@@ -105,6 +106,12 @@ impl StoreClient {
     pub fn until_resharded(&self) -> impl Future<Output = ()> + use<> {
         let view = self.shared.view.clone();
         async move { view.until_resharded(view.wait_for_layout().await.shards()).await }
+    }
+
+    /// Returns once the store turns out to require a version that this program lacks.
+    pub fn until_too_old(&self) -> impl Future<Output = TooNew> + use<> {
+        let view = self.shared.view.clone();
+        async move { view.until_too_old().await }
     }
 
     /// A caller that is short of CPU gets the cheapest compression, however low its rate.
@@ -370,9 +377,15 @@ impl Shared {
                     let (shared, heard, name, zone) = (self.clone(), heard.clone(), name.clone(), zone.clone());
                     self.spawn(async move {
                         let request = || {
-                            let weight = shared.weight.load(Relaxed);
+                            let (weight, build) = (shared.weight.load(Relaxed), Build::THIS);
                             Message::new(
-                                &Request::AwaitQueries { client, name: name.clone(), zone: zone.clone(), weight },
+                                &Request::AwaitQueries {
+                                    client,
+                                    name: name.clone(),
+                                    zone: zone.clone(),
+                                    weight,
+                                    build,
+                                },
                                 [],
                             )
                         };

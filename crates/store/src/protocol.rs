@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use backtrail_api::Unavailable;
 use backtrail_model::ruling::Decree;
+use backtrail_model::version::{Build, Version};
 use backtrail_model::{Class, HostId, Refusal, Text, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
@@ -48,7 +49,7 @@ pub enum Request {
     /// Nothing. It goes to every node, which keeps it in memory.
     Notes { refusals: Vec<Refusal> },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
-    AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8 },
+    AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8, build: Build },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
     Answers(Vec<(u64, Option<AwaitedHosts>)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
@@ -155,6 +156,8 @@ pub enum Inner {
     },
     /// For an empty node: a `Result<(), String>`, whose error is a refusal.
     Restore(ClusterId, Box<Step>),
+    /// A `Result<(), String>`, whose error is a refusal.
+    RequireVersion(Version),
 }
 
 /// Why a trace's prior was not read.
@@ -217,6 +220,9 @@ pub struct Status {
     pub name: String,
     pub address: String,
     pub zone: Option<String>,
+    pub build: Build,
+    /// As in its layout.
+    pub required_version: Option<Version>,
     /// Drawn at random by each process.
     pub process: u64,
     pub cluster: Option<ClusterId>,

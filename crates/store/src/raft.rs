@@ -153,12 +153,13 @@ pub fn founding_entry(log_id: LogId, addresses: &[String]) -> Entry {
 pub fn refounding_entries(first: LogId, addresses: &[String], is_fleet: bool, unix_us: u64) -> Vec<Entry> {
     let doubt = is_fleet.then_some(Note::Declare(backtrail_api::Declaration::RosterInDoubt));
     let notes = [Note::Refounded].into_iter().chain(doubt).zip(first.index + 1..);
-    let notes = notes.map(|(note, index)| note_entry(LogId { index, ..first }, &note, unix_us));
+    let notes = notes.map(|(note, index)| note_entry(LogId { index, ..first }, Version::FIRST, &note, unix_us));
     [founding_entry(first, addresses)].into_iter().chain(notes).collect()
 }
 
-pub fn note_entry(log_id: LogId, note: &Note, unix_us: u64) -> Entry {
-    Entry { log_id, payload: EntryPayload::Normal(Command::new(note, Bytes::new(), unix_us)) }
+pub fn note_entry(log_id: LogId, version: Version, note: &Note, unix_us: u64) -> Entry {
+    let command = Command::in_version(version, note, Bytes::new(), unix_us).expect("the version has the note");
+    Entry { log_id, payload: EntryPayload::Normal(command) }
 }
 
 pub fn log_id(term: u64, node_id: u64, index: u64) -> LogId {

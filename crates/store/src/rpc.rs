@@ -402,6 +402,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_greeting_accepts_the_next_release_and_says_which_side_of_a_distant_pair_to_upgrade() {
+        let (security, key, newest) = (Security::new(None, Role::Store).unwrap(), ClusterKey(7), Version::NEWEST.0);
+        let listener = security.listen("127.0.0.1:0".parse().unwrap(), &[Role::Store]).unwrap();
+        let greet_peer = async |newest: u8, oldest: &[u8]| {
+            let mut ours = security.connect(&listener.address().to_string(), Role::Store).await.unwrap();
+            let (mut theirs, _) = listener.accept().await.handshake().await.unwrap();
+            theirs.write_all(&[&b"BTS"[..], &[newest], &key.check().to_le_bytes(), oldest].concat()).await.unwrap();
+            greet(&mut ours, key).await.map_err(|error| error.to_string())
+        };
+        assert_eq!(greet_peer(newest + 1, &[newest]).await, Ok(()));
+        assert!(greet_peer(newest + 2, &[newest + 1]).await.unwrap_err().ends_with("upgrade this node"));
+        assert!(greet_peer(8, &[]).await.unwrap_err().ends_with("upgrade the peer"));
+    }
+
+    #[tokio::test]
     async fn a_frame_survives_and_no_mutation_of_it_panics() {
         let (frames, queue) = mpsc::channel(1);
         let sent = Message::new(&Request::Priors(0, vec![7.into()]), [Bytes::new(), "pack".into()]);

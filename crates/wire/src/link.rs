@@ -400,6 +400,8 @@ pub enum ToAgent {
     Queued(SmallVec<[TraceId; 2]>),
     /// Whether traces have lately had to wait there, so that it has no room for its peers'. A link begins with `false`.
     Full(bool),
+    /// Sent once an operator has raised it. The agent may then keep its pool in this version.
+    ClusterVersion(backtrail_model::version::Version),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ mod waiting;
 mod watch;
 mod window;
 
+use backtrail_model::version::Version;
 use backtrail_model::{Class, ClusterKey, Crumb, Epoch, HostId, Source, Text, TraceId};
 use backtrail_ring::Fired;
 use backtrail_rules::Judge;
@@ -84,6 +85,13 @@ pub struct Settings {
     pub fresh_epoch: Epoch,
     /// Differs whenever [`Now::ms`] has started again. A pool from another boot is not kept.
     pub boot: u64,
+}
+
+impl Settings {
+    /// An agent keeps only a pool that was made with the same.
+    fn identity(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(format!("{} {} {}", self.key.check(), self.boot, self.name).as_bytes())
+    }
 }
 
 /// Where records come from.
@@ -177,8 +185,7 @@ pub struct Agent {
 impl Agent {
     /// Takes over the pool in `memory`, or makes a new one there. It has at least [`crate::MIN_POOL_BYTES`].
     pub fn open(settings: Settings, mut memory: Memory, now: Now) -> Self {
-        let identity = format!("{} {} {}", settings.key.check(), settings.boot, settings.name);
-        let identity = xxhash_rust::xxh3::xxh3_64(identity.as_bytes());
+        let identity = settings.identity();
         let mut found = Pool::check(&memory, identity);
         loop {
             if found.is_err() {
@@ -235,6 +242,11 @@ impl Agent {
     /// Why the agent started a new pool, if it did.
     pub fn replaced(&self) -> Option<Unusable> {
         self.replaced
+    }
+
+    /// An agent that lacks this version cannot take the pool over.
+    pub fn pool_version(&self) -> Version {
+        self.pool.journal.version()
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -305,6 +317,7 @@ impl Agent {
             ToAgent::Ping => self.links[link].pings += 1,
             ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
+            ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use backtrail_model::version::Build;
 use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger, RefusedTriggers, TraceId};
 use backtrail_wire::link::{FormerStatus, Goodbye, Hello, ToCoordinator};
 
@@ -78,6 +79,7 @@ impl Agent {
             pins: self.pins.all.len() as u64,
             pinned_bytes: self.pins.bytes,
             dropped_records: self.totals.dropped_records,
+            build: Some(Build::THIS),
         }
     }
 

@@ -133,6 +133,12 @@ impl Agent {
 
     /// Makes everything that was passed in so far survive a kill.
     pub fn commit(&mut self) {
+        self.pool.journal.next_version().scope(|| self.write_changes());
+        // Blocks take a new version only after the journal, by which an older agent knows to leave the pool alone.
+        self.pool.log.version = self.pool.journal.version();
+    }
+
+    fn write_changes(&mut self) {
         self.save_waiting();
         let templates = self.templates.take_changed();
         self.changes.any |= !templates.is_empty();
@@ -228,9 +234,10 @@ impl Agent {
         let (mut pins, mut open_counts, mut committed) = (new_map(key), new_map(key), 0);
         self.templates.set_time(now.ms);
         let mut rest = self.pool.journal.recover(&self.pool.memory)?;
+        let version = self.pool.journal.version();
         while !rest.is_empty() {
             let entry;
-            (entry, rest) = postcard::take_from_bytes(rest).map_err(|_| Unusable::Corrupt)?;
+            (entry, rest) = version.scope(|| postcard::take_from_bytes(rest)).map_err(|_| Unusable::Corrupt)?;
             match entry {
                 Entry::Totals { transaction, totals } => (committed, self.totals) = (transaction, totals.into_owned()),
                 Entry::Source { number, process, source, since_ms } => {

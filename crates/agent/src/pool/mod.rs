@@ -6,6 +6,9 @@
 //!
 //! Records go into the [`log`]. Pins, triggers, counts, sources and templates go into the [`journal`], whose commit is the one
 //! store that makes a transaction, records included, survive. The three sets of [`hashes`] need no transaction.
+//!
+//! A pool outlasts an upgrade and a rollback. The journal and each cold block carry the [version](backtrail_model::version) that
+//! wrote them, which is never later than the cluster's. The header holds the parts' lengths, so a release may choose others.
 
 pub mod chains;
 pub mod hashes;
@@ -16,6 +19,7 @@ mod memory;
 mod queue;
 mod sieve;
 
+use backtrail_model::version::TooNew;
 use backtrail_model::{Epoch, Fingerprint};
 use hashes::Hashes;
 use journal::Journal;
@@ -26,15 +30,18 @@ use sieve::Sieve;
 /// The smallest pool that has room for all its parts.
 pub const MIN_POOL_BYTES: usize = 128 << 10;
 
-/// "BTPOOL" and the format's version.
+/// Releases up to 0.5.0 have lower numbers. Another number would empty every pool, so later changes go by version.
 const MAGIC: u64 = u64::from_le_bytes(*b"BTPOOL16");
 const MAGIC_AT: usize = 0;
 const IDENTITY_AT: usize = 8;
 const SIZE_AT: usize = 16;
 const EPOCH_AT: usize = 24;
 const CREATED_AT: usize = 32;
-const CHECKSUM_AT: usize = 40;
-const JOURNAL_CONTROL_AT: usize = 64;
+const PART_LENS_AT: usize = 40;
+/// The parts between the control words and the cold ring, which takes the rest.
+const PARTS: usize = 5;
+const CHECKSUM_AT: usize = PART_LENS_AT + 8 * PARTS;
+pub const JOURNAL_CONTROL_AT: usize = 120;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
 const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
@@ -48,6 +55,11 @@ fn watch_bytes(pool_bytes: usize) -> usize {
 /// The room for evicted traces. In the default pool they stay under 2^20, at which their index would double.
 fn evicted_bytes(pool_bytes: usize) -> usize {
     (pool_bytes / 32).min((8 << 20) - 1024).max(pool_bytes / 36)
+}
+
+fn part_lens(size: usize) -> [usize; PARTS] {
+    let (journal, stored, hot) = (2 * (size / 12).min(10 << 20), size / 128, (size / 16).min(2 << 20));
+    [journal, evicted_bytes(size), stored, watch_bytes(size), hot].map(|len| len / 1024 * 1024)
 }
 
 /// Why an agent did not keep the pool that it found.
@@ -102,14 +114,27 @@ impl Pool {
         }
     }
 
+    /// Fails if the memory holds a pool that only a newer agent can read.
+    pub fn check_version(memory: &Memory) -> Result<(), TooNew> {
+        let version = Journal::stored_version(memory, JOURNAL_CONTROL_AT).filter(|_| memory.load(MAGIC_AT) == MAGIC);
+        version.map_or(Ok(()), |version| version.known().map(drop))
+    }
+
     /// Makes the memory an empty pool.
     pub fn format(memory: &mut Memory, identity: u64, epoch: Epoch, now_ms: u64) {
+        Self::format_with(memory, identity, epoch, now_ms, part_lens(memory.len()));
+    }
+
+    pub fn format_with(memory: &mut Memory, identity: u64, epoch: Epoch, now_ms: u64, part_lens: [usize; PARTS]) {
         memory.store(MAGIC_AT, 0);
         memory.write(0, &[0; HEADER_LEN]);
         memory.store(IDENTITY_AT, identity);
         memory.store(SIZE_AT, memory.len() as u64);
         memory.store(EPOCH_AT, epoch.0);
         memory.store(CREATED_AT, now_ms);
+        for (part, len) in part_lens.into_iter().enumerate() {
+            memory.store(PART_LENS_AT + 8 * part, len as u64);
+        }
         memory.store(CHECKSUM_AT, header_checksum(memory));
         memory.store(MAGIC_AT, MAGIC);
     }
@@ -128,15 +153,14 @@ impl Pool {
         let size = memory.len();
         assert!(size >= MIN_POOL_BYTES, "a pool needs at least {MIN_POOL_BYTES} bytes");
         let mut end = HEADER_LEN;
-        let mut take = |len: usize| {
-            let region = Region { at: end.next_multiple_of(64), len: len / 1024 * 1024 };
+        let [journal, evicted, stored, called, hot]: [Region; PARTS] = std::array::from_fn(|part| {
+            let region = Region { at: end.next_multiple_of(64), len: memory.load(PART_LENS_AT + 8 * part) as usize };
             end = region.at + region.len;
             region
-        };
-        let journal = Journal::new(JOURNAL_CONTROL_AT, take(2 * (size / 12).min(10 << 20)));
-        let [evicted, stored, called] = [(0, evicted_bytes(size)), (1, size / 128), (2, watch_bytes(size))]
-            .map(|(place, len)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, take(len)));
-        let hot = take((size / 16).min(2 << 20));
+        });
+        let journal = Journal::new(JOURNAL_CONTROL_AT, journal);
+        let [evicted, stored, called] = [(0, evicted), (1, stored), (2, called)]
+            .map(|(place, region)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, region));
         let cold_at = end.next_multiple_of(64);
         let log = Log::new(LOG_CONTROL_AT, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));

@@ -56,6 +56,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         ("coordinators_silent", "Connected coordinators that do not answer."),
         ("coordinators_relayed", "Coordinators that this agent reaches only through another."),
         ("rules_rejected", "1 while the rules file has a mistake, and the rules before it are in force."),
+        ("pool_version", "The version in which the pool is kept. It follows the cluster version."),
     ]
     .map(|(name, help)| metrics.gauge(name, help));
     let counters = [
@@ -103,6 +104,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
             silent_links as u64,
             mesh.relayed() as u64,
             host.rules.as_ref().is_some_and(|rules| rules.is_rejected).into(),
+            agent.pool_version().0.into(),
         ];
         gauges.iter().zip(levels).for_each(|(gauge, level)| gauge.set(level as i64));
         let totals = [

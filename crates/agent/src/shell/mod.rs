@@ -42,6 +42,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
+use crate::pool::Pool;
 use crate::{Agent, Config, Now, Renewal, Settings, Unusable};
 
 /// After this long, one connected coordinator is enough to be ready.
@@ -130,6 +131,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     seeds.iter().try_for_each(|address| node.security.check_dialable(address)).context("--coordinators")?;
     let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
     let memory = pool_file::open(&config.data_dir, config.pool_size).await.with_context(in_data_dir)?;
+    Pool::check_version(&memory).with_context(in_data_dir)?;
     let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir));
     let (rules_file, rules) = rules.transpose()?.unzip();
     if rules.as_ref().is_none_or(|rules| !rules.redacts()) {

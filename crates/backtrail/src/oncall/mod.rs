@@ -10,4 +10,5 @@ mod text;
 pub mod thresholds;
 pub mod trace;
 pub mod trigger;
+mod versions;
 mod waterfall;

@@ -153,6 +153,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     writeln!(out, "{}", nodes(&Cluster::deserialize(&cluster)?))?;
     let most = if args.all { usize::MAX } else { MOST_LINES };
     let fleet = fleet?;
+    write!(out, "{}", super::versions::show(&cluster, &fleet, most))?;
     writeln!(out, "{}", hosts(Vec::deserialize(&fleet["hosts"])?, most))?;
     if fleet["roster_confirmed"] == false {
         writeln!(out, "{}\n", super::inventory::UNCONFIRMED)?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use backtrail_model::version::Version;
 use backtrail_wire::link::{FormerStatus, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::HostReport;
 
@@ -85,6 +86,7 @@ impl Coordinator {
     fn greet(&mut self, host: HostIndex) {
         let news = [
             (self.tier.version > 0).then(|| ToAgent::Tier(self.tier.clone())),
+            Some(self.common.cluster_version).filter(|&it| it > Version::FIRST).map(ToAgent::ClusterVersion),
             self.is_draining.then_some(ToAgent::Draining),
             self.shedding.shed_from().map(|from| ToAgent::Shedding(Some(from))),
         ];

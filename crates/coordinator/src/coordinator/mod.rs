@@ -189,7 +189,9 @@ impl Coordinator {
 
     fn handle_synced(&mut self, synced: Synced) {
         let Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds, cluster_version } = synced;
-        self.common.cluster_version = cluster_version;
+        if std::mem::replace(&mut self.common.cluster_version, cluster_version) < cluster_version {
+            self.common.fleet.broadcast(&ToAgent::ClusterVersion(cluster_version));
+        }
         self.merger.load(thresholds, unix_ms);
         self.to_store.extend(self.inherited.succeed(succession));
         if tier.version > self.tier.version {

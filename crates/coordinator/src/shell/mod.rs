@@ -124,6 +124,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let mut resharded = std::pin::pin!(store.until_resharded());
     let (parts, lends_parts) = (config.worker_threads().min(MOST_PARTS), config.cores() > 1);
     let inbox = Arc::new(Inbox::new(parts));
+    let mut too_old = std::pin::pin!(store.until_too_old());
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
@@ -155,6 +156,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
             }
             Some(replies) = replies.recv() => inbox.push(Event::Store(replies)),
             () = &mut lane_stopped => break Err(anyhow::anyhow!("a thread that serves links stopped")),
+            too_new = &mut too_old => {
+                stop_driver.cancel();
+                break Err(too_new.into());
+            }
             () = &mut resharded => {
                 stop_driver.cancel();
                 break Err(anyhow::anyhow!("the store was made anew with another number of shards: start this coordinator again"));

@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backtrail_model::version::Version;
 use openraft::LogIdOptionExt;
 pub use restore::restore;
 pub use save::save;
@@ -35,6 +36,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// What a restore needs beside the logs.
 #[derive(Serialize, Deserialize)]
 struct Manifest {
+    /// No entry is in a later one. A restored cluster begins with it, so an upgrade that was unfinished can still go back.
+    required_version: Version,
     cluster: ClusterId,
     layout_version: u64,
     retention: Option<Duration>,

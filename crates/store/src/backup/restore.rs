@@ -68,6 +68,7 @@ impl Restore {
         let latest = generations.fold(Generation::of(old.layout_version), Generation::max);
         layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
         (layout.cluster, layout.retention) = (old.cluster.restored(), old.retention);
+        (layout.cluster_version, layout.required_version) = (old.required_version, old.required_version);
         Ok(Self { source, nodes, layout, unix_us })
     }
 
@@ -94,7 +95,12 @@ impl Restore {
         let mut entries = refounding_entries(id(position), nodes, is_fleet, self.unix_us);
         if is_fleet {
             let next = id(position + entries.len() as u64);
-            entries.push(note_entry(next, &Note::Layout(self.layout.clone()), self.unix_us));
+            entries.push(note_entry(
+                next,
+                self.layout.cluster_version,
+                &Note::Layout(self.layout.clone()),
+                self.unix_us,
+            ));
         }
         entries
     }

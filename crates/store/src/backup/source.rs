@@ -74,13 +74,21 @@ fn read_manifest(dir: &Path, sources: usize) -> anyhow::Result<Manifest> {
     // The file's own error is a data folder's, and advises removing the folder.
     ensure!(!manifest.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData), BAD_MANIFEST);
     if let Some(manifest) = manifest? {
+        manifest.required_version.known()?;
         ensure!(manifest.ends.len() > 1, BAD_MANIFEST);
         ensure!(sources == 1, "a backup has the whole store, so name no other folder");
         return Ok(manifest);
     }
     let layout = Owner::peek(dir)?.context("it is neither a finished backup nor a store node's data folder")?.layout;
     let (past, ends) = (TimeMemory::past_when_saved(dir), vec![None; layout.places.len()]);
-    Ok(Manifest { cluster: layout.cluster, layout_version: layout.version, retention: layout.retention, past, ends })
+    Ok(Manifest {
+        required_version: layout.required_version,
+        cluster: layout.cluster,
+        layout_version: layout.version,
+        retention: layout.retention,
+        past,
+        ends,
+    })
 }
 
 /// By Raft's rule, the log that ends latest has every entry that any of them has committed.

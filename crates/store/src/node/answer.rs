@@ -72,8 +72,8 @@ impl Context {
                 self.notes.add_refusals(&refusals);
                 plain(())
             }
-            Request::AwaitQueries { client, name, zone, weight } => {
-                plain(self.notes.await_queries(client, name, zone, weight, self.now_us()).await)
+            Request::AwaitQueries { client, name, zone, weight, build } => {
+                plain(self.notes.await_queries(client, name, zone, weight, build, self.now_us()).await)
             }
             Request::Answers(answers) => {
                 self.notes.take_answers(answers);
@@ -164,6 +164,7 @@ impl Context {
             Inner::Bootstrap { .. } | Inner::Restore(..) => Err(unavailable("cannot relay that")),
             Inner::Page { group, after, through } => plain(Box::pin(self.replica(group)?.page(after, through)).await?),
             Inner::Remove(address) => plain(Box::pin(self.remove(address)).await?),
+            Inner::RequireVersion(version) => plain(Box::pin(self.require_version(version)).await?),
             Inner::Abandon { address, running } => plain(Box::pin(self.abandon(address, &running)).await?),
             Inner::Expired { shard, through, from } => plain(self.replica(shard)?.expired_page(through, from).await?),
             Inner::HasLostBody(body) => plain(self.replica(body.shard)?.has_lost_body(body).await?),

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::{Api, SearchBytes, Unavailable};
 use backtrail_model::ClusterKey;
+use backtrail_model::version::Build;
 use backtrail_node::Node;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
@@ -216,6 +217,8 @@ impl Context {
             name: self.name.clone(),
             address: self.address.clone(),
             zone: self.zone.clone(),
+            build: Build::THIS,
+            required_version: layout.as_ref().map(|layout| layout.required_version),
             process: self.view.process,
             cluster: layout.as_ref().map(|layout| layout.cluster),
             joined,

@@ -157,6 +157,7 @@ impl Context {
             }
             tokio::select! {
                 reason = self.until_forked() => return reason,
+                too_new = self.view.until_too_old() => return too_new.to_string(),
                 () = sleep(BEAT / 4) => {}
             }
         }
@@ -248,7 +249,7 @@ impl Context {
         }
     }
 
-    fn draft(&self, fleet: &Replica) -> Result<Layout, Unavailable> {
+    pub(super) fn draft(&self, fleet: &Replica) -> Result<Layout, Unavailable> {
         let (term, layout) = (fleet.leadership()?.term, self.layout()?);
         self.share_declared(&layout);
         Ok(self.members.member.lock().draft(&layout, term))
@@ -281,6 +282,9 @@ impl Context {
             return Err(unavailable("this node does not reach its own address"));
         }
         self.advance_naming(&layout, &mut next);
+        if self.is_saved_by_all(&layout) {
+            next.cluster_version = layout.required_version;
+        }
         let era = Generation::of(next.version);
         next.in_earlier_era.retain(|node| {
             let saved = self.view.peer(node).fresh().map(|status| Generation::of(status.saved_version));
@@ -308,14 +312,21 @@ impl Context {
         }
     }
 
+    fn has_saved(&self, node: &str, layout: &Layout) -> bool {
+        self.view.peer(node).fresh().is_some_and(|it| it.saved_version == layout.version)
+    }
+
+    /// Whether each node that is active or has a replica has this layout on its disk.
+    fn is_saved_by_all(&self, layout: &Layout) -> bool {
+        layout.active().chain(layout.places.iter().flatten()).all(|node| self.has_saved(node, layout))
+    }
+
     fn advance_naming(&self, layout: &Layout, next: &mut Layout) {
-        let has_saved =
-            |node: &String| self.view.peer(node).fresh().is_some_and(|it| it.saved_version == layout.version);
-        next.cluster = layout.cluster.advanced(layout.active().chain(layout.places.iter().flatten()).all(has_saved));
+        next.cluster = layout.cluster.advanced(self.is_saved_by_all(layout));
         if next.cluster.is_closed() && !layout.cluster.is_closed() {
             next.unnamed = layout.members.keys().cloned().collect();
         }
-        next.unnamed.retain(|node| next.members.contains_key(node) && !has_saved(node));
+        next.unnamed.retain(|node| next.members.contains_key(node) && !self.has_saved(node, layout));
     }
 
     /// The inner error is a refusal, which asking again would not change.

@@ -23,6 +23,8 @@ pub struct Metrics {
     pub missing_replicas: IntGauge,
     /// It has no value until the node is in a cluster, so that a node outside one cannot mask the others'.
     pub leaderless_groups: IntGaugeVec,
+    /// Likewise.
+    pub cluster_version: IntGaugeVec,
     pub led_groups: IntGauge,
     pub nodes_down: IntGauge,
     pub nodes_slow: IntGauge,
@@ -61,6 +63,7 @@ impl Metrics {
                 "The cluster's groups that cannot take writes.",
                 &[],
             ),
+            cluster_version: metrics.gauge_vec("cluster_version", "The version in which everything is stored.", &[]),
             led_groups: metrics.gauge("led_groups", "Groups that this node leads."),
             nodes_down: metrics.gauge("nodes_down", "Store nodes that do not answer this one."),
             nodes_slow: metrics.gauge("nodes_slow", "Store nodes that answer, but are much slower than their peers."),

@@ -17,6 +17,7 @@ mod retention;
 mod store;
 mod tally;
 mod upkeep;
+mod versions;
 mod watched;
 mod zones;
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use backtrail_model::version::Build;
 use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, TraceId};
 use backtrail_wire::store::AwaitedHosts;
 use foldhash::HashMap;
@@ -56,6 +57,7 @@ struct Coordinator {
     name: Text,
     zone: Option<Text>,
     weight: u8,
+    build: Build,
     called: Instant,
     queries: Vec<(u64, TraceId)>,
     wake: Arc<Notify>,
@@ -91,11 +93,12 @@ impl Notes {
         traces.iter().map(find).collect()
     }
 
-    /// The names and weights of the coordinators that are in touch.
-    pub fn coordinators(&self) -> Vec<(Text, u8)> {
+    /// The names, weights and programs of the coordinators that are in touch.
+    pub fn coordinators(&self) -> Vec<(Text, u8, Build)> {
         let mut coordinators = self.coordinators.lock();
         coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
-        let mut names: Vec<_> = coordinators.values().map(|known| (known.name.clone(), known.weight)).collect();
+        let mut names: Vec<_> =
+            coordinators.values().map(|known| (known.name.clone(), known.weight, known.build.clone())).collect();
         names.sort();
         names
     }
@@ -124,7 +127,7 @@ impl Notes {
     /// The coordinators that were once in touch and are no longer, each with the length of its silence.
     pub fn down_coordinators(&self, now_unix_us: u64) -> Vec<(Text, Duration)> {
         let silence = |(name, unix_us): (Text, u64)| (name, Duration::from_micros(now_unix_us.saturating_sub(unix_us)));
-        let in_touch: Vec<Text> = self.coordinators().into_iter().map(|(name, _)| name).collect();
+        let in_touch: Vec<Text> = self.coordinators().into_iter().map(|(name, ..)| name).collect();
         self.coordinators_heard().into_iter().filter(|(name, _)| !in_touch.contains(name)).map(silence).collect()
     }
 
@@ -138,6 +141,7 @@ impl Notes {
         name: Text,
         zone: Option<Text>,
         weight: u8,
+        build: Build,
         now_unix_us: u64,
     ) -> Vec<(u64, TraceId)> {
         self.heard.lock().insert(name.clone(), now_unix_us);
@@ -145,7 +149,7 @@ impl Notes {
         let wake = {
             let (mut coordinators, called) = (self.coordinators.lock(), Instant::now());
             coordinators.retain(|_, coordinator| coordinator.called.elapsed() < GONE);
-            let new = || Coordinator { name, zone, weight, called, queries: Vec::new(), wake: Arc::default() };
+            let new = || Coordinator { name, zone, weight, build, called, queries: Vec::new(), wake: Arc::default() };
             let known = coordinators.entry(client).or_insert_with(new);
             (known.weight, known.called) = (weight, called);
             known.wake.clone()
@@ -217,7 +221,7 @@ fn a_silent_coordinator_is_listed_by_a_node_that_only_heard_of_it_until_a_day_ha
 #[tokio::test(start_paused = true)]
 async fn a_peer_whose_clock_is_ahead_does_not_keep_a_retired_coordinator_awaited() {
     let notes = Notes::default();
-    notes.await_queries(1, "present".into(), None, 1, crate::unix_us()).await;
+    notes.await_queries(1, "present".into(), None, 1, Build::THIS, crate::unix_us()).await;
     notes.merge_heard([("retired".into(), u64::MAX)], crate::unix_us());
     assert!(!notes.lacks_coordinator());
 }

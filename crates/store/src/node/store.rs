@@ -358,6 +358,7 @@ impl Store for Context {
                 "name": seen.status.as_ref().map(|status| &status.name),
                 "address": address,
                 "zone": layout.zones.get(address),
+                "build": seen.status.as_ref().map(|status| &status.build),
                 "up": fresh.is_some(),
                 "standing": standing,
                 "abandoned": layout.is_abandoned(address),
@@ -389,12 +390,16 @@ impl Store for Context {
                 "settled": self.view.lead(group).is_some_and(|lead| lead.is_settled),
             })
         });
-        let coordinators =
-            self.notes.coordinators().into_iter().map(|(name, weight)| json!({ "name": name, "weight": weight }));
+        let coordinators = self
+            .notes
+            .coordinators()
+            .into_iter()
+            .map(|(name, weight, build)| json!({ "name": name, "weight": weight, "build": build }));
         let down = self.notes.down_coordinators(poll.agreement.unix_us).into_iter();
         let down = down.map(|(name, silence)| json!({ "name": name, "silent_ms": silence.as_millis() as u64 }));
         json!({
             "id": layout.cluster.to_string(),
+            "cluster_version": layout.cluster_version,
             "stores": stores.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),
             "zones": self.zone_outlooks(&layout),

@@ -142,6 +142,7 @@ impl Context {
         metrics.missing_replicas.set(self.missing_replicas(layout) as i64);
         metrics.leaderless_groups.with_label_values::<&str>(&[]).set(self.leaderless_groups(layout) as i64);
         metrics.led_groups.set(self.replicas().iter().filter(|replica| replica.leadership().is_ok()).count() as i64);
+        metrics.cluster_version.with_label_values::<&str>(&[]).set(layout.cluster_version.0.into());
         metrics.nodes_down.set(down.count() as i64);
         metrics.nodes_slow.set(self.view.live().iter().filter(|(peer, _)| peer.is_slow()).count() as i64);
         metrics.disk_used.set(disk.used as i64);

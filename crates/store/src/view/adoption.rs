@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::version::{TooNew, Version};
 use backtrail_node::throttled;
 
 use super::{Peer, View};
@@ -25,6 +26,25 @@ impl View {
 
     pub(super) fn shuts_out(&self, status: &Status) -> bool {
         self.layout().zip(status.joined).is_some_and(|(layout, joined)| layout.shuts_out(&status.address, joined))
+    }
+
+    /// Whether the status shows that this process's cluster requires a version that this program lacks.
+    pub(super) fn is_too_new(&self, status: &Status) -> bool {
+        let Some(Err(too_new)) = status.required_version.map(Version::known) else { return false };
+        let is_own = self.layout().zip(status.cluster).is_none_or(|(layout, its)| layout.cluster.matches(its));
+        if is_own {
+            self.too_new.send_replace(Some(too_new));
+        }
+        is_own
+    }
+
+    pub fn check_version(&self) -> Result<(), TooNew> {
+        self.too_new.borrow().map_or(Ok(()), Err)
+    }
+
+    pub async fn until_too_old(&self) -> TooNew {
+        self.too_new.subscribe().wait_for(Option::is_some).await.ok();
+        self.check_version().expect_err("it is never taken back")
     }
 
     /// Keeps this node out of every other cluster. False if it is in a cluster already.

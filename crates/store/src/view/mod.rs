@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
 use backtrail_model::Class;
-use backtrail_model::version::Version;
+use backtrail_model::version::{TooNew, Version};
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
@@ -74,6 +74,8 @@ pub struct View {
     layout: watch::Sender<Option<Arc<Layout>>>,
     /// The only cluster whose layout may become the first, once this node's disk has been prepared for it.
     pledged: Mutex<Option<ClusterId>>,
+    /// The version that the cluster requires, if this program lacks it.
+    too_new: watch::Sender<Option<TooNew>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
@@ -104,6 +106,7 @@ impl View {
             peers: Mutex::default(),
             layout: watch::Sender::default(),
             pledged: Mutex::default(),
+            too_new: watch::Sender::default(),
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             led_generation: Mutex::default(),
@@ -437,6 +440,11 @@ impl View {
     }
 
     fn take_status(&self, peer: &Peer, status: Status, asked: Instant) {
+        if self.is_too_new(&status) {
+            // The node never counts as live, so this process neither rejoins its groups nor calls it.
+            peer.seen.lock().was_tried = true;
+            return;
+        }
         self.note_sighting(&status);
         if self.layout().is_some() {
             status.layout.iter().for_each(|layout| self.follow_restore(layout));

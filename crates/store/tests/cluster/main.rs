@@ -23,5 +23,6 @@ mod service;
 mod slow;
 mod space;
 mod upgrade;
+mod versions;
 mod writer;
 mod zones;

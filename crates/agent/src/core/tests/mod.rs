@@ -16,6 +16,7 @@ mod scaling;
 mod streams;
 mod templates;
 mod tier;
+mod upgrades;
 mod visits;
 mod watch;
 

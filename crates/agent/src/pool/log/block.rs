@@ -1,5 +1,7 @@
 //! A block's header, and the two places where blocks live.
 
+use backtrail_model::version::Version;
+
 use crate::pool::{Memory, Region};
 
 pub const HEADER_LEN: usize = 48;
@@ -14,6 +16,8 @@ pub struct Head {
     /// Cold only: the length after folding, and before.
     pub stored_len: u32,
     pub raw_len: u32,
+    /// Cold only: the version in which it was folded. It shares a word with `safe_len`.
+    pub version: Version,
     /// The bytes that hold records, if `transaction` committed.
     pub valid_len: u32,
     /// The bytes that hold records if it did not.
@@ -27,8 +31,8 @@ pub struct Head {
 impl Head {
     pub fn to_bytes(self) -> [u8; HEADER_LEN] {
         let lengths = u64::from(self.stored_len) | u64::from(self.raw_len) << 32;
-        let words =
-            [lengths, self.valid_len.into(), self.safe_len.into(), self.transaction, self.first_ms, self.last_ms];
+        let safe = u64::from(self.safe_len) | u64::from(self.version.0) << 32;
+        let words = [lengths, self.valid_len.into(), safe, self.transaction, self.first_ms, self.last_ms];
         words.map(u64::to_ne_bytes).as_flattened().try_into().expect("six words make a header")
     }
 
@@ -36,6 +40,7 @@ impl Head {
         Self {
             stored_len: word(0) as u32,
             raw_len: (word(0) >> 32) as u32,
+            version: Version((word(SAFE_WORD) >> 32) as u8),
             valid_len: word(VALID_WORD) as u32,
             safe_len: word(SAFE_WORD) as u32,
             transaction: word(TRANSACTION_WORD),

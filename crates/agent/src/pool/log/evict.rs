@@ -146,7 +146,8 @@ impl Log {
                 head.safe_len = carried.len() as u32;
             }
         }
-        let packed = segments::pack(&mut self.folder, &carried, &mut Vec::new()).to_vec();
+        head.version = self.version;
+        let packed = self.version.scope(|| segments::pack(&mut self.folder, &carried, &mut Vec::new()).to_vec());
         (head.stored_len, head.raw_len, head.valid_len) =
             (packed.len() as u32, carried.len() as u32, carried.len() as u32);
         self.carried = carried;

@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::record::{self, kind};
+use backtrail_model::version::Version;
 use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTION_WORD, VALID_WORD};
 pub use evict::Keeper;
 pub use fold::Folder;
@@ -54,6 +55,8 @@ impl Block {
 
 #[derive(Debug)]
 pub struct Log {
+    /// In which blocks are folded from now on.
+    pub version: Version,
     control: usize,
     hot: Hot,
     cold: Cold,
@@ -108,6 +111,7 @@ impl Numbers {
 impl Log {
     pub fn new(control: usize, hot: Region, cold: Region) -> Self {
         Self {
+            version: Version::OLDEST,
             control,
             hot: Hot::new(hot),
             cold: Cold(cold),
@@ -242,7 +246,13 @@ impl Log {
     }
 
     fn new_head(&self, now_ms: u64) -> Head {
-        Head { transaction: self.transaction, first_ms: now_ms, last_ms: now_ms, ..Head::default() }
+        Head {
+            version: self.version,
+            transaction: self.transaction,
+            first_ms: now_ms,
+            last_ms: now_ms,
+            ..Head::default()
+        }
     }
 
     fn close_block(&mut self, memory: &mut Memory) {
@@ -288,7 +298,7 @@ impl Log {
         }
         let (mut record, mut buffer) = (record.to_vec(), Vec::new());
         numbers.write(|at, number| record[at..][..number.len()].copy_from_slice(number));
-        let packed = segments::pack(&mut self.folder, &record, &mut buffer);
+        let packed = self.version.scope(|| segments::pack(&mut self.folder, &record, &mut buffer));
         let len = record.len() as u32;
         let head = Head { stored_len: packed.len() as u32, raw_len: len, valid_len: len, ..self.new_head(now_ms) };
         self.make_room(around, head.cold_len());
@@ -306,8 +316,8 @@ impl Log {
         let Block { mut head, extents, .. } = self.block(number).clone();
         let raw = around.memory.read(self.hot.place(self.bounds.hot_first) + HEADER_LEN, head.valid_len as usize);
         let mut buffer = std::mem::take(&mut self.packed);
-        let packed = segments::pack(&mut self.folder, raw, &mut buffer);
-        (head.stored_len, head.raw_len) = (packed.len() as u32, head.valid_len);
+        let packed = self.version.scope(|| segments::pack(&mut self.folder, raw, &mut buffer));
+        (head.stored_len, head.raw_len, head.version) = (packed.len() as u32, head.valid_len, self.version);
         self.make_room(around, Block { head, place: Place::Gone, extents }.weight());
         self.write_cold(around.memory, number, head, packed);
         self.bounds.hot_first += 1;

@@ -42,7 +42,7 @@ impl Cold {
     ) -> Option<Range<usize>> {
         let mut joined = Vec::new();
         let packed = self.read(memory, position + HEADER_LEN as u64, head.stored_len as usize, &mut joined);
-        segments::unpack(packed, head.raw_len as usize, wanted, raw)
+        head.version.scope(|| segments::unpack(packed, head.raw_len as usize, wanted, raw))
     }
 }
 

@@ -9,6 +9,8 @@
 
 use std::ops::Range;
 
+use backtrail_model::version::Version;
+
 use super::fold::{Folder, unfold};
 
 /// A segment ends with the record that brings it to this length.
@@ -18,6 +20,12 @@ const ENTRY_LEN: usize = 8;
 
 /// The most that a block grows by.
 pub const OVERHEAD: usize = 1;
+
+/// Turns an entry's number into its stored form, and back. The stand-in for the next release inverts it, so that
+/// `.ci/upgrade` meets blocks which the other build cannot read.
+fn recode(end: u32) -> u32 {
+    if cfg!(feature = "next-version") && Version::in_scope() == Version::NEWEST { !end } else { end }
+}
 
 /// `buffer` only lends its room.
 pub fn pack<'a>(folder: &mut Folder, raw: &[u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
@@ -47,7 +55,7 @@ fn fold_block(folder: &mut Folder, raw: &[u8], room: &mut [u8]) -> Option<usize>
     let (mut start, mut len) = (0, 1 + count * ENTRY_LEN);
     for (place, &end) in ends[..count].iter().enumerate() {
         len += folder.fold(&raw[std::mem::replace(&mut start, end)..end], &mut room[len..])?;
-        let entry = [end, len].map(|end| (end as u32).to_le_bytes());
+        let entry = [end, len].map(|end| recode(end as u32).to_le_bytes());
         room[1 + place * ENTRY_LEN..][..ENTRY_LEN].copy_from_slice(entry.as_flattened());
     }
     room.get_mut(len..len + folder.shared.len())?.copy_from_slice(&folder.shared);
@@ -60,7 +68,7 @@ pub fn unpack(packed: &[u8], len: usize, wanted: Range<usize>, raw: &mut Vec<u8>
     let (&count, rest) = packed.split_first()?;
     let entries = rest.as_chunks::<ENTRY_LEN>().0.get(..count.into())?;
     let ends = |&[a, b, c, d, e, f, g, h]: &[u8; ENTRY_LEN]| {
-        [[a, b, c, d], [e, f, g, h]].map(|end| u32::from_le_bytes(end) as usize)
+        [[a, b, c, d], [e, f, g, h]].map(|end| recode(u32::from_le_bytes(end)) as usize)
     };
     let Some([_, shared_start]) = entries.last().map(ends) else {
         raw.extend_from_slice(rest.get(wanted.clone())?);
