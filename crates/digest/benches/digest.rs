@@ -78,9 +78,12 @@ fn main() {
     let seed = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or_else(rand::random);
     let (random, mut builder) = (&mut StdRng::seed_from_u64(seed), Builder::default());
     let services = Vec::from_iter((0..400).map(|number| &*format!("service-{number}").leak()));
-    let mut trace = |_| visits((3.2 + 9.8 * heavy(random)) as usize, 0, random.random(), &services, random).0.visits(false);
+    let mut trace =
+        |_| visits((3.2 + 9.8 * heavy(random)) as usize, 0, random.random(), &services, random).0.visits(false);
     let traces = Vec::from_iter((0..TRACES).map(&mut trace));
-    let mut build = |visits: &Vec<trace::Visit>| Vec::from_iter(visits.iter().map(|it| piece(&mut builder, &it.source, &it.records)));
+    let mut build = |visits: &Vec<trace::Visit>| {
+        Vec::from_iter(visits.iter().map(|it| piece(&mut builder, &it.source, &it.records)))
+    };
     println!("seed {seed}\nagents: {:.1} µs", time(&traces, |visits| drop(black_box(build(visits)))));
     let traces = Vec::from_iter(traces.iter().map(build));
     println!("merging: {:.1} µs", time(&traces, |pieces| _ = black_box(merger(pieces).merged())));

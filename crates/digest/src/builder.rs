@@ -7,6 +7,7 @@ use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::{Source, Text};
 use backtrail_rules::{Callee, Redactor, failure, name};
 
+use crate::name::Name;
 use crate::node::{Failure, Node, role};
 use crate::reduce::Budget;
 use crate::{Call, Digest, Dropped, MAX_NODES};
@@ -19,14 +20,14 @@ const CONSUMER: u8 = 5;
 /// The name and kind of spans that cannot have failed.
 #[derive(Debug)]
 pub struct Outline {
-    name: Text,
+    name: Name,
     /// `None` where each span gives its own.
     kind: Option<u8>,
 }
 
 impl Outline {
     pub fn new(span_name: &[u8], kind: Option<u8>) -> Self {
-        Self { name: name(span_name), kind }
+        Self { name: Name::new(name(span_name)), kind }
     }
 }
 
@@ -42,6 +43,26 @@ pub struct Builder {
     begins: usize,
     ends: usize,
     has_loose_spans: bool,
+    process: LastProcess,
+}
+
+/// The host and service of the last span, which the next span mostly shares.
+#[derive(Debug, Default)]
+struct LastProcess {
+    /// As the source has them.
+    texts: [Text; 2],
+    names: [Name; 2],
+}
+
+impl LastProcess {
+    #[inline]
+    fn names(&mut self, Source { host, service, .. }: &Source) -> &[Name; 2] {
+        if self.texts.each_ref() != [host, service] {
+            self.texts = [host.clone(), service.clone()];
+            self.names = [Name::new(host), Name::new(name(service.as_bytes()))];
+        }
+        &self.names
+    }
 }
 
 impl Builder {
@@ -130,12 +151,12 @@ impl Builder {
         roles |= if flags & flag::TOP == 0 { 0 } else { role::TOP };
         roles |= if flags & flag::ENTRY == 0 { 0 } else { role::ENTRY };
         let duration_ns = head.duration_ns().unwrap_or(0);
-
+        let [host, service] = self.process.names(source);
         self.digest.nodes.push(Node {
             id: head.id,
             parent: head.parent,
-            host: source.host.clone(),
-            service: name(source.service.as_bytes()),
+            host: host.clone(),
+            service: service.clone(),
             name: outline.name,
             roles,
             start_unix_ns: head.start_unix_ns,

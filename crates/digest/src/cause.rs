@@ -35,7 +35,7 @@ impl Digest {
     /// Counts the visits that crashed as failed.
     pub(crate) fn fail_crashes(&mut self, gaps: &[Gap]) {
         for node in self.nodes.iter_mut().filter(|node| node.is_running()) {
-            if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && gap.host.as_ref() == Some(&node.host)) {
+            if gaps.iter().any(|gap| gap.reason == GapReason::Crashed && node.host.is(&gap.host)) {
                 let failure = Failure { label: DIED.into(), callee: Text::default(), is_answered: None };
                 node.failure = Some(failure.into());
             }
@@ -61,7 +61,7 @@ impl<'a> Inquiry<'a> {
         for _ in self.nodes() {
             let next = failed_child(self.nodes(), origin).or_else(|| self.failed_dependency(origin));
             let Some(next) = next.or_else(|| self.failure_beyond_gap(origin)) else { break };
-            if CONNECTING.contains(&next.name.as_str()) && self.missing_callee(origin).is_some() {
+            if CONNECTING.map(str::as_bytes).contains(&next.name.as_bytes()) && self.missing_callee(origin).is_some() {
                 break;
             }
             origin = next;
@@ -185,7 +185,7 @@ impl<'a> Inquiry<'a> {
         let abandoned = calls.filter_map(|call| Some((call, self.missing_callee(call)?)));
         let (call, callee) = abandoned.max_by_key(|(call, _)| call.duration_ns)?;
         // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.
-        Some(Site { operation: call.name.clone(), ..callee })
+        Some(Site { operation: call.name.to_text(), ..callee })
     }
 
     /// The service that this span called, if it gave no answer or its spans are lost. The site's span is the caller's.
@@ -208,7 +208,7 @@ impl<'a> Inquiry<'a> {
         let host = gap.and_then(|gap| gap.host.clone()).unwrap_or_default();
         let names = [call.map(|call| &call.callee), failure.map(|failure| &failure.callee), Some(&host)];
         let service = plainest(names.into_iter().flatten())?.clone();
-        Some(Site { service, operation: caller.name.clone(), host, span: caller.id })
+        Some(Site { service, operation: caller.name.to_text(), host, span: caller.id })
     }
 }
 
@@ -219,7 +219,7 @@ impl Node {
 
     /// Whether it undoes a transaction, which is part of passing a failure on.
     pub fn is_rollback(&self) -> bool {
-        !self.is(role::TOP) && mentions(&self.name, "rollback")
+        !self.is(role::TOP) && mentions(self.name.as_bytes(), "rollback")
     }
 }
 
@@ -230,12 +230,12 @@ impl Failure {
     }
 
     fn reports_a_call(&self) -> bool {
-        WORDS_OF_CALLS.into_iter().any(|word| mentions(&self.label, word))
+        WORDS_OF_CALLS.into_iter().any(|word| mentions(self.label.as_bytes(), word))
     }
 }
 
-fn mentions(text: &str, word: &str) -> bool {
-    text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+fn mentions(text: &[u8], word: &str) -> bool {
+    text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// The child whose failure became its parent's. A consumer's failure never does.

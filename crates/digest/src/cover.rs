@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use backtrail_model::Text;
 use smallvec::SmallVec;
 
+use crate::name::Name;
 use crate::node::{Node, USUAL_NODES, role};
 
 /// A window of time, and how much of it is known to be busy.
@@ -37,7 +37,7 @@ impl Stretch {
     }
 
     /// The part that lies in `parent`, as offsets from the parent's start. The stretch is on the clock of `host`.
-    fn within(self, host: &Text, parent: &Node) -> Self {
+    fn within(self, host: &Name, parent: &Node) -> Self {
         let length_ns = self.to_ns - self.from_ns;
         let mut from = i128::from(self.from_ns) - i128::from(parent.start_unix_ns);
         if *host != parent.host {
@@ -57,7 +57,7 @@ impl Stretch {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cover {
     pub parent: u64,
-    pub host: Text,
+    pub host: Name,
     pub stretch: Stretch,
     /// One of the children is a visit, which the parent called.
     pub has_callee: bool,
@@ -98,39 +98,48 @@ pub fn tidy(covers: &mut Vec<Cover>) {
 
 /// The places of a span's covers among tidy ones.
 pub fn under(covers: &[Cover], id: u64) -> std::ops::Range<usize> {
-    covers.partition_point(|cover| cover.parent < id)..covers.partition_point(|cover| cover.parent <= id)
+    let first = covers.partition_point(|cover| cover.parent < id);
+    first..first + covers[first..].iter().take_while(|cover| cover.parent == id).count()
 }
 
 /// The parent's duration, less the time that its children and covers account for.
 pub fn own_ns(parent: &Node, children: &[Node], covers: &[Cover]) -> u64 {
-    parent.duration_ns - joined(parent, children, covers).iter().map(|stretch| stretch.busy_ns).sum::<u64>()
+    parent.duration_ns - sum_joined(parent, children, covers, |stretch| stretch.busy_ns)
 }
 
 /// The same, less also the time that they may account for.
 pub fn least_own_ns(parent: &Node, children: &[Node], covers: &[Cover]) -> u64 {
-    parent.duration_ns - joined(parent, children, covers).into_iter().map(Stretch::most_ns).sum::<u64>()
+    parent.duration_ns - sum_joined(parent, children, covers, Stretch::most_ns)
 }
 
-/// The stretches of the children and covers inside the parent, with no overlaps.
+/// Adds up a measure of the stretches that the children and covers take inside the parent, once those that overlap are joined.
 #[inline]
-fn joined(parent: &Node, children: &[Node], covers: &[Cover]) -> SmallVec<[Stretch; USUAL_NODES]> {
-    let awaited = children.iter().filter(|child| child.is_awaited());
-    let mut stretches: SmallVec<[Stretch; USUAL_NODES]> =
-        awaited.map(|child| stretch_of(child).within(&child.host, parent)).collect();
-    stretches.extend(covers.iter().map(|cover| cover.stretch.within(&cover.host, parent)));
+fn sum_joined(parent: &Node, children: &[Node], covers: &[Cover], measure: impl Fn(Stretch) -> u64) -> u64 {
+    let mut stretches = SmallVec::<[Stretch; USUAL_NODES]>::new();
+    for child in children.iter().filter(|child| child.is_awaited()) {
+        stretches.push(stretch_of(child).within(&child.host, parent));
+    }
+    for cover in covers {
+        stretches.push(cover.stretch.within(&cover.host, parent));
+    }
     stretches.sort_unstable();
-    stretches.dedup_by(|later, kept| {
-        let overlaps = later.from_ns < kept.to_ns;
-        if overlaps {
-            kept.join(*later);
+    let Some((&(mut open), later)) = stretches.split_first() else { return 0 };
+    let mut sum = 0;
+    for &next in later {
+        if next.from_ns < open.to_ns {
+            open.join(next);
+        } else {
+            sum += measure(std::mem::replace(&mut open, next));
         }
-        overlaps
-    });
-    stretches
+    }
+    sum + measure(open)
 }
 
 /// Leaves each parent at most `most` tidy covers a host, by joining those with the shortest pauses between them.
 pub fn coarsen(covers: &mut Vec<Cover>, most: usize) {
+    if covers.chunk_by(Cover::is_beside).all(|group| group.len() <= most) {
+        return;
+    }
     let mut coarse: Vec<Cover> = Vec::new();
     for group in covers.chunk_by(Cover::is_beside) {
         let mut cuts: Vec<usize> = (1..group.len()).collect();

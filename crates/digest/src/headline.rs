@@ -1,5 +1,7 @@
 //! Turns a trace's merged digest into its headline.
 
+use std::borrow::Cow;
+
 use backtrail_model::{Class, Gap, GapReason, Headline, TriggerNote, Wait};
 
 use crate::cause::Inquiry;
@@ -13,9 +15,11 @@ impl Digest {
     /// The headline, without the counts of spans and hosts, which a digest does not keep.
     pub fn finish(&self, gaps: &[Gap], triggers: &[TriggerNote], clocks: &Clocks) -> Headline {
         let trigger = TriggerNote::main(triggers);
-        let mut digest = self.clone();
-        digest.set_clocks(clocks, gaps);
-        digest.fail_crashes(gaps);
+        let mut digest = Cow::Borrowed(self);
+        if !self.is_as_it_seems(clocks) {
+            digest.to_mut().set_clocks(clocks, gaps);
+            digest.to_mut().fail_crashes(gaps);
+        }
         let inquiry = Inquiry { digest: &digest, gaps };
         let nodes = inquiry.nodes();
         let Some(title) = nodes.iter().min_by_key(|node| node.title_rank()) else {
@@ -23,8 +27,9 @@ impl Digest {
         };
         let is_entry = title.parent == 0 || title.is(role::ENTRY) && !has_lost_caller(title, gaps);
         let response_ns = (is_entry && !title.is_running()).then_some(title.duration_ns);
-        let own_triggers = triggers.iter().filter(|note| title.is_running() && note.host == title.host);
-        let fired_unix_ns = own_triggers.map(|note| clocks.common(&note.host, note.unix_us.saturating_mul(1000))).max();
+        let own_triggers = triggers.iter().filter(|note| title.is_running() && title.host == note.host);
+        let fired_unix_ns =
+            own_triggers.map(|note| clocks.common(&title.host, note.unix_us.saturating_mul(1000))).max();
         let (start_unix_ns, duration_ns) = match response_ns {
             Some(_) if title.start_unix_ns != 0 => (title.start_unix_ns, digest.duration_from_entry(title, clocks)),
             _ => extent(nodes, fired_unix_ns),
@@ -50,8 +55,8 @@ impl Digest {
         let wait_cause = || longest.filter(|_| is_for_wait).map(|longest| inquiry.wait(longest));
         let cause = inquiry.failure(title, trigger).or_else(wait_cause);
         Headline {
-            service: title.service.clone(),
-            operation: title.name.clone(),
+            service: title.service.to_text(),
+            operation: title.name.to_text(),
             start_unix_ns: start_unix_ns.saturating_add_signed(ahead_ns.unwrap_or(0)),
             clock_ahead_ns: ahead_ns.map_or(0, |ahead_ns| ahead_ns.saturating_add(clocks.common_ahead_ns)),
             duration_ns,
@@ -152,7 +157,7 @@ fn without_spans(trigger: &TriggerNote) -> Headline {
 
 /// A stock SDK's server span looks like an entry even when its caller's host is missing.
 fn has_lost_caller(title: &Node, gaps: &[Gap]) -> bool {
-    let is_elsewhere = |gap: &Gap| gap.parent_span == 0 && gap.host.as_ref() != Some(&title.host);
+    let is_elsewhere = |gap: &Gap| gap.parent_span == 0 && !title.host.is(&gap.host);
     gaps.iter().any(|gap| gap.reason != GapReason::Unverified && is_elsewhere(gap))
 }
 

@@ -13,6 +13,7 @@ mod clocks;
 mod cover;
 mod headline;
 mod merger;
+mod name;
 mod node;
 mod reduce;
 mod wire;
@@ -109,9 +110,12 @@ impl Digest {
     }
 
     /// The service of a host's span with this parent, or else of any of the host's spans.
-    pub fn service_under(&self, parent: u64, host: &str) -> Option<&Text> {
+    pub fn service_under(&self, parent: u64, host: &str) -> Option<&str> {
         let children = self.nodes[node::children(&self.nodes, parent)].iter();
-        children.chain(&self.nodes).find(|node| node.host == host).map(|node| &node.service)
+        children
+            .chain(&self.nodes)
+            .find(|node| node.host.as_bytes() == host.as_bytes())
+            .and_then(|node| str::from_utf8(node.service.as_bytes()).ok())
     }
 
     /// The pieces that are kept beside the nodes. The first is all that the digest had until then.

@@ -6,13 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::Deserialize;
-use serde::de::DeserializeSeed;
-
 use crate::callees::Callees;
 use crate::reduce::Budget;
-use crate::wire::Appended;
-use crate::{Call, Digest, node};
+use crate::{Digest, node};
 
 /// So many bytes hold about a third of the nodes that a digest may have.
 const MOST_UNREAD: usize = 8 << 10;
@@ -80,14 +76,10 @@ impl Merger {
         let mut unread = &self.unread[..];
         self.merged.nodes.reserve(unread.len() / 32);
         loop {
-            let (mut piece, known) = (postcard::Deserializer::from_bytes(unread), self.merged.nodes.len());
-            let rows = Appended(&mut self.merged).deserialize(&mut piece);
-            let Ok((calls, replies)) = rows.and_then(|()| <(Vec<Call>, Vec<u32>)>::deserialize(&mut piece)) else {
+            let (mut rest, known) = (unread, self.merged.nodes.len());
+            if self.merged.take_piece(&mut rest).is_none() {
                 break;
-            };
-            self.merged.calls.extend(calls);
-            self.merged.replies.extend(replies);
-            let rest = piece.finalize().unwrap_or_default();
+            }
             if let Some(callees) = self.merged.callees.as_mut().filter(|_| is_new) {
                 Arc::make_mut(callees).keep(&unread[..unread.len() - rest.len()], &self.merged.nodes[known..]);
             }

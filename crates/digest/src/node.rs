@@ -2,8 +2,10 @@
 
 use backtrail_model::{Site, Text};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::cover::{self, Cover};
+use crate::name::Name;
 
 /// The loser of a hedge ends no later than this fraction of its duration after the winner.
 const HEDGE_SLACK_DIVISOR: u64 = 50;
@@ -40,9 +42,9 @@ pub struct Node {
     /// Zero for a visit that has only begun.
     pub id: u64,
     pub parent: u64,
-    pub host: Text,
-    pub service: Text,
-    pub name: Text,
+    pub host: Name,
+    pub service: Name,
+    pub name: Name,
     pub roles: u8,
     /// On its host's clock; zero where it is unknown.
     pub start_unix_ns: u64,
@@ -63,7 +65,7 @@ pub struct Failure {
 
 impl Node {
     /// Equal keys mean the same span. Siblings are neighbours in this order.
-    pub fn key(&self) -> (u64, u64, u64, u64, &str, &str, &str) {
+    pub fn key(&self) -> (u64, u64, u64, u64, &Name, &Name, &Name) {
         (self.parent, self.id, self.start_unix_ns, self.duration_ns, &self.host, &self.service, &self.name)
     }
 
@@ -116,7 +118,12 @@ impl Node {
     }
 
     pub fn site(&self) -> Site {
-        Site { service: self.service.clone(), operation: self.name.clone(), host: self.host.clone(), span: self.id }
+        Site {
+            service: self.service.to_text(),
+            operation: self.name.to_text(),
+            host: self.host.to_text(),
+            span: self.id,
+        }
     }
 
     /// The least names the trace: a root, then an entry, then any visit, each before a queue's consumer. Among equals
@@ -130,7 +137,7 @@ impl Node {
 /// Sorts by key. Nodes are large, so many are first put in order by their IDs alone, which moves each once.
 pub fn sort(nodes: &mut [Node]) {
     if nodes.len() > 8 {
-        nodes.sort_by_cached_key(|node| (node.parent, node.id));
+        nodes.sort_by_cached_key(|node| u128::from(node.parent) << 64 | u128::from(node.id));
     }
     nodes.sort_unstable_by(|a, b| (a.parent, a.id).cmp(&(b.parent, b.id)).then_with(|| a.key().cmp(&b.key())));
 }
@@ -143,7 +150,11 @@ pub fn place(nodes: &[Node], node: &Node) -> usize {
 /// The places of a span's children among nodes that are sorted by key.
 pub fn children(nodes: &[Node], id: u64) -> std::ops::Range<usize> {
     let first = nodes.partition_point(|node| node.parent < id);
-    first..if id == 0 { first } else { first + nodes[first..].partition_point(|node| node.parent == id) }
+    first..if id == 0 || nodes.get(first).is_none_or(|node| node.parent != id) {
+        first
+    } else {
+        first + nodes[first..].partition_point(|node| node.parent == id)
+    }
 }
 
 /// Drops each running visit whose own span is there, marks the spans of queue tasks, and takes
@@ -166,9 +177,14 @@ pub fn settle(nodes: &mut Vec<Node>, covers: &[Cover]) {
             nodes.iter_mut().filter(|node| node.is_part_of(&task)).for_each(|node| node.roles |= role::QUEUED);
         }
     }
-    for place in 0..nodes.len() {
+    // The searches overlap in the processor only if nothing comes between them.
+    let (mut parents, mut firsts) = (SmallVec::<[_; 2 * USUAL_NODES]>::new(), SmallVec::<[_; 2 * USUAL_NODES]>::new());
+    parents.extend(nodes.iter().map(|node| node.parent));
+    firsts.extend(nodes.iter().map(|node| parents.partition_point(|&parent| parent < node.id)));
+    for (place, &first) in firsts.iter().enumerate() {
         let parent = &nodes[place];
-        let (children, covered) = (children(nodes, parent.id), cover::under(covers, parent.id));
+        let count = parents[first..].iter().take_while(|&&id| id == parent.id && id != 0).count();
+        let (children, covered) = (first..first + count, cover::under(covers, parent.id));
         if children.is_empty() && covered.is_empty() {
             continue;
         }

@@ -76,11 +76,13 @@ impl Choice<'_> {
     /// earlier is kept.
     #[inline]
     fn keep<R: Ord>(&mut self, count: usize, rank: impl Fn(&Node) -> Option<R>) -> Option<usize> {
-        let ranked = self.nodes.iter().enumerate().filter_map(|(place, node)| Some((rank(node)?, place)));
+        let candidates = self.nodes.iter().enumerate().filter_map(|(place, node)| Some((rank(node)?, place)));
         if count == 1 {
-            return ranked.min().map(|(_, place)| place).inspect(|&place| self.is_kept[place] = true);
+            return candidates.min().map(|(_, place)| place).inspect(|&place| self.is_kept[place] = true);
         }
-        let mut ranked: SmallVec<[_; USUAL_NODES]> = ranked.collect();
+        // Collecting them would copy the whole array, however few they are.
+        let mut ranked = SmallVec::<[_; USUAL_NODES]>::new();
+        candidates.for_each(|candidate| ranked.push(candidate));
         let last = (ranked.len() >= count).then(|| ranked.select_nth_unstable(count - 1).1.1);
         ranked.iter().take(count).for_each(|&(_, place)| self.is_kept[place] = true);
         last

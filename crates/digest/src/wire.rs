@@ -6,14 +6,17 @@
 
 use std::fmt::{self, Formatter};
 
-use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
+use backtrail_model::proto::read_varint;
+use backtrail_model::record::take;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::callees::Callees;
 use crate::cover::{self, Cover, Stretch};
+use crate::name::Name;
 use crate::node::{self, Failure, Node, USUAL_NODES, role};
-use crate::{Digest, Dropped};
+use crate::{Call, Digest, Dropped};
 
 /// The bit of a cover's row that holds [`Cover::has_callee`].
 const HAS_CALLEE: u8 = role::ENTRY;
@@ -167,52 +170,98 @@ struct Read(Digest);
 
 impl<'de> Deserialize<'de> for Read {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut digest = Digest::default();
-        Appended(&mut digest).deserialize(deserializer)?;
+        let (mut digest, mut previous) = (Digest::default(), Previous::default());
+        Vec::deserialize(deserializer)?.into_iter().for_each(|written| digest.add_row(previous.follow_with(written)));
         node::sort(&mut digest.nodes);
         cover::tidy(&mut digest.covers);
         Ok(Self(digest))
     }
 }
 
-/// Adds rows to a digest, and leaves it untidy.
-pub struct Appended<'a>(pub &'a mut Digest);
+/// What a row leaves out, since the row before it has said so.
+#[derive(Default)]
+struct Previous {
+    id: u64,
+    start_unix_ns: u64,
+    process: (Name, Name),
+}
 
-impl<'de> DeserializeSeed<'de> for Appended<'_> {
-    type Value = ();
-
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
-        deserializer.deserialize_seq(self)
+impl Previous {
+    #[inline(always)]
+    fn follow_with(&mut self, written: Written<Name, Box<Failure>>) -> Node {
+        if let Some(process) = written.process {
+            self.process = process;
+        }
+        self.start_unix_ns = self.start_unix_ns.wrapping_add_signed(written.start_step_ns);
+        let duration_ns = written.duration_ns.min(u64::MAX - self.start_unix_ns);
+        Node {
+            id: written.id,
+            parent: written.parent.map_or(std::mem::replace(&mut self.id, written.id), u64::from_le_bytes),
+            host: self.process.0.clone(),
+            service: self.process.1.clone(),
+            name: written.name,
+            roles: written.roles,
+            start_unix_ns: self.start_unix_ns,
+            duration_ns,
+            own_ns: duration_ns.saturating_sub(written.children_ns),
+            failure: written.failure,
+        }
     }
 }
 
-impl<'de> Visitor<'de> for Appended<'_> {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a digest's nodes")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut all: A) -> Result<(), A::Error> {
-        let (mut previous_id, mut start_unix_ns, mut process) = (0, 0u64, ("", ""));
-        while let Some(written) = all.next_element::<Written<&str, Box<Failure>>>()? {
-            process = written.process.unwrap_or(process);
-            start_unix_ns = start_unix_ns.wrapping_add_signed(written.start_step_ns);
-            let duration_ns = written.duration_ns.min(u64::MAX - start_unix_ns);
-            self.0.add_row(Node {
-                id: written.id,
-                parent: written.parent.map_or(previous_id, u64::from_le_bytes),
-                host: process.0.into(),
-                service: process.1.into(),
-                name: written.name.into(),
-                roles: written.roles,
-                start_unix_ns,
-                duration_ns,
-                own_ns: duration_ns.saturating_sub(written.children_ns),
-                failure: written.failure,
-            });
-            previous_id = written.id;
+impl Digest {
+    /// Takes one piece's digest off the front of `bytes` and adds it, which leaves this digest untidy.
+    pub(crate) fn take_piece(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let mut previous = Previous::default();
+        for _ in 0..read_varint(bytes)? {
+            self.add_row(previous.follow_with(Written::take(bytes)?));
         }
-        Ok(())
+        let (calls, replies): (Vec<Call>, Vec<u32>) = take_postcard(bytes)?;
+        self.calls.extend(calls);
+        self.replies.extend(replies);
+        Some(())
+    }
+}
+
+impl Written<Name, Box<Failure>> {
+    /// Does what deserializing does, in under half the time.
+    #[inline(always)]
+    fn take(bytes: &mut &[u8]) -> Option<Self> {
+        #[inline(always)]
+        fn name(bytes: &mut &[u8]) -> Option<Name> {
+            let len = read_varint(bytes)?.try_into().ok()?;
+            Name::take(bytes, len)
+        }
+        let is_some = |bytes: &mut &[u8]| bytes.split_off_first().map(|&flag| flag != 0);
+        Some(Self {
+            id: u64::from_le_bytes(take(bytes)?),
+            parent: if is_some(bytes)? { Some(take(bytes)?) } else { None },
+            process: if is_some(bytes)? { Some((name(bytes)?, name(bytes)?)) } else { None },
+            name: name(bytes)?,
+            roles: *bytes.split_off_first()?,
+            start_step_ns: read_varint(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1))?,
+            duration_ns: read_varint(bytes)?,
+            children_ns: read_varint(bytes)?,
+            failure: if is_some(bytes)? { Some(take_postcard(bytes)?) } else { None },
+        })
+    }
+}
+
+fn take_postcard<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// Postcard writes text as it does bytes.
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Self::new)
     }
 }

@@ -198,7 +198,7 @@ impl<'a> Survey<'a> {
     fn service_at(&self, (host, parent_span): (HostId, u64)) -> &'a str {
         let Some(host) = self.fleet.get(host) else { return "" };
         let only = host.info.services.first().filter(|_| host.info.services.len() == 1);
-        self.trace.digest.service_under(parent_span, &host.info.name).or(only).map_or("", Text::as_str)
+        self.trace.digest.service_under(parent_span, &host.info.name).or(only.map(Text::as_str)).unwrap_or("")
     }
 
     /// Of a host's own address only the port counts, or each caller would have a route to each host.

@@ -14,13 +14,13 @@ const SURELY_WRONG: Time = millis(5000);
 type Reading<'a> = (&'a Text, i64, Time);
 
 /// The clocks of these hosts, which are sorted. One that has been stepped since the trace was born is left out.
-pub(super) fn measure(hosts: &[&Text], born_at: Time, as_of_unix_us: u64, common: &Common, now: Time) -> Clocks {
+pub(super) fn measure(hosts: &[Text], born_at: Time, as_of_unix_us: u64, common: &Common, now: Time) -> Clocks {
     let store_us @ 1.. = common.store_clock.remote_us(now, now) as i64 else { return Clocks::default() };
     let read = |name: &Text| {
         let (wall_us, error_us) = common.fleet.get(HostId::of(name))?.clock.wall_us(born_at, now)?;
         Some((wall_us.saturating_sub(store_us), error_us))
     };
-    let readings = hosts.iter().filter_map(|&name| read(name).map(|(ahead_us, error_us)| (name, ahead_us, error_us)));
+    let readings = hosts.iter().filter_map(|name| read(name).map(|(ahead_us, error_us)| (name, ahead_us, error_us)));
     align(&readings.collect::<Vec<_>>(), as_of_unix_us)
 }
 
