@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use backtrail_plugin::lock;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 use pyo3::{PyTraverseError, PyVisit, intern};
 
 use crate::api::Api;
@@ -12,18 +13,42 @@ use crate::exit::ExitGuard;
 use crate::span::Span;
 use crate::tracer::{Options, Tracer};
 
+/// What leaving the block does to its span. The SDK warns of a span that is ended twice.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OnExit {
+    LeaveOpen,
+    End,
+    EndIfOpen,
+}
+
 #[pyclass(frozen, weakref)]
 pub struct Activation {
     tracer: Py<Tracer>,
     options: Arc<Options>,
-    ends_on_exit: bool,
+    on_exit: OnExit,
     /// The span, and the token that restores the context from before it.
     entered: Mutex<Option<(Py<PyAny>, Py<PyAny>)>>,
 }
 
 impl Activation {
-    pub fn new(tracer: Py<Tracer>, options: Arc<Options>, ends_on_exit: bool) -> Self {
-        Self { tracer, options, ends_on_exit, entered: Mutex::default() }
+    pub fn new(tracer: Py<Tracer>, options: Arc<Options>, on_exit: OnExit) -> Self {
+        Self { tracer, options, on_exit, entered: Mutex::default() }
+    }
+
+    /// The new context is `base`, or else the current one, with the span and any `values`.
+    pub fn enter<'py>(
+        &self,
+        py: Python<'py>,
+        base: Option<&Bound<'py, PyAny>>,
+        values: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let _guard = ExitGuard::new();
+        let (api, span) = (Api::get(py)?, Tracer::start(self.tracer.bind(py), &self.options)?);
+        let context = api.with_span(&api.context(py, base)?, &span)?;
+        values.map_or(Ok(()), |values| context.update(values.as_mapping()))?;
+        let token = api.attach.call1(py, (context,))?;
+        let _earlier = lock(&self.entered).replace((span.clone().unbind(), token));
+        Ok(span)
     }
 
     fn leave(&self, py: Python<'_>, error: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
@@ -36,7 +61,8 @@ impl Activation {
             let noted = (error, self.options.records_exception, self.options.sets_status);
             result = result.and(span.call_method1(intern!(py, "_note_exception"), noted).map(drop));
         }
-        if self.ends_on_exit { result.and(Span::end_by(span, None, error.cloned())) } else { result }
+        let ends = self.on_exit == OnExit::End || self.on_exit == OnExit::EndIfOpen && span.get().is_open();
+        if ends { result.and(Span::end_by(span, None, error.cloned())) } else { result }
     }
 }
 
@@ -56,11 +82,8 @@ impl Drop for Activation {
 #[pymethods]
 impl Activation {
     fn __enter__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let _guard = ExitGuard::new();
-        let (api, span) = (Api::get(py)?, Tracer::start(self.tracer.bind(py), &self.options)?);
-        let token = api.attach.call1(py, (api.with_span(&api.context(py, None)?, &span)?,))?;
-        let _earlier = lock(&self.entered).replace((span.clone().unbind(), token));
-        Ok(span)
+        let entered = lock(&self.entered).as_ref().map(|(span, _)| span.bind(py).clone());
+        entered.map_or_else(|| self.enter(py, None, None), Ok)
     }
 
     fn __exit__(
@@ -81,7 +104,7 @@ impl Activation {
 
     /// Another with the same arguments, for one call of a decorated function.
     fn again(&self, py: Python<'_>) -> Self {
-        Self::new(self.tracer.clone_ref(py), self.options.clone(), self.ends_on_exit)
+        Self::new(self.tracer.clone_ref(py), self.options.clone(), self.on_exit)
     }
 
     /// The token's context may lead to the task that is suspended in this block.

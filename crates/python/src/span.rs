@@ -76,7 +76,7 @@ impl Span {
         self.state().content.clone_ref(py)
     }
 
-    fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         !self.has_ended.load(Ordering::Relaxed)
     }
 

@@ -8,7 +8,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyWeakrefReference};
 
-use crate::activation::Activation;
+use crate::activation::{Activation, OnExit};
 use crate::api::{Api, Current};
 use crate::content::Content;
 use crate::exit::ExitGuard;
@@ -22,6 +22,7 @@ type Given = Option<Py<PyAny>>;
 
 #[pyclass(frozen)]
 pub struct Tracer {
+    #[pyo3(get)]
     hub: Py<Hub>,
     #[pyo3(get)]
     stock: Py<PyAny>,
@@ -354,8 +355,25 @@ impl Tracer {
         Activation::new(
             tracer,
             Options::new(name, given, record_exception.0, set_status_on_exception.0).into(),
-            end_on_exit.0,
+            if end_on_exit.0 { OnExit::End } else { OnExit::LeaveOpen },
         )
+    }
+
+    /// Starts a span under `context`, and makes that context current with the span and these `values` in it. Returns
+    /// the span, and the block that has been entered.
+    fn enter<'py>(
+        tracer: &Bound<'py, Self>,
+        name: Py<PyAny>,
+        context: Given,
+        kind: Given,
+        attributes: Given,
+        start_time: Given,
+        values: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<(Object<'py>, Activation)> {
+        let base = context.as_ref().map(|context| context.bind(tracer.py()).clone());
+        let options = Options::new(name, [context, kind, attributes, None, start_time, None], true, true);
+        let activation = Activation::new(tracer.clone().unbind(), options.into(), OnExit::EndIfOpen);
+        Ok((activation.enter(tracer.py(), base.as_ref(), values)?, activation))
     }
 
     /// Starts a span that only the agent gets. It ends by `Span._record`.

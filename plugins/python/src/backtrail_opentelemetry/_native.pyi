@@ -7,7 +7,7 @@ from typing import Any
 
 from opentelemetry.context import Context
 from opentelemetry.sdk import trace as sdk
-from opentelemetry.trace import SpanContext
+from opentelemetry.trace import SpanContext, SpanKind
 
 from . import spans
 from .details import Details
@@ -65,6 +65,7 @@ class Hub:
     def record_unended(self) -> None: ...
 
 class Tracer:
+    hub: Hub
     stock: sdk.Tracer
     start_span: Callable[..., spans.Span]
     start_as_current_span: Callable[..., Activation]
@@ -77,6 +78,15 @@ class Tracer:
         event_limits: tuple[int, int],
         most_events: int,
     ) -> None: ...
+    def enter(
+        self,
+        name: str,
+        context: Context | None,
+        kind: SpanKind,
+        attributes: dict[str, Any],
+        start_time: int | None,
+        values: dict[str, Any] | None,
+    ) -> tuple[spans.Span, Activation]: ...
     def start_hidden(self, name: str, context: Context, start_time: int | None) -> spans.Span: ...
     def note(self, trace: int, stamp: str) -> bytes: ...
 

@@ -90,6 +90,18 @@ def _is_made(body: object) -> bool:
     return any(_is_made(getattr(owner, "response", owner)) for owner in owners)
 
 
+def _known_chunks(body: Any) -> list[object] | None:
+    """The parts of a body that can neither fail nor run any of the application's code, as most of Flask's cannot."""
+    if isinstance(body, list):
+        return body
+    if type(body).__name__ != "ClosingIterator" or len(callbacks := getattr(body, "_callbacks", [])) != 2:
+        return None
+    encoder, response = getattr(callbacks[0], "__self__", None), getattr(callbacks[1], "__self__", None)
+    is_plain = getattr(encoder, "__name__", "") == "_iter_encoded" and not getattr(response, "_on_close", True)
+    chunks = getattr(response, "response", None)
+    return chunks if is_plain and type(chunks) is list and len(chunks) == 1 and type(chunks[0]) is bytes else None
+
+
 class _Reply:
     #: An ASGI response lacks its last message, and perhaps its first.
     is_unfinished = False
@@ -236,13 +248,15 @@ class _Watcher:
             raise
         finally:
             MAY_STREAM.reset(token)
-        span, file_wrapper = environ.get(span_key), environ.get("wsgi.file_wrapper")
+        if (span := environ.get(span_key)) is None:
+            return body
+        if (known := _known_chunks(body)) is not None:
+            self._check_length(span, sum(map(_size, known)), promised)
+            self._processor.release(span)
+            return body
+        file_wrapper = environ.get("wsgi.file_wrapper")
         is_wrapped = isinstance(file_wrapper, type) and isinstance(body, file_wrapper)
         is_file = hasattr(body, "read") or (is_wrapped and _is_on_disk(getattr(body, "filelike", None)))
-        if span is None:
-            return body
-        if isinstance(body, list):
-            self._check_length(span, sum(map(_size, body)), promised)
         release = functools.partial(self._processor.release, span)
         if is_file or isinstance(body, Sized):
             release()

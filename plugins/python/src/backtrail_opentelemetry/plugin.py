@@ -4,7 +4,7 @@ import os
 
 from opentelemetry.sdk.trace import Tracer, TracerProvider
 
-from . import patches, pools, servers, spans, tasks, tracers, w3c, workers
+from . import patches, pools, quick, servers, spans, tasks, tracers, w3c, workers
 from .headers import CAPTURE_SETTING, PROXY_HEADERS, REPLY_HEADER
 from .processor import Processor
 
@@ -25,6 +25,7 @@ def install(provider: TracerProvider) -> Processor | None:
     os.register_at_fork(after_in_child=processor.after_fork)
     tracers.install(provider, processor.hub)
     w3c.install(processor)
+    quick.install()
     servers.install(processor)
     pools.install()
     workers.install()

@@ -13,6 +13,7 @@ from opentelemetry.context import Context
 from opentelemetry.instrumentation import propagators as responses
 from opentelemetry.trace import get_current_span, set_span_in_context
 
+from . import api
 from .api import LAST_REQUEST
 from .guard import guarded
 from .headers import REPLY_HEADER
@@ -48,7 +49,8 @@ class _ReplyPropagator(responses.ResponsePropagator):
     def inject(self, carrier: Any, context: Context | None = None, setter: Any = responses.default_setter) -> None:
         if self._inner is not None:
             self._inner.inject(carrier, context, setter)
-        self.set_trail(carrier, context, setter)
+        if not _is_asgi_body(carrier):
+            self.set_trail(carrier, context, setter)
 
     @guarded
     def set_trail(self, carrier: Any, context: Context | None, setter: Any) -> None:
@@ -63,8 +65,8 @@ class _ReplyPropagator(responses.ResponsePropagator):
         elif hasattr(carrier, "clear_header"):
             self.handlers[carrier] = set_span_in_context(get_current_span(context), Context())
         # The trail names no address, since WSGI and ASGI instrumentation knows only the Host, which proxies pass on.
-        place = place_of_span(get_current_span(context))
-        if place and (header := place.reply_trail) and not _is_asgi_body(carrier):
+        place = place_of_span((api.get_current() if context is None else context).get(api.span_key))
+        if place and (header := place.reply_trail):
             setter.set(carrier, REPLY_HEADER, header)
 
 
@@ -84,7 +86,6 @@ def _copy_asgi_messages(streams: Streams, asgi: ModuleType) -> None:
     def wrap(middleware: object, server_span: object, *args: Any, **kwargs: Any) -> _Send:
         stock_send: _Send = stock_wrap(middleware, server_span, *args, **kwargs)
 
-        @functools.wraps(stock_send)
         async def send(message: Mapping[str, Any]) -> None:
             if message.get("type") in ("http.response.start", "websocket.accept", "websocket.http.response.start"):
                 message = {**message, "headers": _without_trail(message.get("headers") or ())}
@@ -107,7 +108,6 @@ def _filter_wsgi_headers(wsgi: ModuleType) -> None:
         stock_start = stock_wrap(span, *args, **kwargs)
         ours = [(REPLY_HEADER, reply)] if (reply := stray_reply_of(span)) else []
 
-        @functools.wraps(stock_start)
         def start(status: str, response_headers: Iterable[Any], *args: Any, **kwargs: Any) -> object:
             return stock_start(status, _without_trail(response_headers) + ours, *args, **kwargs)
 

@@ -26,8 +26,10 @@ def place_of(context: SpanContext | None) -> Place | None:
     return getattr(context, "_backtrail_place", None)
 
 
-def place_of_span(span: AnySpan) -> Place | None:
-    return span._place if isinstance(span, _native.Span) else place_of(span.get_span_context())
+def place_of_span(span: object) -> Place | None:
+    if isinstance(span, _native.Span):
+        return span._place
+    return place_of(span.get_span_context()) if isinstance(span, AnySpan) else None
 
 
 def stray_reply_of(span: AnySpan) -> str | None:

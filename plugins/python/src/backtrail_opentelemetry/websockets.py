@@ -44,17 +44,18 @@ class _Watcher:
     def patch_asgi(self, asgi: ModuleType) -> None:
         stock_wrap = asgi.OpenTelemetryMiddleware._get_otel_send
 
-        def wrap(middleware: object, server_span: Span, *args: Any, **kwargs: Any) -> _Send:
-            stock_send: _Send = stock_wrap(middleware, server_span, *args, **kwargs)
+        def wrap(
+            middleware: object, server_span: Span, name: str, scope: Mapping[str, Any], *args: Any, **kwargs: Any
+        ) -> _Send:
+            stock_send: _Send = stock_wrap(middleware, server_span, name, scope, *args, **kwargs)
 
-            @functools.wraps(stock_send)
             async def send(message: Mapping[str, Any]) -> None:
                 # This raises if the client has left.
                 await stock_send(message)
                 if message.get("type") == "websocket.close":
                     self._closed(server_span, message.get("code"))
 
-            return send
+            return send if scope.get("type") == "websocket" else stock_send
 
         asgi.OpenTelemetryMiddleware._get_otel_send = wrap
 
