@@ -5,7 +5,7 @@
 //	client := &http.Client{Transport: backtrail.Transport(nil)}
 //	server := &http.Server{Handler: backtrail.Handler(mux)}
 //
-// Package backtrail/btgrpc has the same for gRPC. docs/opentelemetry.md is the manual.
+// Package backtrail/btgrpc has the same for gRPC. docs/java-and-go.md is the manual.
 package backtrail
 
 import (

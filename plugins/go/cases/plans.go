@@ -48,6 +48,8 @@ func run(ctx context.Context, plan string) (status int, body string) {
 		return 200, publish(ctx)
 	case "consume":
 		go consume(rest)
+	case "unhook":
+		otel.SetTextMapPropagator(propagation.TraceContext{})
 	case "compute":
 		rounds, rest, _ := strings.Cut(rest, "/")
 		sum := compute(must(strconv.Atoi(rounds)))

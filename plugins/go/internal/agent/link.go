@@ -106,9 +106,6 @@ func (link *Link) Run(ctx context.Context) {
 func (link *Link) Flush(ctx context.Context) (err error) {
 	link.mu.Lock()
 	defer link.mu.Unlock()
-	if current, isSpool := link.State().Outlet.(*spool); isSpool {
-		link.attach(*link.State(), filepath.Dir(current.stem))
-	}
 	if time.Since(link.introduced) >= introductionLife {
 		err = link.meetAgent(ctx)
 	}
@@ -208,6 +205,14 @@ func (link *Link) ReportUnfit(reason string) {
 func (link *Link) writeUnfit(reason string) {
 	note := otlp.AppendNote(make([]byte, LinePrefixLen), noteTrace, reason, []byte("unfit"))
 	link.State().Outlet.Write(Line{Bytes: note, Source: link.source})
+}
+
+// Maintain looks after the spool. Call it every Interval, apart from Run, which may be waiting for the agent.
+func (link *Link) Maintain() {
+	if current, isSpool := link.State().Outlet.(*spool); isSpool {
+		// If the failure lasts, the next introduction gives the spool up.
+		_ = current.maintain()
+	}
 }
 
 // CountLoss tells the agent that some record may be missing. A process with no spool vouches for nothing as it is.

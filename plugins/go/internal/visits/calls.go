@@ -112,10 +112,10 @@ func (p *Processor) Replied(ctx context.Context, header string, isProxied bool) 
 //
 // A request or a message that left through some other propagator is a call all the same. A response that no hook has
 // read may have had a trail, so its call stays unanswered, and the trace is complete only with the receiver's visit.
-func (ended *place) settleCalls(span sdktrace.ReadOnlySpan) {
-	kind, awaited := span.SpanKind(), ended.awaited
-	ended.awaited = 0
-	if kind != trace.SpanKindClient && kind != trace.SpanKindProducer || ended.hasCalled && awaited == 0 {
+func (open *place) settleCalls(span sdktrace.ReadOnlySpan) {
+	kind, awaited := span.SpanKind(), open.awaited
+	open.awaited = 0
+	if kind != trace.SpanKindClient && kind != trace.SpanKindProducer || open.hasCalled && awaited == 0 {
 		return
 	}
 	var isRequest, isQuery bool
@@ -132,9 +132,9 @@ func (ended *place) settleCalls(span sdktrace.ReadOnlySpan) {
 	switch isMessage := kind == trace.SpanKindProducer; {
 	case isQuery && awaited != 0 && span.Status().Code != codes.Error:
 		// An SQL commenter makes a query a call.
-		ended.visit.addReply(awaited, trail.Back{}, false)
-	case !isQuery && !ended.hasCalled && span.ChildSpanCount() == 0 && (isRequest || isMessage):
-		ended.visit.addCall(ended.key.span, isMessage, dialledBy(span))
+		open.visit.addReply(awaited, trail.Back{}, false)
+	case !isQuery && !open.hasCalled && span.ChildSpanCount() == 0 && (isRequest || isMessage):
+		open.visit.addCall(open.key.span, isMessage, dialledBy(span))
 	}
 }
 

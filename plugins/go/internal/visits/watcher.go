@@ -31,6 +31,7 @@ func (p *Processor) watch(ctx context.Context, provider *sdktrace.TracerProvider
 			return
 		case <-ticks:
 		}
+		p.Link.Maintain()
 		p.readBootClock()
 		p.checkGlobals(provider)
 		for _, open := range p.places.all() {
