@@ -1,0 +1,61 @@
+package cases;
+
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.http.ResponseEntity;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+
+/** A Spring Boot service that knows nothing of Backtrail. It runs under OpenTelemetry's Java agent. */
+@SpringBootApplication(proxyBeanMethods = false)
+@RestController
+public class SpringService {
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Plans plans = new Plans(
+            GlobalOpenTelemetry.get(), Executors.newCachedThreadPool(), this::call, new Rpc(List.of(), List.of()));
+
+    /** Serves until it is killed. */
+    public static void main(String[] arguments) throws IOException {
+        var spring = SpringApplication.run(
+                SpringService.class,
+                "--server.address=127.0.0.1",
+                "--server.port=0",
+                "--server.tomcat.max-keep-alive-requests=-1");
+        Plans plans = spring.getBean(SpringService.class).plans;
+        plans.rpc.listen(plans, spring.getEnvironment().getRequiredProperty("local.server.port", Integer.class));
+    }
+
+    @GetMapping("/{*plan}")
+    ResponseEntity<String> run(@PathVariable("plan") String plan) {
+        Plans.Answer answer = plans.run(plan.substring(1));
+        return ResponseEntity.status(answer.status()).body(answer.body());
+    }
+
+    @GetMapping("/stream")
+    void stream(HttpServletResponse response) throws IOException {
+        response.flushBuffer();
+        plans.released.acquireUninterruptibly();
+    }
+
+    private Plans.Answer call(String target) {
+        try {
+            var response = client.send(
+                    HttpRequest.newBuilder(URI.create("http://" + target)).build(),
+                    HttpResponse.BodyHandlers.ofString());
+            return new Plans.Answer(response.statusCode(), response.body());
+        } catch (IOException | InterruptedException failed) {
+            return Plans.UNREACHABLE;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package backtrail.grpc;
+
+import backtrail.internal.Replies;
+import io.grpc.ClientInterceptor;
+import io.grpc.ServerInterceptor;
+
+/**
+ * Carries trails on gRPC responses, for a program that does not run under the Java agent.
+ *
+ * <p>Add each interceptor to its builder before OpenTelemetry's own, so that it runs inside that one.
+ */
+public final class BacktrailGrpc {
+    private BacktrailGrpc() {}
+
+    /** Gives responses their trails. */
+    public static ServerInterceptor server() {
+        return new ReplyWriter(Replies::respond);
+    }
+
+    /** Reads responses' trails, and removes them. */
+    public static ClientInterceptor client() {
+        return new ReplyReader(Replies::repliedToClient);
+    }
+}

@@ -1,0 +1,66 @@
+package backtrail.grpc;
+
+import backtrail.internal.Replies;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.opentelemetry.context.Context;
+import java.util.function.Function;
+
+/**
+ * Gives a response its trail. One with no header has it in the trailer, since a header would stop the client from
+ * retrying.
+ */
+final class ReplyWriter implements ServerInterceptor {
+    static final Metadata.Key<String> TRAIL = Metadata.Key.of(Replies.HEADER, Metadata.ASCII_STRING_MARSHALLER);
+
+    private final Function<Context, String> respond;
+
+    ReplyWriter(Function<Context, String> respond) {
+        this.respond = respond;
+    }
+
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        return next.startCall(new Call<>(call, respond), headers);
+    }
+
+    static final class Call<Q, A> extends SimpleForwardingServerCall<Q, A> {
+        private final Context request = Context.current();
+        private final Function<Context, String> respond;
+        private boolean hasReplied;
+
+        Call(ServerCall<Q, A> call, Function<Context, String> respond) {
+            super(call);
+            this.respond = respond;
+        }
+
+        @Override
+        public void sendHeaders(Metadata headers) {
+            super.sendHeaders(withTrail(headers));
+        }
+
+        @Override
+        public void close(Status status, Metadata trailers) {
+            super.close(status, withTrail(trailers));
+        }
+
+        private Metadata withTrail(Metadata given) {
+            String trail = hasReplied || isCancelled() ? "" : respond.apply(request);
+            hasReplied = true;
+            if (trail.isEmpty() || given == null) {
+                return given;
+            }
+            // The application may use its own metadata for other calls too.
+            Metadata copy = new Metadata();
+            copy.merge(given);
+            copy.discardAll(TRAIL);
+            copy.put(TRAIL, trail);
+            return copy;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package backtrail.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+
+/**
+ * A request's trail, as docs/trail-format.md specifies. Crumbs are spliced, never decoded.
+ *
+ * @param text the trail without its signature
+ */
+record Down(String text, String crumbs, String signature) {
+    /** Stands for a missing or invalid trail. */
+    static final Down NONE = new Down("", "", "");
+
+    static final String UNKNOWN_CRUMB = "AAAAAAAAAAAA";
+    static final int CRUMB_LEN = 12;
+    static final int MAX_CRUMBS = 8;
+    static final int ECHO_LEN = 8;
+
+    private static final int MAX_PASSED = 6;
+    private static final int SIGNATURE_LEN = 8;
+    /** Where the version and the span end. */
+    private static final int SPAN_END = 17;
+
+    static Down parse(String value) {
+        int dot = value.indexOf('.');
+        if (dot <= SPAN_END || dot > SPAN_END + 8 || value.charAt(0) != '1' || !isHex(value, 1, dot)) {
+            return NONE;
+        }
+        String crumbs = wholeCrumbs(value.substring(dot + 1));
+        int end = dot + 1 + crumbs.length();
+        return crumbs.isEmpty() ? NONE : new Down(value.substring(0, end), crumbs, value.substring(end));
+    }
+
+    /** What follows the crumbs of the fleet's own calls in this trace. The key is hex, or empty while it is unknown. */
+    static String sign(String key, String traceId) {
+        if (key.isEmpty()) {
+            return "";
+        }
+        try {
+            byte[] sum =
+                    MessageDigest.getInstance("SHA-256").digest(HexFormat.of().parseHex(key + traceId));
+            return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sum, 6));
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    boolean hasSignature(String right) {
+        return !right.isEmpty() && MessageDigest.isEqual(right.getBytes(UTF_8), signature.getBytes(UTF_8));
+    }
+
+    /** Whether the trail is signed for some other trace. */
+    boolean isForeign(String right) {
+        return !right.isEmpty() && signature.length() == SIGNATURE_LEN && !hasSignature(right);
+    }
+
+    /** The trail of a call from the visit that received this one, less its signature. */
+    String next(String spanId, int number, String own) {
+        return "1" + spanId + Integer.toHexString(number) + "." + own + slice(1, 2) + slice(0, 1)
+                + slice(2, MAX_PASSED);
+    }
+
+    /** The response's trail for a request whose trail is signed. */
+    String reply(String own, String served, String address) {
+        String echo = text.substring(SPAN_END - ECHO_LEN, SPAN_END);
+        return "1" + own + served + echo + (isWord(address, 128) ? "." + address : "");
+    }
+
+    /** The response's trail, or nothing, for a request whose trail is not signed for its trace. */
+    String strayReply(String traceId) {
+        return text.startsWith(MarkedIds.MARK, 1) ? reply(UNKNOWN_CRUMB, "", traceId) : "";
+    }
+
+    private String slice(int from, int to) {
+        return crumbs.substring(Math.min(from * CRUMB_LEN, crumbs.length()), Math.min(to * CRUMB_LEN, crumbs.length()));
+    }
+
+    /** The first whole crumbs, or nothing if the text is not base64url. */
+    static String wholeCrumbs(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c > 'z' || !Character.isLetterOrDigit(c) && c != '-' && c != '_') {
+                return "";
+            }
+        }
+        return text.substring(0, Math.min(text.length() / CRUMB_LEN, MAX_CRUMBS) * CRUMB_LEN);
+    }
+
+    static boolean isHex(String text, int from, int to) {
+        for (int i = from; i < to; i++) {
+            char c = text.charAt(i);
+            if ((c < '0' || c > '9') && (c < 'a' || c > 'f')) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether the text is 1 to so many printable ASCII characters with no space. */
+    static boolean isWord(String text, int limit) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return !text.isEmpty() && text.length() <= limit;
+    }
+}

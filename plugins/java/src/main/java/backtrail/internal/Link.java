@@ -1,0 +1,206 @@
+package backtrail.internal;
+
+import io.opentelemetry.sdk.common.CompletableResultCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+
+/** The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP. */
+final class Link {
+    static final int INTERVAL_MS = 200;
+
+    private static final Logger LOG = Logger.getLogger("backtrail");
+    private static final long INTRODUCTION_LIFE_NS = 1_000_000_000;
+
+    /** A request to the agent times out far sooner. The rest is for a JVM that starts with little CPU. */
+    private static final int START_SECONDS = 10;
+
+    private final AgentClient agent;
+    private final Path folder;
+    private final Source source;
+    private final ScheduledExecutorService thread = newThread("backtrail-link");
+    private final AtomicBoolean isHurried = new AtomicBoolean();
+    private final Outbox outbox = new Outbox(this::hurry);
+    private final AtomicReference<String> unfit = new AtomicReference<>();
+    private volatile State state = new State(Down.UNKNOWN_CRUMB, "", outbox);
+
+    // Only the link's thread uses these. Open visits may still write to a spool that has been given up.
+    private final Map<Path, Spool> spools = new HashMap<>();
+    private long askAgainNs = System.nanoTime();
+    private String warning = "";
+
+    /**
+     * What a process knows of its agent.
+     *
+     * @param key the fleet's trail key in hex, or nothing
+     * @param outlet takes the lines of new visits
+     */
+    record State(String crumb, String key, Outlet outlet) {
+        boolean hasMetAgent() {
+            return !crumb.equals(Down.UNKNOWN_CRUMB);
+        }
+
+        boolean delivers() {
+            return outlet instanceof Spool || hasMetAgent();
+        }
+    }
+
+    /** Waits up to 2 s for the agent's introduction. The link's own notes have this source. */
+    Link(AgentClient agent, Path folder, Source source) {
+        this.agent = agent;
+        this.folder = folder;
+        this.source = source;
+        flush().join(START_SECONDS, TimeUnit.SECONDS);
+        thread.scheduleWithFixedDelay(this::flush, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    static ScheduledExecutorService newThread(String name) {
+        return Executors.newSingleThreadScheduledExecutor(work -> {
+            Thread made = new Thread(work, name);
+            made.setDaemon(true);
+            return made;
+        });
+    }
+
+    State state() {
+        return state;
+    }
+
+    /**
+     * Renews what is known of the agent, and posts what waits. It fails only if a process with no spool cannot post.
+     */
+    CompletableResultCode flush() {
+        CompletableResultCode result = new CompletableResultCode();
+        try {
+            thread.submit(() -> send() || state.outlet() != outbox ? result.succeed() : result.fail());
+        } catch (RejectedExecutionException closed) {
+            result.fail();
+        }
+        return result;
+    }
+
+    CompletableResultCode close() {
+        return flush().whenComplete(thread::shutdown);
+    }
+
+    /** While the agent is down the flag stays set, so failures wait for the timer like the rest. */
+    private void hurry() {
+        if (!isHurried.getAndSet(true)) {
+            flush();
+        }
+    }
+
+    private boolean send() {
+        try {
+            // Spans go only to an endpoint that has just shown itself to be an agent.
+            if (System.nanoTime() - askAgainNs >= 0) {
+                meetAgent(agent.request("GET /api/v1/crumb", new byte[0]));
+            }
+            isHurried.set(false);
+            outbox.send(source, agent);
+            return true;
+        } catch (IOException error) {
+            askAgainNs = System.nanoTime();
+            warn("no Backtrail agent answers at " + agent.endpoint() + "; still trying");
+            if (!state.delivers()) {
+                // An agent that has left its folder here will read that when it is back.
+                state = new State(Down.UNKNOWN_CRUMB, keyInFolder(), outletIn(folder));
+            }
+            return false;
+        }
+    }
+
+    private void meetAgent(String introduction) throws IOException {
+        String crumb = AgentClient.field(introduction, "crumb");
+        if (!crumb.matches("[\\w-]{12}")) {
+            throw new IOException("not an agent");
+        }
+        askAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
+        Path rings = Path.of(AgentClient.field(introduction, "rings"));
+        String id = AgentClient.field(introduction, "rings_id");
+        Outlet outlet = Stream.of(folder, rings)
+                .filter(path -> !id.isEmpty() && Folder.identify(path).equals(id))
+                .findFirst()
+                .map(this::outletIn)
+                .orElse(outbox);
+        state = new State(crumb, checkedKey(AgentClient.field(introduction, "trail_key")), outlet);
+        String reason = outlet == outbox ? "this process cannot write to " + rings : unfit.get();
+        warn(reason == null ? "" : "Backtrail cannot prove traces complete: " + reason);
+        if (reason != null) {
+            writeUnfit(reason);
+        }
+    }
+
+    private Outlet outletIn(Path rings) {
+        try {
+            if (!spools.containsKey(rings)) {
+                spools.put(rings, new Spool(rings));
+            }
+            spools.get(rings).maintain();
+            return spools.get(rings);
+        } catch (IOException error) {
+            // The folder is not this user's to write in, or is full. The next introduction tries again.
+            return outbox;
+        }
+    }
+
+    /** Looks after the spool. Call it from a thread other than the link's, which may be waiting for the agent. */
+    void maintain() {
+        try {
+            if (state.outlet() instanceof Spool spool) {
+                spool.maintain();
+            }
+        } catch (IOException error) {
+            LOG.log(Level.FINE, "cannot replace the spool; the next introduction may give it up", error);
+        }
+    }
+
+    /** Tells the agent, now and once a second from now on, that the plug-in cannot see all that this process does. */
+    void reportUnfit(String reason) {
+        if (unfit.compareAndSet(null, reason)) {
+            writeUnfit(reason);
+        }
+    }
+
+    private void writeUnfit(String reason) {
+        state.outlet().write(Outlet.Line.note(source, "f".repeat(32), reason, "unfit"));
+    }
+
+    /** Tells the agent that some record may be missing. A process with no spool vouches for nothing as it is. */
+    void countLoss(Throwable cause) {
+        if (state.outlet() instanceof Spool spool) {
+            spool.countLoss();
+        }
+        LOG.log(Level.FINE, "the Backtrail plug-in has lost a record", cause);
+    }
+
+    private String keyInFolder() {
+        try {
+            return checkedKey(Files.readString(folder.resolve("trail.key")));
+        } catch (IOException missing) {
+            return "";
+        }
+    }
+
+    private static String checkedKey(String key) {
+        return key.matches("[0-9a-f]{32}") ? key : "";
+    }
+
+    private void warn(String text) {
+        if (!text.isEmpty() && !text.equals(warning)) {
+            LOG.warning(text);
+        }
+        warning = text;
+    }
+}

@@ -1,0 +1,70 @@
+package backtrail.internal;
+
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.sdk.trace.ReadableSpan;
+import java.lang.ref.WeakReference;
+import java.util.function.BooleanSupplier;
+
+/** An open span's part in its visit. */
+final class Place {
+    final SpanContext context;
+    final Visit visit;
+    final Visit.Role role;
+    final Source source;
+    /** The span itself or its nearest ancestor that takes a request, or null. */
+    final Id request;
+
+    /** Null once the watcher has let the span be freed. */
+    volatile ReadableSpan span;
+    /** Says whether a request has begun its response. Null until a hook has asked for its trail. */
+    volatile BooleanSupplier hasResponded;
+
+    volatile boolean hasChildren;
+
+    // The visit's lock guards these. The awaited call is the span's last, until that is answered.
+    int awaited;
+    boolean hasCalled;
+    String dialled = "";
+
+    // Only the watcher uses these, once the place is in the table.
+    WeakReference<ReadableSpan> weakSpan;
+    byte[] sketch;
+    String name;
+    int looks;
+    boolean isStream;
+
+    Place(ReadableSpan span, Visit visit, Visit.Role role, Source source, Id request) {
+        this.context = span.getSpanContext();
+        this.visit = visit;
+        this.role = span.getKind() == SpanKind.CONSUMER ? Visit.Role.ENTRY : role;
+        this.source = source;
+        this.request = request;
+        this.span = span;
+        this.name = span.getName();
+    }
+
+    boolean takesRequest() {
+        return request != null && request.own().equals(context.getSpanId());
+    }
+
+    /** Returns null for a span that has been freed. */
+    ReadableSpan liveSpan() {
+        ReadableSpan held = span;
+        return held == null ? weakSpan.get() : held;
+    }
+
+    /** Records the answer to the span's last call, if that is still awaited. */
+    void replied(String header, boolean isProxied, String own) {
+        synchronized (visit) {
+            if (awaited != 0) {
+                visit.addReply(
+                        awaited,
+                        Back.parse(header, context.getTraceId(), context.getSpanId()),
+                        isProxied ? "" : dialled,
+                        own);
+                awaited = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,284 @@
+package backtrail.internal;
+
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.sdk.common.Clock;
+import io.opentelemetry.sdk.common.CompletableResultCode;
+import io.opentelemetry.sdk.common.InstrumentationScopeInfo;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.IdGenerator;
+import io.opentelemetry.sdk.trace.ReadWriteSpan;
+import io.opentelemetry.sdk.trace.ReadableSpan;
+import io.opentelemetry.sdk.trace.SdkTracerProviderBuilder;
+import io.opentelemetry.sdk.trace.SpanProcessor;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import io.opentelemetry.sdk.trace.samplers.Sampler;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** Sorts the SDK's spans into visits, counts their calls, and records each span as it ends. It never throws. */
+public final class Processor implements SpanProcessor {
+    private static volatile Processor current;
+
+    private final Map<Id, Place> places = new ConcurrentHashMap<>();
+    private final Map<InstrumentationScopeInfo, Source> sources = new ConcurrentHashMap<>();
+    private final Resource resource;
+    private final Clock clock;
+    private final Set<String> hidden;
+    private final Source own;
+    private final Link link;
+    private final Watcher watcher;
+
+    /**
+     * Where the agent is, and what to leave out.
+     *
+     * @param endpoint the SDK's OTLP endpoint
+     * @param dataDir the agent's folder
+     * @param hidden the attributes that only the plug-in has asked for
+     */
+    public record Settings(String endpoint, String dataDir, Set<String> hidden) {
+        /**
+         * Reads settings that have names such as {@code otel.exporter.otlp.endpoint}, and are null if they are not set.
+         */
+        public static Settings read(Function<String, String> setting, Set<String> hidden) {
+            Function<String, Optional<String>> given = name ->
+                    Optional.ofNullable(setting.apply(name)).map(String::trim).filter(text -> !text.isEmpty());
+            Optional<String> endpoint = given.apply("otel.exporter.otlp.traces.endpoint")
+                    .or(() -> given.apply("otel.exporter.otlp.endpoint"));
+            return new Settings(
+                    endpoint.orElse("localhost:4318"),
+                    given.apply("backtrail.data.dir").orElse("/dev/shm/backtrail"),
+                    hidden);
+        }
+    }
+
+    private Processor(Settings settings, Resource resource, Clock clock) {
+        this.resource = resource;
+        this.clock = clock;
+        hidden = new HashSet<>(settings.hidden());
+        hidden.add(Otlp.STAMP.getKey());
+        own = sourceOf(InstrumentationScopeInfo.create("backtrail"));
+        link = new Link(
+                new AgentClient(settings.endpoint()),
+                Path.of(settings.dataDir(), "rings").toAbsolutePath(),
+                own);
+        watcher = new Watcher(places, link, own, hidden);
+    }
+
+    /** Adds the plug-in to the builder, around the sampler and the ID generator that it has. */
+    public static Processor install(SdkTracerProviderBuilder builder, Settings settings) {
+        Optional<Resource> resource = setting(builder, Resource.class);
+        Optional<Sampler> sampler = setting(builder, Sampler.class);
+        Processor processor = new Processor(
+                settings,
+                resource.orElse(Resource.getDefault()),
+                setting(builder, Clock.class).orElse(Clock.getDefault()));
+        if (resource.isEmpty() || sampler.isEmpty()) {
+            processor.reportUnfit("the plug-in cannot read the settings of this version of the SDK");
+        }
+        Sampler usual = Sampler.parentBased(Sampler.alwaysOn());
+        builder.setSampler(
+                new VisitSampler(sampler.filter(own -> !usual.equals(own)).orElse(Sampler.alwaysOn()), processor));
+        builder.setIdGenerator(new MarkedIds(setting(builder, IdGenerator.class).orElse(IdGenerator.random())));
+        builder.addSpanProcessor(processor);
+        current = processor;
+        return processor;
+    }
+
+    /** The builder has no getters, so this finds its private field of that type. */
+    private static <T> Optional<T> setting(SdkTracerProviderBuilder builder, Class<T> type) {
+        try {
+            for (Field field : SdkTracerProviderBuilder.class.getDeclaredFields()) {
+                if (field.getType() == type && !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
+                    return Optional.ofNullable(type.cast(field.get(builder)));
+                }
+            }
+            return Optional.empty();
+        } catch (IllegalAccessException refused) {
+            return Optional.empty();
+        }
+    }
+
+    /** The processor that the hooks report to, or null. */
+    static Processor current() {
+        return current;
+    }
+
+    /** Whether the SDK's OTLP endpoint is an agent, which would only ignore this span. */
+    public static boolean isDeliveredToEndpoint(ReadableSpan span) {
+        return current != null && current.link.state().hasMetAgent() && span.getAttribute(Otlp.STAMP) != null;
+    }
+
+    /** Makes this host stop vouching, because the plug-in cannot see all that this process does. */
+    public void reportUnfit(String reason) {
+        link.reportUnfit(reason);
+    }
+
+    Link link() {
+        return link;
+    }
+
+    /** Returns null unless the span is open, and its context has not been through a propagator. */
+    Place placeOf(SpanContext span) {
+        return span.isRemote() || !span.isValid() ? null : places.get(Id.of(span));
+    }
+
+    /** The open request that the span lies in, or null. */
+    Place requestOf(SpanContext span) {
+        Place inner = placeOf(span);
+        return inner == null || inner.request == null ? null : places.get(inner.request);
+    }
+
+    @Override
+    public void onStart(Context context, ReadWriteSpan span) {
+        try {
+            Origin origin = Origin.of(span.getSpanContext());
+            if (origin == null) {
+                reportUnfit("the sampler was replaced after the plug-in was installed");
+            } else {
+                places.put(Id.of(span.getSpanContext()), place(span, origin));
+            }
+        } catch (Throwable problem) {
+            link.countLoss(problem);
+        }
+    }
+
+    private Place place(ReadWriteSpan span, Origin origin) {
+        SpanContext context = span.getSpanContext();
+        SpanContext parent = span.getParentSpanContext();
+        Source source = sourceOf(span.getInstrumentationScopeInfo());
+        boolean isInherited = origin.equals(Origin.of(parent));
+        Place above = isInherited ? placeOf(parent) : null;
+        if (above != null && above.visit.enter()) {
+            above.hasChildren = true;
+            return new Place(span, above.visit, Visit.Role.SPAN, source, above.request);
+        }
+        long startNs = clock.now() - span.getLatencyNanos();
+        if (isInherited) {
+            return new Place(span, lateVisit(context, source, startNs, span.getName()), Visit.Role.TOP, source, null);
+        }
+        // A span of any kind may continue a message's trace. No caller waits for it, so its failure is its own to fire.
+        boolean takesRequest = span.getKind() == SpanKind.SERVER;
+        boolean isEntry = !takesRequest || !origin.isSigned();
+        Visit visit = new Visit(
+                new Id(context.getTraceId(), origin.visitId()),
+                origin,
+                source,
+                link.state().outlet());
+        visit.begin(isEntry, startNs, parent.getSpanId(), origin.inbound(), span.getName());
+        return new Place(
+                span, visit, isEntry ? Visit.Role.ENTRY : Visit.Role.TOP, source, takesRequest ? Id.of(context) : null);
+    }
+
+    /** Begins a visit for work under a span that has ended. Its parent is the visit that the work came from. */
+    private Visit lateVisit(SpanContext span, Source source, long startNs, String operation) {
+        Origin origin = Origin.of(span);
+        Visit late = new Visit(
+                new Id(span.getTraceId(), MarkedIds.next()),
+                origin,
+                source,
+                link.state().outlet());
+        return late.begin(false, startNs, origin.visitId(), "", operation);
+    }
+
+    /**
+     * Records a call from the span, and returns its tracestate. That is empty for a span that the plug-in has not seen.
+     */
+    String call(SpanContext span) {
+        try {
+            Origin origin = Origin.of(span);
+            if (origin == null) {
+                return "";
+            }
+            Link.State state = link.state();
+            String trail = Down.parse(origin.inbound()).next(span.getSpanId(), recordCall(span), state.crumb());
+            return Headers.writeState(trail + Down.sign(state.key(), span.getTraceId()), span.getTraceState());
+        } catch (Throwable problem) {
+            link.countLoss(problem);
+            return "";
+        }
+    }
+
+    private int recordCall(SpanContext span) {
+        Place caller = placeOf(span);
+        if (caller == null || !caller.visit.enter()) {
+            return lateVisit(span, own, clock.now(), "").call(span.getSpanId(), false, "");
+        }
+        ReadableSpan open = caller.liveSpan();
+        String dialled = Calls.dialledBy(open);
+        synchronized (caller.visit) {
+            caller.hasCalled = true;
+            caller.dialled = dialled;
+            caller.awaited =
+                    caller.visit.call(span.getSpanId(), open != null && open.getKind() == SpanKind.PRODUCER, dialled);
+            return caller.awaited;
+        }
+    }
+
+    @Override
+    public void onEnd(ReadableSpan span) {
+        try {
+            Place ended = places.remove(Id.of(span.getSpanContext()));
+            if (ended == null) {
+                return;
+            }
+            SpanData data = span.toSpanData();
+            synchronized (ended.visit) {
+                Calls.settle(ended, data, link.state().crumb());
+                ended.awaited = 0;
+                ended.visit.endSpan(
+                        isCancelled(ended, data.getAttributes()) ? Visit.Role.CANCELLED : ended.role,
+                        ended.source,
+                        data,
+                        hidden);
+            }
+        } catch (Throwable problem) {
+            link.countLoss(problem);
+        }
+    }
+
+    /** Only gRPC shows that a client has given up before the response. */
+    private static boolean isCancelled(Place ended, Attributes attributes) {
+        return ended.role == Visit.Role.ENTRY
+                && ended.hasResponded == null
+                && ended.takesRequest()
+                && (Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
+                        || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code"))));
+    }
+
+    private Source sourceOf(InstrumentationScopeInfo scope) {
+        return sources.computeIfAbsent(scope, info -> new Source(resource, info));
+    }
+
+    @Override
+    public boolean isStartRequired() {
+        return true;
+    }
+
+    @Override
+    public boolean isEndRequired() {
+        return true;
+    }
+
+    @Override
+    public CompletableResultCode forceFlush() {
+        return link.flush();
+    }
+
+    @Override
+    public CompletableResultCode shutdown() {
+        watcher.close();
+        return link.close();
+    }
+}

@@ -1,0 +1,31 @@
+package backtrail.internal;
+
+import io.opentelemetry.sdk.common.InstrumentationScopeInfo;
+import io.opentelemetry.sdk.resources.Resource;
+import java.util.List;
+
+/** A resource and a scope. Two sources are equal only if they are one object. */
+final class Source {
+    // The fields of a ResourceSpans and of a ScopeSpans, without their children.
+    private final byte[] resource;
+    private final byte[] scope;
+
+    Source(Resource from, InstrumentationScopeInfo info) {
+        Proto out = new Proto();
+        int start = out.open(1);
+        Otlp.attributes(out, 1, from.getAttributes(), 0);
+        resource = out.close(start).text(3, from.getSchemaUrl()).copyFrom(0);
+        start = out.open(1);
+        Otlp.attributes(out.text(1, info.getName()).text(2, info.getVersion()), 3, info.getAttributes(), 0);
+        scope = out.close(start).text(3, info.getSchemaUrl()).copyFrom(resource.length);
+    }
+
+    /** A ResourceSpans with these encoded spans. */
+    byte[] resourceSpans(List<byte[]> spans) {
+        Proto out = new Proto().raw(resource);
+        int start = out.open(2);
+        out.raw(scope);
+        spans.forEach(span -> out.bytes(2, span));
+        return out.close(start).copyFrom(0);
+    }
+}

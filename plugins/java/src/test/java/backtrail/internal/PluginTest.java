@@ -1,0 +1,279 @@
+package backtrail.internal;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import backtrail.Backtrail;
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.common.Value;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.proto.trace.v1.TracesData;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
+import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
+import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
+import io.opentelemetry.sdk.trace.ReadableSpan;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.SpanProcessor;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PluginTest {
+    private FakeAgent agent;
+    private OpenTelemetrySdk sdk;
+    private Tracer tracer;
+
+    @BeforeEach
+    void startAgent(@TempDir Path folder) throws IOException {
+        // A socket's own address could not be this long.
+        agent = new FakeAgent(Files.createDirectory(folder.resolve("x".repeat(120))));
+    }
+
+    private void start(Map<String, String> settings, SpanProcessor... others) {
+        Map<String, String> all = new HashMap<>(settings);
+        all.putAll(Map.of(
+                "otel.exporter.otlp.endpoint",
+                agent.endpoint(),
+                "otel.exporter.otlp.protocol",
+                "http/protobuf",
+                "otel.metrics.exporter",
+                "none",
+                "otel.logs.exporter",
+                "none",
+                "backtrail.data.dir",
+                agent.folder + "/none"));
+        sdk = AutoConfiguredOpenTelemetrySdk.builder()
+                .addPropertiesCustomizer(config -> all)
+                .addTracerProviderCustomizer(
+                        (builder, config) -> builder.addSpanProcessor(SpanProcessor.composite(others)))
+                .disableShutdownHook()
+                .build()
+                .getOpenTelemetrySdk();
+        tracer = sdk.tracerBuilder("scope")
+                .setInstrumentationVersion("1")
+                .setSchemaUrl("url")
+                .build();
+    }
+
+    @AfterEach
+    void stop() {
+        sdk.close();
+        agent.close();
+    }
+
+    private Span span(SpanKind kind) {
+        return tracer.spanBuilder("work").setSpanKind(kind).startSpan();
+    }
+
+    private Span child(Span parent, String name) {
+        return tracer.spanBuilder(name).setParent(Context.root().with(parent)).startSpan();
+    }
+
+    private Span calling(Span span) {
+        sdk.getPropagators()
+                .getTextMapPropagator()
+                .inject(Context.root().with(span), new HashMap<String, String>(), Map::put);
+        return span;
+    }
+
+    private boolean flush() {
+        return sdk.getSdkTracerProvider().forceFlush().join(1, TimeUnit.MINUTES).isSuccess();
+    }
+
+    @Test
+    void aSpanIsWhatTheStockExporterWouldSend() throws IOException {
+        start(Map.of());
+        Attributes everything = Attributes.builder()
+                .put("empty", "")
+                .put("yes", true)
+                .put("no", false)
+                .put("int", -3)
+                .put("float", 0.5)
+                .put("texts", "a", "é")
+                .put("ints", 0, 1)
+                .put(
+                        AttributeKey.valueKey("map"),
+                        Value.of(Map.of(
+                                "bytes", Value.of(new byte[] {-1}), "list", Value.of(Value.of(1), Value.empty()))))
+                .build();
+        SpanContext parent = Headers.read("00-" + "1".repeat(32) + "-" + "2".repeat(16) + "-01", "rojo=1", "");
+        Span span = SdkTracerProvider.builder()
+                .addSpanProcessor(SimpleSpanProcessor.create(InMemorySpanExporter.create()))
+                .build()
+                .tracerBuilder("scope")
+                .setInstrumentationVersion("1")
+                .setSchemaUrl("url")
+                .build()
+                .spanBuilder("name")
+                .setParent(Context.root().with(Span.wrap(parent)))
+                .setSpanKind(SpanKind.CONSUMER)
+                .startSpan();
+        for (int i = 0; i < 130; i++) {
+            span.addEvent("event", everything).addLink(parent, everything);
+        }
+        span.setAllAttributes(everything)
+                .setAttribute("long", "é".repeat(9000))
+                .setStatus(StatusCode.ERROR, "message")
+                .end();
+        SpanData data = ((ReadableSpan) span).toSpanData();
+        try (var stock = OtlpHttpSpanExporter.builder()
+                .setEndpoint(agent.endpoint() + "/v1/traces")
+                .setTimeout(1, TimeUnit.MINUTES)
+                .build()) {
+            stock.export(List.of(data)).join(1, TimeUnit.MINUTES);
+        }
+        byte[] ours = new Source(data.getResource(), data.getInstrumentationScopeInfo())
+                .resourceSpans(
+                        List.of(Otlp.span(new Proto(), data, "", Set.of()).copyFrom(0)));
+        assertEquals(List.of(TracesData.parseFrom(new Proto().bytes(1, ours).copyFrom(0))), agent.posts);
+    }
+
+    @Test
+    void theApplicationsSamplerDecidesOnlyWhatItsExportersGet() throws Exception {
+        InMemorySpanExporter exporter = InMemorySpanExporter.create();
+        start(Map.of("otel.traces.sampler", "always_off"), SimpleSpanProcessor.create(exporter));
+        span(SpanKind.SERVER).end();
+        agent.waitFor("\\[work] 1 b7ac\\w{12} entry 0; end 1");
+        assertEquals(List.of(), exporter.getFinishedSpanItems());
+    }
+
+    @Test
+    void otherExportersGetMarkedCopiesAndTheAgentGetsNone() {
+        InMemorySpanExporter exporter = InMemorySpanExporter.create();
+        start(Map.of(), SimpleSpanProcessor.create(exporter));
+        span(SpanKind.SERVER).end();
+        assertTrue(flush());
+        SpanData copy = exporter.getFinishedSpanItems().get(0);
+        assertEquals(
+                List.of("copy", "b7acb7ac"),
+                List.of(copy.getAttributes().get(Otlp.STAMP), copy.getTraceId().substring(8, 16)));
+        assertEquals(List.of(), agent.posts);
+    }
+
+    @Test
+    void everyRecordIsCountedOnceWhenInterruptedThreadsRaceWithTheirRequestsEnd() throws Exception {
+        start(Map.of());
+        ExecutorService pool = Executors.newFixedThreadPool(4);
+        for (int i = 0; i < 1000; i++) {
+            Span request = span(SpanKind.SERVER);
+            pool.execute(() -> calling(request));
+            pool.execute(() -> {
+                Thread.currentThread().interrupt();
+                child(request, "child").end();
+            });
+            Thread.yield();
+            request.end();
+        }
+        pool.shutdown();
+        assertTrue(pool.awaitTermination(1, TimeUnit.MINUTES));
+        var ends = agent.find("; end (\\d+)");
+        assertEquals(
+                3000,
+                ends.stream().mapToInt(end -> Integer.parseInt(end.group(1))).sum());
+        assertEquals(ends.size(), agent.find("; begin ").size());
+    }
+
+    @Test
+    void aFullSpoolCountsItsDropsAndKeepsRoomForFailures() {
+        start(Map.of());
+        for (int i = 0; i < 66; i++) {
+            span(SpanKind.SERVER)
+                    .setAttribute("padding", "x".repeat(1 << 20))
+                    .setStatus(i < 33 ? StatusCode.OK : StatusCode.ERROR)
+                    .end();
+        }
+        // 31 successes fit, and then 4 failures. The Begins after the first failure do not.
+        ByteBuffer spool = agent.spool();
+        assertEquals(List.of(2 + 29 + 32, 29), List.of(spool.getInt(8), spool.getInt(12)));
+    }
+
+    @Test
+    void withoutTheFolderSpansArePostedUntilTheyAreTaken() throws Exception {
+        agent.folder = agent.folder.resolve("missing");
+        start(Map.of());
+        agent.waitFor("cannot write to .*missing] unfit");
+        agent.refuses = true;
+        span(SpanKind.SERVER).end();
+        assertFalse(flush());
+        agent.refuses = false;
+        agent.waitFor("(?s)note 700; begin entry.*\\[work] 1 \\w+ entry 700; end 1");
+    }
+
+    @Test
+    void aMissingPropagatorIsReported() throws Exception {
+        start(Map.of("otel.propagators", "baggage"));
+        agent.waitFor("lacks tracecontext] unfit");
+    }
+
+    @Test
+    void aMessageSentThroughAnotherPropagatorIsStillACall() throws Exception {
+        start(Map.of());
+        span(SpanKind.PRODUCER).end();
+        agent.waitFor("call message b7ac\\w+ 1  ; end 2");
+    }
+
+    @Test
+    void aResponseIsAReplyOnlyIfItsHeadersWereCaptured() throws Exception {
+        start(Map.of());
+        calling(span(SpanKind.CLIENT))
+                .setAttribute("http.response.status_code", 200)
+                .end();
+        assertEquals(List.of(), agent.find("reply"));
+        calling(span(SpanKind.CLIENT))
+                .setAttribute(AttributeKey.stringArrayKey("http.response.header.date"), List.of("today"))
+                .end();
+        agent.waitFor("reply indirect 1 ; end 3");
+    }
+
+    @Test
+    void aRequestThatStaysOpenIsListedAndNamedAndThenMarkedAsAStream() throws Exception {
+        start(Map.of());
+        Span request = span(SpanKind.SERVER).updateName("GET /late");
+        agent.waitFor("\\[GET /late] 1 \\w+ span");
+        assertEquals(
+                request.getSpanContext().getTraceId(),
+                HexFormat.of().formatHex(agent.spool().array(), 768 << 10, (768 << 10) + 16));
+        assertEquals(Optional.empty(), Backtrail.replyTrail(Context.root().with(request)));
+        agent.waitFor("\\[http send] 1 \\w+ span");
+        request.end();
+        agent.waitFor("end 3");
+        assertEquals(0, agent.spool().getLong(768 << 10));
+    }
+
+    @Test
+    void aForgottenSpanEndsItsVisitOnceItIsFreedAndAHeldOneDoesNot() throws Exception {
+        start(Map.of());
+        Span request = span(SpanKind.SERVER);
+        Span held = child(request, "held");
+        child(request, "forgotten");
+        request.end();
+        agent.waitFor("\\[forgotten]");
+        assertEquals(List.of(), agent.find("; end "));
+        held.end();
+        agent.waitFor("\\[held] .* end 3");
+    }
+}
