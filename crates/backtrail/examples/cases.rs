@@ -1,0 +1,70 @@
+//! The Rust service of the cases that all languages share. plugins/cases/README.md says what it must do.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{Request, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use backtrail_sdk::tower::{ClientLayer, ServerLayer};
+use backtrail_sdk::{InSpan, Inbound, Peer, Recorder, current, span};
+use futures::FutureExt;
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use tokio::sync::Notify;
+use tower::{Layer, ServiceExt};
+
+static RELEASED: Notify = Notify::const_new();
+
+async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
+    let plan = &uri.path()[1..];
+    let (step, rest) = plan.split_once('/').unwrap_or((plan, ""));
+    let target = rest.to_owned();
+    match step {
+        "panic" => panic!("out of parcels"),
+        "hang" => {
+            println!("hanging");
+            RELEASED.notified().await;
+        }
+        "stream" => {
+            let end = RELEASED.notified().map(|()| Ok::<_, Infallible>("."));
+            return Body::from_stream(end.into_stream()).into_response();
+        }
+        "release" => RELEASED.notify_one(),
+        "call" => return call(target).await,
+        "retry" => return call(target.clone()).then(|_| call(target)).await,
+        "outlive" => drop(tokio::spawn(RELEASED.notified().then(|()| call(target)).in_span(span("work")))),
+        "late" => {
+            tokio::spawn(RELEASED.notified().then(|()| call(target).in_span(span("work"))).in_span(current()));
+        }
+        "publish" => {
+            let message = span("publish").context().message(Peer { dialled: "", service: "" });
+            return format!("{}/{}", message.traceparent().as_str(), message.tracestate().as_str()).into_response();
+        }
+        "consume" => {
+            let (parent, state) = rest.split_once('/').unwrap_or_default();
+            recorder.visit("consume", Inbound::new(parent, state).consumer()).fail("out of parcels");
+        }
+        _ => {}
+    }
+    let has_failed = matches!(step, "fail" | "outlive" | "late");
+    if has_failed { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::OK }.into_response()
+}
+
+async fn call(target: String) -> Response {
+    let client = ClientLayer::new().layer(Client::builder(TokioExecutor::new()).build_http());
+    let request = Request::get(format!("http://{target}")).body(Body::empty()).expect("the cases give valid URLs");
+    let Ok(answer) = client.oneshot(request).await else { return StatusCode::BAD_GATEWAY.into_response() };
+    (answer.status(), answer.into_body().collect().await.unwrap_or_default().to_bytes()).into_response()
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    let recorder = Recorder::builder(&std::env::var("OTEL_SERVICE_NAME")?).build()?;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?;
+    let layer = ServerLayer::new(recorder.clone()).listening_on(address);
+    println!("listening {address}");
+    Ok(axum::serve(listener, axum::Router::new().fallback(run).with_state(recorder).layer(layer)).await?)
+}

@@ -1,0 +1,66 @@
+"use strict";
+// The Node service of the cases. README.md says what it must do.
+
+const { ROOT_CONTEXT, SpanKind, SpanStatusCode, context, propagation, trace } = require("@opentelemetry/api");
+const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
+const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");
+const { NodeSDK } = require("@opentelemetry/sdk-node");
+
+new NodeSDK({ instrumentations: [new HttpInstrumentation(), new UndiciInstrumentation()] }).start();
+const tracer = trace.getTracer("cases");
+const waiting = [];
+const released = () => new Promise((resolve) => waiting.push(resolve));
+
+async function call(target) {
+  const answer = await fetch(`http://${target}`).catch(() => new Response("", { status: 502 }));
+  return [answer.status, await answer.text()];
+}
+
+const work = (span, target) => context.with(trace.setSpan(context.active(), span), () => call(target).then(() => span.end()));
+
+const steps = {
+  ok: () => {},
+  fail: () => [500],
+  panic() {
+    throw new Error("out of parcels");
+  },
+  hang() {
+    console.log("hanging");
+    return released();
+  },
+  release: () => waiting.shift()(),
+  call,
+  retry: (target) => call(target).then(() => call(target)),
+  outlive(target) {
+    const span = tracer.startSpan("work");
+    released().then(() => work(span, target));
+    return [500];
+  },
+  late(target) {
+    released().then(() => work(tracer.startSpan("work"), target));
+    return [500];
+  },
+  publish() {
+    const [span, message] = [tracer.startSpan("publish", { kind: SpanKind.PRODUCER }), {}];
+    propagation.inject(trace.setSpan(context.active(), span), message);
+    span.end();
+    return [200, `${message.traceparent}/${message.tracestate}`];
+  },
+  consume(message) {
+    const [traceparent, tracestate] = message.split("/");
+    const sender = propagation.extract(ROOT_CONTEXT, { traceparent, tracestate });
+    tracer.startSpan("consume", { kind: SpanKind.CONSUMER }, sender).setStatus({ code: SpanStatusCode.ERROR }).end();
+  },
+};
+
+const server = require("node:http").createServer(async (request, response) => {
+  const [, step, ...rest] = request.url.split("/");
+  if (step === "stream") return response.write(".", () => released().then(() => response.end()));
+  try {
+    const [status, body] = (await steps[step](rest.join("/"))) ?? [200];
+    response.writeHead(status).end(body);
+  } catch (error) {
+    response.destroy(error);
+  }
+});
+server.listen(0, "127.0.0.1", () => console.log(`listening 127.0.0.1:${server.address().port}`));

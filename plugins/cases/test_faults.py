@@ -1,0 +1,92 @@
+"""Faults of a plug-in's own means. Each case has a fleet of its own, since it puts all that fleet's traces in doubt."""
+
+import os
+import signal
+import subprocess
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+from conftest import NO_WAIT, each
+from fleet import Fleet, Request, get, wait_for
+from outside import FolderHider, Outside
+from services import COMMANDS, Service
+
+with_spool = pytest.mark.parametrize("language", each("go", "java_sdk", "node"))
+
+
+@pytest.fixture
+def own():
+    with ExitStack() as stack:
+        yield lambda started: stack.enter_context(closing(started))
+
+
+@with_spool
+def test_a_process_that_lives_and_dies_while_the_agent_is_down_loses_nothing(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    agent = fleet.nodes["host-0"]
+    os.kill(agent["pid"], signal.SIGKILL)
+    service = own(Service(fleet, 0, language, COMMANDS[language]))
+    failed, hung = get(f"{service}/fail"), Request(f"{service}/hang")
+    wait_for(lambda: service.printed("hanging"))
+    service.close()
+    with subprocess.Popen(agent["command"]) as restarted:
+        try:
+            assert fleet.first(failed).triggers == {("failed", language)}
+            assert fleet.first(failed).counts == {language: 1}
+            assert fleet.first(hung.finish()).triggers == {("crash", language)}
+        finally:
+            restarted.kill()
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda spool: os.truncate(spool, 0)], ids=["removed", "emptied"])
+@with_spool
+def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    service = own(Service(fleet, 0, language, COMMANDS[language]))
+    hung = Request(f"{service}/hang")
+    wait_for(lambda: service.printed("hanging"))
+    [spool] = Path(service.agent["data_dir"]).glob("rings/*.spool")
+    with spool.open() as old:
+        harm(spool)
+        assert get(f"{service}/ok").status == 200
+        wait_for(lambda: spool.exists() and not os.path.samestat(spool.stat(), os.fstat(old.fileno())))
+    assert fleet.first(get(f"{service}/fail")).counts == {language: 1}
+    service.close()
+    assert fleet.first(hung.finish()).triggers == {("crash", language)}
+
+
+@with_spool
+def test_without_the_agents_folder_a_trace_is_whole_but_unverified(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+
+    class Hider(FolderHider):
+        agent = fleet.nodes["host-0"]["otlp_http"].removeprefix("http://")
+
+    endpoint = f"http://{own(Outside(Hider))}"
+    service = own(Service(fleet, 0, language, COMMANDS[language], OTEL_EXPORTER_OTLP_ENDPOINT=endpoint))
+    trace = fleet.latest(get(f"{service}/call/{service}/fail"), lambda trace: trace.counts == {language: 3})
+    assert trace.gaps == {"unverified"}
+
+
+@pytest.mark.xdist_group("go")
+def test_a_host_stops_vouching_once_a_hook_does_not_fit(own, tmp_path):
+    fleet = own(Fleet(tmp_path, 2, NO_WAIT))
+    service, other = own(Service(fleet, 0, "go", COMMANDS["go"])), own(Service(fleet, 1, "rust", COMMANDS["rust"]))
+    assert fleet.first(get(f"{other}/call/{service}/fail")).is_complete
+    get(f"{service}/unhook")
+    wait_for(lambda: "lacks backtrail.Propagator" in Path(service.agent["log"]).read_text())
+    gaps = fleet.first(get(f"{other}/fail")).stored["gaps"]
+    assert [(gap["reason"], gap["host"]) for gap in gaps] == [("unverified", "host-0")]
+
+
+@pytest.mark.parametrize("language", each("go", "java"))
+def test_a_request_that_hangs_fires_and_a_stream_does_not(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT, "--agent-flags=--horizon 12s"))
+    service = own(Service(fleet, 0, language, COMMANDS[language]))
+    get(f"{service}/ok")
+    stream = Request(f"{service}/stream")
+    with stream.connection.getresponse():
+        [trigger] = fleet.first(Request(f"{service}/hang")).stored["triggers"]
+    assert trigger["rule"] == "still_open" and "plan" in trigger["operation"]
+    assert get(f"{fleet.nodes['store-0']['http']}/api/v1/traces/{stream.trace_id}").status == 404

@@ -1,0 +1,147 @@
+"""What every language must do."""
+
+import socket
+from contextlib import closing
+
+import grpc
+import pytest
+from fleet import Request, get, wait_for
+from services import COMMANDS, Service
+
+
+def assert_complete(trace, **counts):
+    assert trace.is_complete, trace
+    assert trace.counts == counts, trace
+    ids = {span["spanId"] for span in trace.spans}
+    assert [span["parentSpanId"] for span in trace.spans if span["parentSpanId"] not in ids] == ["00000000000000aa"]
+    assert "backtrail.visit" not in str(trace.spans) and "backtrail-trail" not in str(trace.spans)
+
+
+@pytest.mark.xdist_group("java")
+def test_one_request_through_all_five_languages_is_complete(fleet, running):
+    chain = [running(language) for language in ("rust", "python", "node", "java", "go")]
+    for _ in range(len(chain)):
+        request = get("/call/".join(map(str, chain)) + "/fail")
+        trace = fleet.first(request)
+        assert_complete(trace, **{service.name: 1 if service is chain[-1] else 2 for service in chain})
+        assert (trace.triggers, trace.cause) == ({("failed", chain[0].name)}, chain[-1].name)
+        assert "backtrail-trail" not in request.headers
+        chain = chain[1:] + chain[:1]
+
+
+def test_a_handled_500_fires_at_the_entry_though_the_caller_did_not_sample(fleet, service):
+    request = get(f"{service}/fail", flags="00")
+    trace = fleet.first(request)
+    assert_complete(trace, **{service.name: 1})
+    assert (request.status, trace.triggers) == (500, {("failed", service.name)})
+    assert trace.stored["cause"]["error"] == "HTTP 500"
+
+
+def test_a_panic_fires(fleet, service):
+    trace = fleet.first(get(f"{service}/panic"))
+    assert_complete(trace, **{service.name: 1})
+    assert trace.triggers == {("failed", service.name)}
+
+
+def test_an_inner_service_is_in_the_trace_and_does_not_fire(fleet, service, peer):
+    trace = fleet.first(get(f"{peer}/call/{service}/call/{peer}/call/{service}/fail"))
+    assert_complete(trace, peer=4, **{service.name: 3})
+    assert (trace.triggers, trace.cause) == ({("failed", "peer")}, service.name)
+
+
+def test_each_retry_is_in_the_trace(fleet, service, peer):
+    assert_complete(fleet.first(get(f"{service}/retry/{peer}/fail")), peer=2, **{service.name: 3})
+
+
+def test_a_call_to_an_outside_api_leaves_no_gap_and_keeps_other_vendors_state(fleet, service, outside):
+    request = get(f"{service}/call/{outside}/api", tracestate="rojo=1,bt=junk")
+    assert_complete(fleet.first(request), **{service.name: 2})
+    parent, state = request.body.split()
+    assert parent.startswith(f"00-{request.trace_id}-b7ac")
+    assert state.startswith(f"bt=1{parent[36:52]}") and state.split(",")[1:] == ["rojo=1"]
+
+
+def test_a_refused_connection_leaves_no_gap(fleet, service):
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        request = get(f"{service}/call/127.0.0.1:{deaf.getsockname()[1]}/ok")
+    assert_complete(fleet.first(request), **{service.name: 2})
+
+
+def test_another_traces_trail_is_answered_without_hosts(service, peer, outside):
+    parent, state = get(f"{peer}/call/{outside}/api").body.split()
+    stray = get(f"{service}/ok", tracestate=state)
+    assert stray.headers["backtrail-trail"] == f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"
+
+
+def test_a_consumers_failure_brings_its_producer(fleet, service, peer):
+    for producer, consumer in [(service, peer), (peer, service)]:
+        request = get(f"{producer}/publish")
+        get(f"{consumer}/consume/{request.body}")
+        trace = fleet.first(request)
+        assert_complete(trace, **{producer.name: 2, consumer.name: 1})
+        assert trace.triggers == {("failed", consumer.name)}
+
+
+def test_work_that_begins_after_its_request_is_in_a_later_revision(fleet, service, peer):
+    request = get(f"{service}/late/{peer}/ok")
+    # In Rust the task keeps its visit open, which is the next case.
+    if service.name != "rust":
+        fleet.first(request)
+    get(f"{service}/release")
+    trace = fleet.latest(request, lambda trace: "work" in trace.names and trace.is_complete)
+    assert_complete(trace, peer=1, **{service.name: 3})
+
+
+def test_a_trace_is_not_complete_while_it_lacks_something(fleet, service, peer, outside):
+    """These share a case because each waits for the coordinator's deadline."""
+    outlived = get(f"{service}/outlive/{peer}/ok")
+    cut = get(f"{service}/call/{outside}/restart/{peer}")
+    unconsumed = get(f"{service}/publish")
+    fleet.flag(unconsumed)
+    assert fleet.first(outlived).gaps == {"running"}
+    assert fleet.first(cut).gaps == {"unanswered"}
+    assert not fleet.first(unconsumed).is_complete
+    get(f"{service}/release")
+    assert_complete(fleet.latest(outlived, lambda trace: trace.is_complete), peer=1, **{service.name: 3})
+
+
+def test_kill_9_fires_a_crash_and_leaves_a_gap(fleet, service, peer):
+    before = len(service.printed("hanging"))
+    entry, inner = Request(f"{service}/hang"), Request(f"{peer}/call/{service}/hang")
+    wait_for(lambda: len(service.printed("hanging")) == before + 2)
+    service.close()
+    assert fleet.first(entry.finish()).triggers == {("crash", service.name)}
+    for trace in fleet.first(entry), fleet.first(inner.finish()):
+        assert (trace.is_complete, trace.gaps, trace.cause) == (False, {"crashed"}, service.name), trace
+
+
+def test_grpc_calls_and_their_retries_are_complete(fleet, rpc, running):
+    other = running("go_otelhttp")
+    for caller, callee in [(rpc, other), (other, rpc)]:
+        answered = get(f"{caller}/grpc/{callee.grpc}/ok")
+        fleet.flag(answered)
+        assert_complete(fleet.first(answered), **{caller.name: 2, callee.name: 1})
+        retried = fleet.first(get(f"{caller}/grpc/{callee.grpc}/fail"))
+        assert (retried.is_complete, retried.counts[callee.name]) == (True, 2), retried
+        assert (retried.triggers, retried.cause) == ({("failed", caller.name)}, callee.name)
+
+
+def test_a_grpc_call_to_an_outside_api_leaves_no_gap(fleet, rpc):
+    with closing(Service(fleet, 0, "outside", COMMANDS["go"], TRACING="none")) as untraced:
+        for plan in ("ok", "fail"):
+            request = get(f"{rpc}/grpc/{untraced.grpc}/{plan}")
+            fleet.flag(request)
+            trace = fleet.first(request)
+            assert (trace.is_complete, set(trace.counts)) == (True, {rpc.name}), trace
+
+
+def test_a_grpc_failure_has_its_trail_in_the_trailer_so_that_it_can_be_retried(rpc, peer, outside):
+    parent, state = get(f"{peer}/call/{outside}/api").body.split()
+    other_trace = [("traceparent", f"00-{'1' * 32}-{'2' * 16}-01"), ("tracestate", state)]
+    stray = ("backtrail-trail", f"1AAAAAAAAAAAA{parent[44:52]}.{'1' * 32}")
+    with grpc.insecure_channel(rpc.grpc, [("grpc.enable_http_proxy", 0)]) as channel:
+        run = channel.unary_unary("/cases.Plans/Run")
+        answered, failed = (run.future(plan, metadata=other_trace) for plan in (b"\n\2ok", b"\n\4fail"))
+        assert (answered.initial_metadata(), answered.trailing_metadata()) == ((stray,), ())
+        assert (failed.initial_metadata(), failed.trailing_metadata()) == ((), (stray,))
