@@ -36,4 +36,4 @@ pub use intake::{Intake, IntakeError};
 pub use settings::{Route, Settings};
 pub use shell::{Config, run};
 pub use stats::Stats;
-pub use trace::Progress;
+pub use trace::{Progress, Timer};

@@ -9,6 +9,9 @@ pub struct Stats {
     /// Traces put on a roll call: for their proof, and to keep them pinned while they wait.
     pub rolled: u64,
     pub held: u64,
+    /// Times that a trace was judged, and that one was taken out of the settling queue before its seal left.
+    pub verdicts: u64,
+    pub reopened: u64,
     /// Committed revisions.
     pub complete: u64,
     pub unverified: u64,
@@ -25,6 +28,8 @@ pub struct Stats {
     pub backlog: u64,
     /// The errors and manual triggers among those.
     pub urgent_backlog: u64,
+    /// Traces that are finished, and wait only for a first export.
+    pub settling: u64,
     pub held_bytes: u64,
     /// The work in hand, and its limit, in span bytes.
     pub in_hand_bytes: u64,
@@ -52,7 +57,7 @@ impl Stats {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(traces, backlog, urgent_backlog, held_bytes, in_hand_bytes);
+        sum!(verdicts, reopened, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());
     }
 }

@@ -26,7 +26,19 @@ pub struct Merger {
     unread: Vec<u8>,
 }
 
+/// From what [`Merger::unmerged`] gave.
+impl From<Vec<u8>> for Merger {
+    fn from(unread: Vec<u8>) -> Self {
+        Self { unread, ..Self::default() }
+    }
+}
+
 impl Merger {
+    /// The digests as they were added, unless some have been merged. That is their smallest form.
+    pub fn unmerged(&self) -> Option<&[u8]> {
+        (self.merged == Digest::default()).then_some(&self.unread)
+    }
+
     /// Adds a piece's digest, as postcard. If it is malformed, only the headline suffers.
     pub fn add(&mut self, digest: &[u8]) {
         self.unread.reserve(USUAL_BYTES.saturating_sub(self.unread.len()));

@@ -11,8 +11,8 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_model::TraceId;
 use backtrail_model::tier::Tier;
+use backtrail_model::{Seal, TraceId};
 use backtrail_rules::Merger;
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
@@ -137,6 +137,16 @@ impl Coordinator {
     /// Whether the trace's part is in a [`Job`].
     pub fn is_lent(&self, trace: TraceId) -> bool {
         self.parts[part_of_trace(trace, self.parts.len())].part.is_none()
+    }
+
+    /// The trace's first revision, if that is made and not yet stored. Its gaps leave out the wait for a first export.
+    pub fn draft(&self, trace: TraceId) -> Option<&Arc<Seal>> {
+        self.parts[part_of_trace(trace)].draft(trace)
+    }
+
+    /// The same for each settling trace.
+    pub fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
+        self.parts.iter().flat_map(Part::drafts)
     }
 
     /// Whether it has the store's roster, without which it cannot call the roll.

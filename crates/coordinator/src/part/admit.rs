@@ -138,7 +138,7 @@ impl Turn<'_> {
     fn lowest_rank_to_begin(&self) -> Option<Rank> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
-            && self.table.len() < settings.max_traces.div_ceil(2 * settings.parts);
+            && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
         let limits_in_hand = stats.in_hand_bytes / self.limit_bytes.max(1);
         [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied().filter(|_| has_room)
     }

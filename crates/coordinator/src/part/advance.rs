@@ -3,8 +3,7 @@
 use backtrail_model::Ticket;
 
 use super::Turn;
-use crate::time::NEVER;
-use crate::trace::{Charge, Collection, Next, Phase};
+use crate::trace::{Charge, Collection, Next};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
 pub(super) const DECISIONS_PER_TURN: usize = 1500;
@@ -20,18 +19,19 @@ impl Turn<'_> {
         while self.budget.bulk_bytes < most - most / 8
             && let Some(ticket) = self.budget.line.pop_front()
         {
-            let Some(collection) = self.table.get(ticket) else { continue };
-            collection.is_in_line = false;
+            let Some(collection) = self.table.live(ticket) else { continue };
+            collection.schedule.is_in_line = false;
             let room = (most - self.budget.bulk_bytes) / (1 + self.budget.line.len().min(7) as u64);
-            let (granted, Charge { all, bulk }) = (collection.grant(room, &mut self.shared), collection.charge);
+            let (granted, Charge { all, bulk }) =
+                (collection.grant(room, &mut self.shared), collection.schedule.charge);
             self.recharge(ticket, Charge { all: all + granted, bulk: bulk + granted });
         }
         self.budget.was_blocked |= !self.budget.line.is_empty();
     }
 
     pub(super) fn recharge(&mut self, ticket: Ticket, charge: Charge) {
-        let Some(collection) = self.table.get(ticket) else { return };
-        let former = std::mem::replace(&mut collection.charge, charge);
+        let Some(collection) = self.table.live(ticket) else { return };
+        let former = std::mem::replace(&mut collection.schedule.charge, charge);
         self.shared.stats.in_hand_bytes = self.shared.stats.in_hand_bytes + charge.all - former.all;
         self.budget.bulk_bytes = self.budget.bulk_bytes + charge.bulk - former.bulk;
     }
@@ -47,18 +47,18 @@ impl Turn<'_> {
     }
 
     fn advance(&mut self, ticket: Ticket) {
-        let Some(collection) = self.table.get(ticket) else { return };
-        collection.is_dirty = false;
+        let Some(collection) = self.table.live(ticket) else { return };
+        collection.schedule.is_dirty = false;
         let next = collection.decide(&mut self.shared);
-        if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.is_in_line, true) {
+        if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.schedule.is_in_line, true) {
             self.budget.line.push_back(ticket);
         }
         let charge = collection.due_charge(&next, self.budget.usual_bytes, self.shared.common());
         self.recharge(ticket, charge);
         match next {
-            Next::Work(NEVER) | Next::Wait(NEVER) => {}
-            Next::Work(time) | Next::Wait(time) => self.table.wake_by(ticket, time),
-            Next::Unchanged => self.finish_stored(ticket),
+            Next::Work(alarm) | Next::Wait(alarm) => self.table.wake_by(ticket, alarm),
+            Next::Settle(terms) => self.table.settle(ticket, terms),
+            Next::Unchanged(sealed) => self.finish_stored(ticket, sealed),
             Next::Refuse(reason) => self.refuse(ticket, reason),
         }
     }
@@ -72,7 +72,7 @@ impl Turn<'_> {
             let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {
                 let mut hosts = collection.walk.iter().map(|stream| (stream, &fleet[stream.host]));
-                collection.phase == Phase::Collecting
+                collection.phase.is_collecting()
                     && hosts
                         .any(|(stream, host)| stream.is_wanted && host.link.is_some() && !stream.is_subscribed(host))
             };
@@ -80,6 +80,7 @@ impl Turn<'_> {
                 self.table.iter_mut().filter(is_relinked).map(|found| found.attempt.ticket).collect();
             self.table.touch_all(tickets);
         }
+        self.relieve_pins();
         self.relieve_memory();
     }
 
@@ -93,13 +94,13 @@ impl Turn<'_> {
         let mut unfinished: Vec<&mut Collection> = self
             .table
             .iter_mut()
-            .filter(|collection| collection.phase == Phase::Collecting && collection.spool.buffered > 0)
+            .filter(|collection| collection.phase.is_collecting() && collection.spool.buffered > 0)
             .collect();
         let mut buffered: u64 = unfinished.iter().map(|collection| collection.spool.memory()).sum();
         if buffered < limit {
             return;
         }
-        unfinished.sort_by_key(|collection| collection.started_at);
+        unfinished.sort_by_key(|collection| collection.dates.started_at);
         for collection in unfinished {
             if buffered < limit - limit / 8 {
                 break;

@@ -39,7 +39,7 @@ impl Claim {
             Self::Revisit(revisit) => return collection.revisit(revisit),
             Self::Restart { triggers, .. } => collection.triggers = *triggers,
         }
-        collection.is_recheck |= is_recheck;
+        collection.history.is_recheck |= is_recheck;
     }
 
     /// A seal in flight cannot list a manual trigger, and its release would pass for a revision that tells of lost work.
@@ -137,7 +137,7 @@ impl Turn<'_> {
     /// only under another ticket.
     pub(super) fn restart(&mut self, ticket: Ticket) {
         let Some(former) = self.table.get(ticket).filter(|found| found.triggers.first.is_some()) else { return };
-        let (trace, fired_at, is_recheck) = (former.trace, former.fired_at, former.is_recheck);
+        let (trace, fired_at, is_recheck) = (former.trace, former.dates.fired_at, former.history.is_recheck);
         let triggers = Box::new(former.triggers.take_unplaced());
         self.finish(ticket, |_, _| Outcome::Later);
         self.claim(trace, Claim::Restart { triggers, is_recheck }, fired_at).expect("it takes the room that it had");
@@ -150,9 +150,11 @@ impl Turn<'_> {
             return self.dismiss(seat, Outcome::Later);
         }
         let is_spare = |found: &&Collection| match found.phase {
-            _ if found.is_recheck || found.may_hold_only_copy(&self.shared.fleet) => false,
-            Phase::Reading | Phase::Collecting => self.shared.now < found.fired_at + millis(MOVABLE_FOR_MS),
-            Phase::Sealing => false,
+            _ if found.history.is_recheck || found.may_hold_only_copy(&self.shared.fleet) => false,
+            Phase::Reading { .. } | Phase::Walking(_) | Phase::LastCall(_) => {
+                self.shared.now < found.dates.fired_at + millis(MOVABLE_FOR_MS)
+            }
+            Phase::Committing(_) => false,
         };
         if let Some(ticket) = self.table.find(trace).filter(is_spare).map(|found| found.attempt.ticket) {
             self.finish(ticket, |_, _| Outcome::Later);
@@ -164,9 +166,9 @@ impl Turn<'_> {
         let collection = self.table.touch(ticket).expect("a listed trace has a collection");
         // After a failover, the oldest trigger need not be the first to arrive.
         if collection.base.is_none() {
-            collection.fired_at = collection.fired_at.min(fired_at);
+            collection.dates.fired_at = collection.dates.fired_at.min(fired_at);
         }
-        if collection.phase == Phase::Sealing && claim.needs_a_seal_of_its_own() {
+        if collection.phase.is_committing() && claim.needs_a_seal_of_its_own() {
             return Err(Outcome::Later);
         }
         claim.apply(collection, &mut self.shared);

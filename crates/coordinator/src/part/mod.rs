@@ -7,12 +7,13 @@ mod arrivals;
 mod backlog;
 mod outcomes;
 mod recent;
+mod settling;
 mod table;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use backtrail_model::{Rank, RefusalReason, Ticket, TraceId};
+use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
 use self::advance::DECISIONS_PER_TURN;
@@ -26,7 +27,7 @@ use crate::ids::HostIndex;
 use crate::intake::Share;
 use crate::stats::Stats;
 use crate::time::{HORIZON, Time};
-use crate::trace::{Collection, Common, Output, Progress, Shared};
+use crate::trace::{Collection, Common, Output, Progress, Shared, Timer};
 
 /// The host, link and pool that one read came from.
 #[derive(Clone, Copy, Debug)]
@@ -174,18 +175,30 @@ impl Part {
                 (waiting.place.class, (common.now - waiting.admitted.fired_at) as u64 / 1000);
             return Some(Progress {
                 state: "queued",
+                next_timer: Timer::Hold,
                 class,
                 since_trigger_ms,
                 pulling_from: Vec::new(),
                 open: Vec::new(),
             });
         }
-        Some(self.table.get(self.table.ticket_of(trace)?)?.progress(common))
+        let ticket = self.table.ticket_of(trace)?;
+        let settling = self.table.finished(ticket).map(|trace| trace.progress(common));
+        settling.or_else(|| Some(self.table.live(ticket)?.progress(common)))
+    }
+
+    /// The seal of the trace's first revision, from when it is made until the store has it.
+    pub(crate) fn draft(&self, trace: TraceId) -> Option<&Arc<Seal>> {
+        self.table.draft(trace)
+    }
+
+    /// The seals of the settling traces, newest first.
+    pub(crate) fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
+        self.table.drafts()
     }
 
     pub(crate) fn hosts_in_use(&mut self) -> impl Iterator<Item = HostIndex> {
-        let asked = self.table.iter_mut().flat_map(|collection| collection.walk.iter().map(|stream| stream.host));
-        asked.chain(self.backlog.iter().flat_map(|waiting| waiting.origins()))
+        self.table.hosts_in_use().chain(self.backlog.iter().flat_map(|waiting| waiting.origins()))
     }
 
     /// Takes its input, and then if `decides` advances the collections that are due.
@@ -215,11 +228,13 @@ impl Part {
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
             turn.serve_backlog();
+            turn.advance_settling();
             turn.advance_due();
             turn.grant_in_line();
         }
         (stats.traces, stats.backlog) = ((table.len() + backlog.len()) as u64, backlog.len() as u64);
         stats.urgent_backlog = backlog.queue.len_from(Rank::Error) as u64;
+        (stats.settling, stats.reopened) = (table.settling() as u64, table.reopened);
         let is_at_rest = stats.held_bytes == 0 && stats.in_hand_bytes == 0 && budget.bulk_bytes == 0;
         assert!(stats.traces > 0 || is_at_rest, "every byte that is counted belongs to a trace");
     }
@@ -243,7 +258,7 @@ impl Turn<'_> {
     /// Nothing may read a trace's round before this.
     fn renumber(&mut self, errand: &Errand) -> bool {
         let &Errand::Renumber { ticket, assumed, actual } = errand else { return false };
-        self.table.get(ticket).into_iter().for_each(|found| found.renumber_round(assumed, actual));
+        self.table.renumber_round(ticket, assumed, actual);
         true
     }
 
@@ -269,7 +284,7 @@ impl Turn<'_> {
             }
             Errand::Revisit(trace, revisit) => self.handle_revisit(trace, revisit),
             Errand::Manual(manual) => self.handle_manual(manual),
-            Errand::Wake(ticket) => self.table.touch(ticket).into_iter().for_each(Collection::stop_awaiting),
+            Errand::Wake(ticket) => self.table.touch_live(ticket).into_iter().for_each(Collection::note_settled_round),
             Errand::Renumber { .. } => unreachable!("it is run before the turn's pieces"),
             Errand::Chores { has_new_links } => self.do_chores(has_new_links),
         }

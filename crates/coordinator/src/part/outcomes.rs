@@ -1,13 +1,13 @@
 //! What the store answers, and how a collection ends.
 
-use backtrail_model::{HostId, Rank, Refusal, RefusalReason, Ticket, TraceId};
+use backtrail_model::{GapReason, HostId, Rank, Refusal, RefusalReason, Ticket, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::fleet::Revisit;
 use crate::time::DELIVERY;
-use crate::trace::{CHUNK_BYTES, Charge, Effect, Phase};
+use crate::trace::{CHUNK_BYTES, Charge, Effect, Phase, Sealed};
 
 /// The mean size of a trace follows about this many of the latest.
 const SIZES_AVERAGED: u64 = 64;
@@ -30,7 +30,9 @@ impl Turn<'_> {
                 let collection = self.table.find(trace).filter(|collection| collection.triggers.first.is_some());
                 let pending = collection.map(|collection| collection.awaited_hosts.clone());
                 let is_queued = self.backlog.find(trace).is_some_and(|waiting| waiting.rank.is_some());
-                let pending = pending.or((is_queued || self.budget.offers.has_trigger_for(trace)).then(Vec::new));
+                let pending = pending
+                    .or((is_queued || self.table.draft(trace).is_some() || self.budget.offers.has_trigger_for(trace))
+                        .then(Vec::new));
                 match pending.is_none() && !shared.fleet.is_listening(shared.now) {
                     true => shared.defer(Effect::Unanswered(query, trace)),
                     false => shared.output.to_store.push(StoreRequest::Pending { query, pending }),
@@ -40,14 +42,14 @@ impl Turn<'_> {
     }
 
     fn handle_prior(&mut self, ticket: Ticket, prior: Option<Box<Prior>>) {
-        let Some(collection) = self.table.touch(ticket).filter(|collection| collection.phase == Phase::Reading) else {
+        let Some(collection) = self.table.touch(ticket).filter(|collection| collection.phase.is_reading()) else {
             return;
         };
         // The hosts that a revision names can be carried on only once they are known.
         if prior.is_some() && self.shared.fleet.roster_version == 0 {
             return collection.read_store(&mut self.shared);
         }
-        (collection.phase, collection.is_known_stored) = (Phase::Collecting, prior.is_some());
+        collection.end_reading(prior.is_some());
         let is_open = match prior {
             Some(prior) => collection.build_on(*prior, &mut self.shared),
             None if collection.triggers.first.is_none() => return self.finish(ticket, |_, _| Outcome::Unflagged),
@@ -60,66 +62,72 @@ impl Turn<'_> {
     }
 
     fn handle_sealed(&mut self, ticket: Ticket, result: SealResult) {
-        let Some(collection) = self.table.get(ticket).filter(|collection| collection.phase == Phase::Sealing) else {
-            return;
-        };
-        let (now, sealed) = (self.shared.now, &collection.sealed);
-        let stats = &mut self.shared.stats;
-        self.shared.output.commits.push(now - sealed.at);
+        let Some(collection) = self.table.live(ticket) else { return };
+        let Phase::Committing(sealed) = &collection.phase else { return };
+        let sealed = sealed.clone();
+        self.shared.output.commits.push(self.shared.common().now - sealed.sent_at);
         match result {
-            SealResult::Committed => {
-                stats.complete += u64::from(sealed.is_complete);
-                stats.partial += u64::from(sealed.is_partial);
-                stats.unverified += u64::from(!sealed.is_complete && !sealed.is_partial);
-                stats.later_revisions += u64::from(collection.base.is_some());
-                if collection.base.is_none() {
-                    let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));
-                    *usual = (*usual * (SIZES_AVERAGED - 1) + bytes).div_ceil(SIZES_AVERAGED);
-                }
-                if let Some(batch) = sealed.batch {
-                    self.shared.output.effects.push(Effect::Committed(batch, collection.trace));
-                }
-                // Hosts give up late work that other coordinators have called unflagged for half a minute.
-                if now - sealed.at > DELIVERY {
-                    collection.next_revisit = Some(Revisit::Search);
-                }
-                let (trace, unlisted) = (collection.trace, collection.triggers.take_after_seal());
-                self.finish_stored(ticket);
-                unlisted.into_iter().for_each(|late| self.list_late_trigger(trace, late));
-            }
-            SealResult::Conflict if collection.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
+            SealResult::Committed => self.handle_committed(ticket, sealed),
+            SealResult::Conflict if collection.walk.has_lost_pin => self.finish(ticket, |_, _| Outcome::Later),
             SealResult::Conflict => {
-                stats.conflicts += 1;
+                self.shared.stats.conflicts += 1;
                 collection.spool.take_back(&mut self.shared);
-                collection.is_recheck = true;
+                collection.history.is_recheck = true;
                 collection.read_store(&mut self.shared);
             }
             SealResult::Refused(reason) => self.handle_unwritten(ticket, reason),
         }
     }
 
+    fn handle_committed(&mut self, ticket: Ticket, sealed: Sealed) {
+        let collection = self.table.live(ticket).expect("it is committing");
+        let (seal, stats) = (collection.spool.lent_to.as_deref().expect("it has a seal"), &mut self.shared.stats);
+        match seal.gaps.iter().any(|gap| gap.reason != GapReason::Unverified) {
+            true => stats.partial += 1,
+            false if seal.gaps.is_empty() => stats.complete += 1,
+            false => stats.unverified += 1,
+        }
+        stats.later_revisions += u64::from(seal.base > 0);
+        if seal.base == 0 {
+            let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));
+            *usual = (*usual * (SIZES_AVERAGED - 1) + bytes).div_ceil(SIZES_AVERAGED);
+        }
+        if let Some(cohort) = seal.filing.cohort {
+            self.shared.defer(Effect::Committed(cohort.batch, seal.trace));
+        }
+        // Hosts give up late work that other coordinators have called unflagged for half a minute.
+        if self.shared.now - sealed.sent_at > DELIVERY {
+            collection.revisit(Revisit::Search);
+        }
+        let (trace, unlisted) = (collection.trace, collection.triggers.take_after_seal());
+        self.finish_stored(ticket, sealed);
+        unlisted.into_iter().for_each(|late| self.list_late_trigger(trace, late));
+    }
+
     /// A store that had no room for a slow trace may have room for the error that it has since become.
     fn handle_unwritten(&mut self, ticket: Ticket, reason: RefusalReason) {
         match self.table.get(ticket) {
-            Some(found) if found.written_as.is_some_and(|rank| found.has_risen_above(rank)) => self.restart(ticket),
+            Some(found) if found.history.written_as.is_some_and(|rank| found.has_risen_above(rank)) => {
+                self.restart(ticket)
+            }
             _ => self.refuse(ticket, reason),
         }
     }
 
-    pub(super) fn finish_stored(&mut self, ticket: Ticket) {
+    pub(super) fn finish_stored(&mut self, ticket: Ticket, mut sealed: Sealed) {
         let Some(collection) = self.table.get(ticket) else { return };
-        let (trace, class) = (collection.trace, collection.sealed.class.unwrap_or(collection.triggers.class));
+        let (trace, class) = (collection.trace, sealed.class);
         let first = collection.triggers.first.map(|first| first.id);
         self.recently.stored.insert(trace.spread(0));
         // A host that gave up its pin may have evicted the rest of a visit, and then has nothing to offer.
         let unpinned = collection.walk.iter().filter(|stream| stream.has_lost_pin);
-        collection.sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
-        collection.sealed.absent.drain(..).for_each(|hosts| self.shared.defer(Effect::Absent(hosts, trace)));
-        collection.sealed.running.drain(..).for_each(|pool| self.shared.defer(Effect::Running(pool, trace)));
-        if let Some(until) = collection.sealed.awaits_export_until {
+        sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
+        sealed.absent.into_iter().for_each(|hosts| self.shared.defer(Effect::Absent(hosts, trace)));
+        sealed.running.into_iter().for_each(|pool| self.shared.defer(Effect::Running(pool, trace)));
+        if let Some(until) = sealed.awaits_export_until {
             self.shared.defer(Effect::AwaitExport(trace, until));
         }
-        if collection.is_over_limit && collection.base.is_some() {
+        if collection.evidence.is_over_limit && collection.base.is_some() {
             return self.finish(ticket, |_, _| Outcome::Closed);
         }
         self.finish(ticket, |host, taken| Outcome::Stored {
@@ -142,12 +150,12 @@ impl Turn<'_> {
         let Some(collection) = self.table.get(ticket) else { return };
         let (trace, class, first) = (collection.trace, collection.triggers.class, collection.triggers.first);
         if collection.base.is_some() && collection.owes_only_spans() {
-            collection.next_revisit = collection.next_revisit.max(collection.revisit);
+            collection.history.next_revisit = collection.history.next_revisit.max(collection.history.revisit);
             collection.triggers.give_up_storing();
             let by = |host| first.map(|first| first.id).filter(|first| first.host == host);
             return self.finish(ticket, |host, _| Outcome::Stored { class, by: by(host), taken: 0 });
         }
-        if collection.base.is_some() || collection.is_known_stored || first.is_none() {
+        if collection.base.is_some() || collection.history.is_known_stored || first.is_none() {
             return self.finish(ticket, |_, _| Outcome::Later);
         }
         if !collection.triggers.manual.is_empty() {
@@ -164,8 +172,8 @@ impl Turn<'_> {
         let Some(mut collection) = self.table.close(ticket) else { return };
         let (shared, trace) = (&mut self.shared, collection.trace);
         collection.spool.close(shared);
-        let unmade = collection.revisit.filter(|_| outcome(HostId::API, 0) == Outcome::Later);
-        if let Some(revisit) = unmade.max(collection.next_revisit) {
+        let unmade = collection.history.revisit.filter(|_| outcome(HostId::API, 0) == Outcome::Later);
+        if let Some(revisit) = unmade.max(collection.history.next_revisit) {
             shared.defer(Effect::Revisit(trace, revisit));
         }
         for stream in collection.walk.iter() {

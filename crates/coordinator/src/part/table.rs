@@ -1,15 +1,17 @@
-//! The collections in progress, by ticket and by trace, and which of them need looking at.
+//! The traces that have begun, by ticket and by ID, and which of them need looking at.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Ticket, TraceId};
+use backtrail_model::{Seal, Ticket, TraceId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
-use crate::ids::MOST_PARTS;
-use crate::time::{NEVER, Time};
-use crate::trace::Collection;
+use super::settling::Settling;
+use crate::ids::{HostIndex, MOST_PARTS};
+use crate::time::Time;
+use crate::trace::{Alarm, Collection, Finished, Terms};
 
 /// A ticket is its part's number, then a slot's number in these bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
@@ -20,22 +22,65 @@ pub(crate) const FETCHED_AT_ONCE: usize = 8;
 #[derive(Debug, Default)]
 pub(crate) struct Table {
     part: usize,
-    /// Each slot's latest ticket, and its collection while that lasts.
-    slots: Vec<(Ticket, Option<Box<Collection>>)>,
+    /// Each slot's latest ticket, and that ticket's trace.
+    slots: Vec<(Ticket, Slot)>,
     free: Vec<u32>,
     by_trace: HashMap<TraceId, Ticket>,
     /// Most of the timers that one turn sets are for the same time.
     timers: BTreeMap<Time, SmallVec<[Ticket; 2]>>,
     dirty: VecDeque<Ticket>,
+    pub(super) settling: Settling,
+    /// How many traces are settling, and how many have ever been reopened.
+    finished: usize,
+    pub reopened: u64,
 }
 
-fn slot(ticket: Ticket) -> usize {
+#[derive(Debug, Default)]
+enum Slot {
+    #[default]
+    Free,
+    Live(Box<Collection>),
+    Settling(Box<Finished>),
+}
+
+impl Slot {
+    fn live(&self) -> Option<&Collection> {
+        if let Self::Live(collection) = self { Some(collection) } else { None }
+    }
+
+    fn live_mut(&mut self) -> Option<&mut Collection> {
+        if let Self::Live(collection) = self { Some(collection) } else { None }
+    }
+
+    fn finished(&self) -> Option<&Finished> {
+        if let Self::Settling(trace) = self { Some(trace) } else { None }
+    }
+}
+
+fn place(ticket: Ticket) -> usize {
     ticket.0 as usize / MOST_PARTS % MAX_SLOTS
+}
+
+fn slot_mut(slots: &mut [(Ticket, Slot)], ticket: Ticket) -> Option<&mut Slot> {
+    slots.get_mut(place(ticket)).filter(|(latest, _)| *latest == ticket).map(|(_, slot)| slot)
 }
 
 impl Table {
     pub(crate) fn new(part: usize) -> Self {
         Self { part, ..Self::default() }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.by_trace.len()
+    }
+
+    pub(crate) fn settling(&self) -> usize {
+        self.finished
+    }
+
+    /// The traces that are not settling.
+    pub(crate) fn walking(&self) -> usize {
+        self.len() - self.finished
     }
 
     pub(crate) fn dirty(&self) -> usize {
@@ -46,37 +91,43 @@ impl Table {
         self.by_trace.get(&trace).copied()
     }
 
+    fn slot(&self, ticket: Ticket) -> Option<&Slot> {
+        self.slots.get(place(ticket)).filter(|(latest, _)| *latest == ticket).map(|(_, slot)| slot)
+    }
+
     pub(crate) fn open(&mut self, trace: TraceId, new: impl FnOnce(Ticket) -> Collection) -> Ticket {
         let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
         if place == self.slots.len() {
-            self.slots.push((Ticket((place * MOST_PARTS + self.part) as u64), None));
+            self.slots.push((Ticket((place * MOST_PARTS + self.part) as u64), Slot::Free));
         }
         let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * MOST_PARTS) as u64);
-        self.slots[place] = (ticket, Some(Box::new(new(ticket))));
-        self.by_trace.insert(trace, ticket);
+        self.slots[place] = (ticket, Slot::Live(Box::new(new(ticket))));
+        assert!(self.by_trace.insert(trace, ticket).is_none(), "a trace has one collection");
         ticket
     }
 
-    pub(crate) fn get(&mut self, ticket: Ticket) -> Option<&mut Collection> {
-        self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()
+    pub(crate) fn close(&mut self, ticket: Ticket) -> Option<Box<Collection>> {
+        self.get(ticket)?;
+        let Slot::Live(collection) = std::mem::take(&mut self.slots[place(ticket)].1) else { unreachable!() };
+        self.free.push(place(ticket) as u32);
+        self.by_trace.remove(&collection.trace);
+        Some(collection)
     }
 
-    /// Fetches the collections of the items' tickets, and then through `parts` what they point to.
-    pub(crate) fn fetch<T>(&self, items: &[T], ticket: impl Fn(&T) -> Option<Ticket>, parts: impl Fn(&Collection, &T)) {
-        let slot_of = |item| self.slots.get(slot(ticket(item)?));
-        items.iter().filter_map(slot_of).for_each(fetch);
-        let collections = || items.iter().filter_map(|item| Some((slot_of(item)?.1.as_deref()?, item)));
-        collections().for_each(|(collection, _)| fetch(collection));
-        collections().for_each(|(collection, item)| parts(collection, item));
+    /// The ticket's collection, to give it news. A settling trace is reopened for that.
+    pub(crate) fn get(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        if self.finished(ticket).is_some() {
+            self.reopened += 1;
+            self.unsettle(ticket, Finished::reopen);
+            return self.touch_live(ticket);
+        }
+        self.live(ticket)
     }
 
     /// As [`Self::get`], and has the collection looked at in the next tick.
     pub(crate) fn touch(&mut self, ticket: Ticket) -> Option<&mut Collection> {
-        let collection = self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.as_deref_mut()?;
-        if !std::mem::replace(&mut collection.is_dirty, true) {
-            self.dirty.push_back(ticket);
-        }
-        Some(collection)
+        self.get(ticket)?;
+        self.touch_live(ticket)
     }
 
     pub(crate) fn touch_all(&mut self, tickets: Vec<Ticket>) {
@@ -85,30 +136,105 @@ impl Table {
         }
     }
 
-    pub(crate) fn close(&mut self, ticket: Ticket) -> Option<Box<Collection>> {
-        let collection = self.slots.get_mut(slot(ticket)).filter(|(latest, _)| *latest == ticket)?.1.take()?;
-        self.free.push(slot(ticket) as u32);
-        self.by_trace.remove(&collection.trace);
+    /// As [`Self::get`], but leaves a settling trace alone.
+    pub(crate) fn live(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        slot_mut(&mut self.slots, ticket)?.live_mut()
+    }
+
+    /// As [`Self::touch`], but leaves a settling trace alone.
+    pub(crate) fn touch_live(&mut self, ticket: Ticket) -> Option<&mut Collection> {
+        let collection = slot_mut(&mut self.slots, ticket)?.live_mut()?;
+        if !std::mem::replace(&mut collection.schedule.is_dirty, true) {
+            self.dirty.push_back(ticket);
+        }
         Some(collection)
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.by_trace.len()
-    }
-
+    /// The trace's collection, unless it is settling.
     pub(crate) fn find(&self, trace: TraceId) -> Option<&Collection> {
-        self.slots[slot(self.ticket_of(trace)?)].1.as_deref()
+        self.slot(self.ticket_of(trace)?)?.live()
     }
 
+    /// The collections, without the settling traces.
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Collection> {
-        self.slots.iter_mut().filter_map(|(_, collection)| collection.as_deref_mut())
+        self.slots.iter_mut().filter_map(|(_, slot)| slot.live_mut())
     }
 
-    /// An earlier timer stands, since looking too soon is harmless and cheaper than a second timer.
-    pub(crate) fn wake_by(&mut self, ticket: Ticket, time: Time) {
-        if let Some(collection) = self.get(ticket).filter(|collection| time < collection.wake_at) {
-            collection.wake_at = time;
-            self.timers.entry(time).or_default().push(ticket);
+    pub(crate) fn hosts_in_use(&self) -> impl Iterator<Item = HostIndex> {
+        let slots = || self.slots.iter().map(|(_, slot)| slot);
+        let live = slots().filter_map(Slot::live).flat_map(|it| it.walk.iter().map(|stream| stream.host));
+        live.chain(slots().filter_map(Slot::finished).flat_map(Finished::hosts))
+    }
+
+    /// Fetches the collections of the items' tickets, and then through `parts` what they point to.
+    pub(crate) fn fetch<T>(&self, items: &[T], ticket: impl Fn(&T) -> Option<Ticket>, parts: impl Fn(&Collection, &T)) {
+        let slot_of = |item| self.slots.get(place(ticket(item)?));
+        items.iter().filter_map(slot_of).for_each(fetch);
+        let collections = || items.iter().filter_map(|item| Some((slot_of(item)?.1.live()?, item)));
+        collections().for_each(|(collection, _)| fetch(collection));
+        collections().for_each(|(collection, item)| parts(collection, item));
+    }
+
+    /// Puts a collection whose seal is made into the settling queue.
+    pub(super) fn settle(&mut self, ticket: Ticket, terms: Terms) {
+        let slot = slot_mut(&mut self.slots, ticket).expect("the ticket is in use");
+        let Slot::Live(collection) = std::mem::take(slot) else { panic!("only a collection settles") };
+        self.settling.waiting.insert((terms.due_at, ticket));
+        self.finished += 1;
+        *slot = Slot::Settling(Box::new(Finished::new(collection, terms)));
+    }
+
+    /// Takes a trace out of the settling queue.
+    pub(super) fn unsettle(&mut self, ticket: Ticket, how: impl FnOnce(Finished) -> Box<Collection>) -> &Collection {
+        let slot = slot_mut(&mut self.slots, ticket).expect("the ticket is in use");
+        let Slot::Settling(trace) = std::mem::take(slot) else { panic!("the trace is settling") };
+        if trace.batch().is_none() {
+            self.settling.waiting.remove(&(trace.terms.due_at, ticket));
+        }
+        self.finished -= 1;
+        *slot = Slot::Live(how(*trace));
+        slot.live().expect("it was just put there")
+    }
+
+    /// The round that a trace meant to join had begun, so the trace is in a later one.
+    pub(super) fn renumber_round(&mut self, ticket: Ticket, assumed: u64, actual: u64) {
+        match slot_mut(&mut self.slots, ticket) {
+            Some(Slot::Live(collection)) => collection.rolls.renumber(assumed, actual),
+            Some(Slot::Settling(trace)) => {
+                trace.rolls.renumber(assumed, actual);
+                self.settling.add_to_batch(ticket, trace);
+            }
+            Some(Slot::Free) | None => {}
+        }
+    }
+
+    pub(super) fn finished(&self, ticket: Ticket) -> Option<&Finished> {
+        self.slot(ticket)?.finished()
+    }
+
+    pub(super) fn finished_mut(&mut self, ticket: Ticket) -> Option<(&mut Finished, &mut Settling)> {
+        let Slot::Settling(trace) = slot_mut(&mut self.slots, ticket)? else { return None };
+        Some((trace, &mut self.settling))
+    }
+
+    /// The seal of the trace's first revision, from when it is made until the store has it.
+    pub(crate) fn draft(&self, trace: TraceId) -> Option<&Arc<Seal>> {
+        let slot = self.slot(self.ticket_of(trace)?)?;
+        let committing = || slot.live()?.spool.lent_to.as_ref().filter(|seal| seal.base == 0 && seal.chunks == 0);
+        slot.finished().map(Finished::seal).or_else(committing)
+    }
+
+    /// The seals of the settling traces, newest first.
+    pub(crate) fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
+        let listed = |(ticket, batch)| self.finished(ticket).filter(|trace| trace.batch() == batch);
+        self.settling.tickets().filter_map(listed).map(Finished::seal)
+    }
+
+    /// An earlier alarm stands, since looking too soon is harmless and cheaper than a second timer.
+    pub(crate) fn wake_by(&mut self, ticket: Ticket, alarm: Alarm) {
+        if let Some(collection) = self.live(ticket).filter(|collection| alarm.at < collection.schedule.alarm.at) {
+            collection.schedule.alarm = alarm;
+            self.timers.entry(alarm.at).or_default().push(ticket);
         }
     }
 
@@ -116,12 +242,12 @@ impl Table {
     pub(crate) fn take_due(&mut self, now: Time, most: usize) -> Vec<Ticket> {
         while let Some(timer) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
             let (time, mut tickets) = timer.remove_entry();
-            tickets.retain(|&mut ticket| self.get(ticket).is_some());
+            tickets.retain(|&mut ticket| self.live(ticket).is_some());
             tickets.sort_unstable();
             for ticket in tickets {
-                if let Some(collection) = self.get(ticket).filter(|collection| collection.wake_at == time) {
-                    collection.wake_at = NEVER;
-                    self.touch(ticket);
+                if let Some(collection) = self.live(ticket).filter(|collection| collection.schedule.alarm.at == time) {
+                    collection.schedule.alarm = Alarm::NONE;
+                    self.touch_live(ticket);
                 }
             }
         }

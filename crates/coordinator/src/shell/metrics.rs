@@ -11,20 +11,23 @@ use crate::Stats;
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 9] = [
+const COUNTERS: [(&str, &str, Reading); 11] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
     ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
+    ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
+    ("reopened_total", "Times that a settling trace had to be collected further.", |stats| stats.reopened),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
     ("rulings_total", "Rulings sent to the store, each on the doubts of many traces.", |stats| stats.rulings),
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 11] = [
+const GAUGES: [(&str, &str, Reading); 12] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
+    ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
     ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {

@@ -2,12 +2,13 @@
 
 use backtrail_model::ruling::{Change, Cohort, HostSum};
 use backtrail_model::{Doubt, Gap, GapReason, HostId};
-use backtrail_proof::Search;
+use backtrail_proof::{Search, Since};
 
 use super::collection::Collection;
+use super::seal::Sealed;
 use super::{Common, Effect, Shared};
 use crate::rulings::Silent;
-use crate::time::LONG_AGO;
+use crate::time::{LONG_AGO, Time};
 
 /// Gives a stored search the changes that rulings have made since.
 pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
@@ -24,23 +25,29 @@ pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
 impl Collection {
     /// Files a seal that begins a watch under the round that ended its search. A loss after that round concerns it,
     /// though a later round may be under way. Its silent bystanders are left to rulings where that is sound.
-    pub(super) fn file(&mut self, search: &Search, gaps: &[Gap], shared: &mut Shared) -> Option<Cohort> {
+    pub(super) fn file(
+        &self,
+        (since, until): (Since, Time),
+        gaps: &[Gap],
+        sealed: &mut Sealed,
+        shared: &mut Shared,
+    ) -> Option<Cohort> {
         let common = shared.common();
-        let ends_search = |number: &u64| common.rounds.get(*number).is_some_and(|round| round.asked_at == search.until);
-        let unsearched = self.round.filter(|_| search.until <= LONG_AGO);
-        let batch = [self.round, self.round_before].into_iter().flatten().find(ends_search).or(unsearched);
+        let ends_search = |number: &u64| common.rounds.get(*number).is_some_and(|round| round.asked_at == until);
+        let unsearched = self.rolls.last.filter(|_| until <= LONG_AGO);
+        let batch = [self.rolls.last, self.rolls.before].into_iter().flatten().find(ends_search).or(unsearched);
         // Where calls are declared direct a loss concerns only some traces, so each is judged again.
         let batch = batch.filter(|_| !common.settings.all_calls_direct)?;
-        let Some(hosts) = self.liftable(batch, search, gaps, common) else {
+        let Some(hosts) = self.liftable(batch, since, gaps, common) else {
             return Some(Cohort { batch, silent: HostSum::default(), lacks_nothing_else: gaps.is_empty() });
         };
-        self.sealed.absent.retain(|absent| *absent != hosts);
-        shared.defer(Effect::Silent(Silent { trace: self.trace, batch, hosts, since: search.since }));
+        sealed.absent.retain(|absent| *absent != hosts);
+        shared.defer(Effect::Silent(Silent { trace: self.trace, batch, hosts, since }));
         Some(Cohort::of(batch, gaps))
     }
 
     /// The seal's silent bystanders, if a "no" from each would end its gap and change no other.
-    fn liftable(&self, batch: u64, search: &Search, gaps: &[Gap], common: &Common) -> Option<Box<[HostId]>> {
+    fn liftable(&self, batch: u64, since: Since, gaps: &[Gap], common: &Common) -> Option<Box<[HostId]>> {
         let mut hosts: Box<[HostId]> = gaps.iter().filter_map(Gap::silent_bystander).collect();
         let tally = common.rounds.get(batch).filter(|_| !hosts.is_empty())?.tally.as_deref()?;
         let is_independent = |gap: &Gap| match gap.cause {
@@ -50,11 +57,11 @@ impl Collection {
         // A host's answer leaves out what it has sent to this collection, even after the seal.
         let is_stranger = |&id: &HostId| {
             let is_in_walk = common.fleet.find(id).is_none_or(|index| self.walk.get(index).is_some());
-            tally.awaits(id) && !is_in_walk && !self.facts.has_host(id)
+            tally.awaits(id) && !is_in_walk && !self.evidence.facts.has_host(id)
         };
         hosts.sort_unstable();
         // The rounds of a revisit do not say which trace a hit is for.
-        let is_dated = search.since.lost > LONG_AGO && self.revisit.is_none();
+        let is_dated = since.lost > LONG_AGO && self.history.revisit.is_none();
         (is_dated && gaps.iter().all(is_independent) && hosts.iter().all(is_stranger)).then_some(hosts)
     }
 }

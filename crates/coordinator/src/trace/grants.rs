@@ -29,17 +29,18 @@ impl Collection {
         let is_flowing = |stream: &&Stream| {
             stream.left > 0 && stream.is_subscribed(&fleet[stream.host]) && !fleet.is_silent(&fleet[stream.host], *now)
         };
-        let granted = if self.was_pulling { self.walk.iter().filter(is_flowing).map(Stream::granted).sum() } else { 0 };
+        let granted =
+            if self.schedule.is_pulling { self.walk.iter().filter(is_flowing).map(Stream::granted).sum() } else { 0 };
         let bulk = granted + self.spool.on_its_way();
         let own = match next {
-            Next::Wait(_) => 0,
+            Next::Wait(_) | Next::Settle(_) => 0,
             _ => usual_bytes.max(self.spool.buffered),
         };
         Charge { all: own + bulk, bulk }
     }
 
     pub(crate) fn wants_grant(&self, fleet: &Fleet) -> bool {
-        self.was_pulling && self.walk.iter().any(|stream| stream.wants(fleet) > 0)
+        self.schedule.is_pulling && self.walk.iter().any(|stream| stream.wants(fleet) > 0)
     }
 
     /// Shares out about `room` bytes between its streams, and at least one piece. Returns what it has granted.

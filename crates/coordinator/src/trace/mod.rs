@@ -1,28 +1,53 @@
-//! One trace, from its offer to its seal.
+//! One trace, from its turn to its seal.
+//!
+//! | modules | job |
+//! | --- | --- |
+//! | `collection`, `dates`, `timer` | Its state: the phases, the dates and the timers |
+//! | `news`, `pieces`, `walk`, `triggers`, `spool`, `grants` | What arrives for it |
+//! | `decide`, `walking`, `last_call`, `rolls`, `exports`, `pace` | What it waits for. Start at `decide`. |
+//! | `verdict`, `reasons`, `listing` | What it lacks, and why |
+//! | `seal`, `skeleton`, `clocks`, `filing` | Its revision |
+//! | `finished`, `batch` | Its wait in the settling queue |
 
+mod batch;
 mod clocks;
 mod collection;
+mod dates;
 mod decide;
 mod exports;
 mod few;
 mod filing;
+mod finished;
 mod grants;
+mod last_call;
 mod listing;
+mod news;
 mod pace;
+mod pieces;
 mod progress;
 mod reasons;
+mod rolls;
 mod seal;
 mod shared;
 mod skeleton;
 mod spool;
+mod timer;
 mod triggers;
+mod verdict;
 mod walk;
+mod walking;
 
+pub(crate) use batch::{Batch, BatchId, Fate};
 pub(crate) use collection::{Charge, Collection, Phase};
 pub(crate) use decide::Next;
+pub(crate) use exports::wants_pins_back;
+pub(crate) use finished::{Finished, Terms};
 pub use progress::Progress;
+pub(crate) use seal::Sealed;
 pub(crate) use shared::{Common, Effect, Output, Shared};
 pub(crate) use spool::CHUNK_BYTES;
+pub(crate) use timer::Alarm;
+pub use timer::Timer;
 pub(crate) use triggers::Triggers;
 
 /// A trace usually has at most this many hosts, visits or calls.

@@ -23,6 +23,8 @@ use foldhash::{HashMap, HashSet};
 
 use super::Common;
 use super::collection::Collection;
+use super::dates::Dates;
+use super::exports::ExportWait;
 use crate::fleet::Host;
 use crate::time::{HORIZON, LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
 
@@ -129,7 +131,7 @@ impl<'a> Reasons<'a> {
         let is_explained = !findings.is_empty() || lacks_caller;
         let is_needed = |open: &&Obligation| match open {
             Obligation::RollCall | Obligation::UnknownCaller(_) => !is_partial,
-            Obligation::FirstExport => !is_partial || self.collection.skips_export_wait,
+            Obligation::FirstExport => !is_partial || self.collection.export_wait == ExportWait::Skipped,
             // A doubt does not explain a span that is known to be missing.
             Obligation::Span(..) => !is_partial && !lacks_caller,
             _ => !is_explained,
@@ -149,12 +151,12 @@ impl<'a> Reasons<'a> {
             && !self.has_evicted(crumb.host)
             && self
                 .roll
-                .is_some_and(|roll| roll.asked_at() < self.collection.changed_at && roll.disowns(crumb, self.since()))
+                .is_some_and(|roll| roll.asked_at() < self.collection.must_cover() && roll.disowns(crumb, self.since()))
             && self.owed().roll_call
     }
 
     fn explain(&self, obligation: &Obligation) -> Finding {
-        let (fired_at, fleet) = (self.collection.fired_at, &self.common.fleet);
+        let (fired_at, fleet) = (self.collection.dates.fired_at, &self.common.fleet);
         let exported_at =
             |host| fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(0, Host::export_delay);
         match *obligation {
@@ -257,7 +259,7 @@ impl<'a> Reasons<'a> {
                 found
             }
             Obligation::RollCall => {
-                let host = self.collection.last_records.map(|(_, host)| fleet[host].id);
+                let host = self.collection.dates.last_records.map(|(_, host)| fleet[host].id);
                 let detail = "recorded more after the last roll call";
                 let late =
                     host.and_then(|id| self.back_too_late(id)).map(|found| Finding { expiry: LONG_AGO, ..found });
@@ -283,7 +285,7 @@ impl<'a> Reasons<'a> {
 
     /// Whether any consumer has dropped links since the request began.
     fn has_dropped_links(&self) -> bool {
-        let has_dropped = |(_, host): (_, &Host)| host.dropped_links_at >= Some(self.collection.born_at);
+        let has_dropped = |(_, host): (_, &Host)| host.dropped_links_at >= Some(self.collection.dates.born_at);
         *self.has_dropped_links.get_or_init(|| self.common.fleet.iter().any(has_dropped))
     }
 
@@ -328,7 +330,7 @@ impl<'a> Reasons<'a> {
     }
 
     fn since(&self) -> Since {
-        self.verdict.since.unwrap_or(Since::at(self.collection.born_at))
+        self.verdict.since.unwrap_or(Since::at(self.collection.dates.born_at))
     }
 
     fn has_evicted(&self, host: HostId) -> bool {
@@ -366,7 +368,7 @@ impl<'a> Reasons<'a> {
     /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.
     fn back_too_late(&self, id: HostId) -> Option<Finding> {
         let linked_at = self.common.fleet.get(id)?.link.as_ref()?.opened_at;
-        (linked_at > (self.collection.started_at + WALK_LIMIT).max(self.common.now - STALL))
+        (linked_at > (self.collection.dates.started_at + WALK_LIMIT).max(self.common.now - STALL))
             .then(|| finding(Some(id), GapReason::Unreachable, "did not answer in time", NEVER))
     }
 
@@ -375,7 +377,7 @@ impl<'a> Reasons<'a> {
         let loss = self.answer(id).and_then(|answer| {
             let in_live_pool = Answer { pool_lost_at: None, ..answer.clone() }.loss(since);
             // A pool that was lost before the oldest record is blamed only where nothing else explains the loss.
-            match (pool == Some(answer.epoch_tag), answer.pool_lost_at < Some(self.collection.born_at)) {
+            match (pool == Some(answer.epoch_tag), answer.pool_lost_at < Some(self.collection.dates.born_at)) {
                 (true, _) => in_live_pool,
                 (false, true) => in_live_pool.or(answer.loss(since)),
                 (false, false) => answer.loss(since),
@@ -419,11 +421,11 @@ impl<'a> Reasons<'a> {
             return finding(Some(id), GapReason::Crashed, "its process died during the visit", LONG_AGO);
         }
         // A missing beginning may be of any age, and may have gone into an earlier pool.
-        let since = if visit.begin.is_some() { Since::at(self.collection.born_at) } else { self.since() };
+        let since = if visit.begin.is_some() { Since::at(self.collection.dates.born_at) } else { self.since() };
         let pool = visit.begin.filter(|_| !self.has_exporter(id)).map(|_| visit.epoch_tag);
         let found = self.out_of_reach(Crumb { host: id, epoch_tag: visit.epoch_tag });
         let found = found.or_else(|| self.loss(id, since, pool, "lacks a part of the visit"));
-        let is_out_of_time = |host: &Host| self.common.now >= self.collection.changed_at + host.export_delay();
+        let is_out_of_time = |host: &Host| self.common.now >= self.collection.must_cover() + host.export_delay();
         match (found, visit.end) {
             // The rest of the visit may still come.
             (Some(found), None) if found.gap.reason == GapReason::Evicted => {
@@ -480,7 +482,7 @@ impl<'a> Reasons<'a> {
         let (fleet, collection) = (&self.common.fleet, self.collection);
         let stream = fleet.find(id).and_then(|index| collection.walk.get(index));
         fleet.get(id).and_then(|host| host.departure.as_ref()).is_some_and(|departure| departure.farewell.is_some())
-            && collection.facts.has_host(id)
+            && collection.evidence.facts.has_host(id)
             && stream.is_none_or(|stream| stream.left == 0)
     }
 
@@ -493,7 +495,8 @@ impl<'a> Reasons<'a> {
 
     /// Whether the host has been heard, and has sent all that it holds, since the latest fact.
     fn is_settled(&self, id: HostId) -> bool {
-        self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.changed_at) && !self.owed().unread.contains(&id)
+        self.roll.is_some_and(|roll| roll.asked_at() >= self.collection.must_cover())
+            && !self.owed().unread.contains(&id)
     }
 
     /// The visit that issued a crumb may be of any age, so where nothing else explains it any loss does.
@@ -509,7 +512,7 @@ impl<'a> Reasons<'a> {
 
     /// Whether a call to the host, which no reply says who took, was matched only by its parent span, to what may be a sibling's receiver.
     fn is_dialled_in_vain(&self, id: HostId) -> bool {
-        let (facts, fleet) = (&self.collection.facts, &self.common.fleet);
+        let (facts, fleet) = (&self.collection.evidence.facts, &self.common.fleet);
         let find_hosts = || {
             let visits = facts.visits.iter().inspect(step);
             // A visit whose trail names one call of its parent span received no other.
@@ -537,11 +540,11 @@ impl<'a> Reasons<'a> {
 
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
-        let Collection { base, born_at, began_by, .. } = self.collection;
+        let Collection { base, dates: Dates { born_at, began_by, .. }, .. } = self.collection;
         let was_only_doubted =
             |gap: &Gap| gap.cause.is_some_and(Doubt::is_loss) && gap.host.as_deref().map(HostId::of) == Some(id);
         // An exported span puts the early bound of the request's start seconds too early, and a revision keeps no other.
-        let is_dated_early = self.has_exporter(id) && self.collection.facts.loose().next().is_some();
+        let is_dated_early = self.has_exporter(id) && self.collection.evidence.facts.loose().next().is_some();
         let since = Since::at(match base {
             None if is_dated_early && *began_by < NEVER => *began_by,
             Some(base) if is_dated_early && base.gaps.iter().any(was_only_doubted) => base.as_of,

@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use backtrail_model::ruling::Filing;
 use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
-use backtrail_proof::{Lead, Obligation, RollCall, Search, Verdict};
+use backtrail_proof::{Lead, Obligation, Search, Since, Verdict};
 use backtrail_store::shard::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, StoreRequest};
 use foldhash::HashSet;
 
 use super::collection::{Collection, Phase};
-use super::reasons::{Finding, Reasons};
-use super::skeleton::{Base, Head};
+use super::reasons::Finding;
+use super::rolls::Roll;
+use super::skeleton::Head;
+use super::timer::{Alarm, Timer};
+use super::verdict::Judged;
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::{Host, Revisit};
 use crate::routes::Sighting;
-use crate::time::{DEADLINE, HORIZON, LONG_AGO, NEVER, SILENCE, Time};
+use crate::time::{DEADLINE, HORIZON, LONG_AGO, SILENCE, Time};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
 const MOST_AWAITED_NAMED: usize = 8;
@@ -23,15 +26,11 @@ const MOST_AWAITED_NAMED: usize = 8;
 /// Stored gaps are known by this text, so it must not change.
 pub(super) const UNREAD_PROOF: &str = "the proof of an earlier revision was too large to keep, or in an older format";
 
-/// What a seal in flight will have settled.
-#[derive(Debug, Default)]
+/// What is left to do once the store has a revision.
+#[derive(Clone, Debug)]
 pub(crate) struct Sealed {
-    pub class: Option<Class>,
-    pub at: Time,
-    pub is_complete: bool,
-    pub is_partial: bool,
-    /// By which rulings name it.
-    pub batch: Option<u64>,
+    pub class: Class,
+    pub sent_at: Time,
     /// It has the gap for a first export, and is to be judged again then.
     pub awaits_export_until: Option<Time>,
     /// The trace is worth judging again when all the hosts of one of these lists are back.
@@ -122,85 +121,134 @@ fn running_pools(findings: &[Finding], common: &Common) -> Vec<Crumb> {
 }
 
 impl Collection {
-    /// With no verdict, nothing has changed since the stored revision, unless it is the triggers.
-    pub(super) fn seal(&mut self, judged: Option<(Verdict, Option<&RollCall>)>, shared: &mut Shared) -> Next {
+    pub(super) fn seal(&mut self, judged: Judged<'_>, shared: &mut Shared) -> Next {
+        let findings = self.findings(&judged, shared.common());
+        self.seal_verdict(judged.verdict, &findings, true, shared)
+    }
+
+    /// Nothing has changed since the stored revision, unless it is the triggers.
+    pub(super) fn seal_triggers(&mut self, shared: &mut Shared) -> Next {
+        let judged = self.examine(Roll::default(), shared);
+        let findings = self.findings(&judged, shared.common());
+        self.seal_verdict(judged.verdict, &findings, false, shared)
+    }
+
+    /// Only a verdict that `is_fresh` can change the stored gaps.
+    fn seal_verdict(&mut self, verdict: Verdict, findings: &[Finding], is_fresh: bool, shared: &mut Shared) -> Next {
         let common = shared.common();
-        let is_judged = judged.is_some();
-        let (mut verdict, roll) = judged.unwrap_or_else(|| (self.judge(None, common), None));
-        let reasons = Reasons::new(self, &verdict, roll, common);
-        let findings = reasons.findings();
-        let mut gaps = super::listing::gaps(&findings, self.stored_gaps(), &common.fleet);
-        if !self.facts.has_work() && self.base.is_none() {
-            if let Some(next) = self.nothing_found(&findings, shared) {
+        if !self.evidence.facts.has_work() && self.base.is_none() {
+            if let Some(next) = self.nothing_found(findings, shared) {
                 return next;
             }
         } else if !self.spool.is_flushed() {
-            return Next::Work(NEVER);
+            return Next::Work(Alarm::NONE);
         }
-        self.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
-        self.keep_unread_gaps(&mut gaps);
-        gaps.extend(self.limits_reached());
-        self.written_as.get_or_insert(self.triggers.rank());
-        self.sealed = Sealed { class: Some(self.triggers.class), at: shared.now, ..Sealed::default() };
-        self.sealed.absent = if is_judged { absent_hosts(&findings) } else { Vec::new() };
-        self.walk.iter_mut().filter(|stream| !stream.has_lost_pin).for_each(|stream| stream.taken = stream.received);
-        // With no roll call at all, the verdict has a gap for that, and speaks only of what was pulled.
-        let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
-        // A closing round renews no watch, so the revision holds as of the round that named the trace.
-        let named = searched_until.and_then(|until| self.named_before(until, common));
-        let mut as_of = named.map(|round| round.asked_at).or(searched_until).unwrap_or(shared.now);
+        self.evidence.is_over_limit |= self.base.as_ref().is_some_and(|base| base.revision + 1 >= MAX_REVISIONS);
+        let (gaps, mut sealed) = (self.gaps(findings, common), self.sealed(findings, common));
+        if !is_fresh {
+            (sealed.absent, sealed.awaits_export_until) = (Vec::new(), None);
+        }
+        let is_news = self.has_news() || (is_fresh && self.has_news_in(&verdict, &gaps));
+        // No end of a visit will bring these hosts back, so their own late offers must.
+        let is_unfinished = |found: &&Finding| match is_news {
+            true => found.gap.reason == GapReason::Running && found.running.is_none(),
+            false => is_fresh && found.is_cut_short,
+        };
+        let unfinished = findings.iter().filter(is_unfinished).filter_map(|found| common.fleet.find(found.host?));
+        let next = match is_news {
+            true => self.seal_news(verdict, gaps, sealed, shared),
+            false => self.seal_stored_verdict(verdict, sealed, shared),
+        };
+        unfinished.for_each(|host| self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0));
+        next
+    }
+
+    /// Whether a verdict on the stored spans is worth a revision.
+    fn has_news_in(&self, verdict: &Verdict, gaps: &[Gap]) -> bool {
+        let Some(base) = self.base.as_deref() else { return true };
         // A host tells of an eviction after storing only until its release, so that must be kept now.
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
-        let has_news = |base: &Base| {
-            is_news(&gaps, &base.gaps)
-                || has_new_unread(&verdict.open, &gaps, &base.gaps)
-                || (self.revisit == Some(Revisit::Search) && has_new_doubt(&gaps, &base.gaps))
-                || (self.is_sought_after_watch && has_new_fault(&gaps, &base.gaps))
-                || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
-        };
-        let same = self.base.as_deref().filter(|base| self.weight <= base.weight && !(is_judged && has_news(base)));
-        // No end of a visit will bring these hosts back, so their own late offers must.
-        let is_unfinished = |found: &&Finding| match same {
-            Some(_) => is_judged && found.is_cut_short,
-            None => found.gap.reason == GapReason::Running && found.running.is_none(),
-        };
-        for host in findings.iter().filter(is_unfinished).filter_map(|found| common.fleet.find(found.host?)) {
-            self.walk.get_mut(host).into_iter().for_each(|stream| stream.taken = 0);
+        is_news(gaps, &base.gaps)
+            || has_new_unread(&verdict.open, gaps, &base.gaps)
+            || (self.history.revisit == Some(Revisit::Search) && has_new_doubt(gaps, &base.gaps))
+            || (self.history.is_sought_after_watch && has_new_fault(gaps, &base.gaps))
+            || evicting(verdict.search.as_ref()) > evicting(base.search.as_ref())
+    }
+
+    fn seal_news(&mut self, verdict: Verdict, gaps: Vec<Gap>, sealed: Sealed, shared: &mut Shared) -> Next {
+        let searched = verdict.search.as_ref().map(|search| (search.since, search.until));
+        let is_watched = if searched.is_some() { self.rolls.is_watched } else { !self.is_only_judged_again() };
+        // A revision states no watch but one that is kept, so it holds as of its base, whose watch goes on.
+        let stored_as_of = self.base.as_ref().filter(|_| !is_watched).map(|base| base.as_of);
+        let as_of = stored_as_of.unwrap_or_else(|| self.as_of(&verdict, shared.common()));
+        if is_watched && searched.is_none() {
+            self.rolls.enter(None, shared.common());
+            shared.defer(Effect::Watch(self.trace));
         }
-        self.sealed.running = running_pools(&findings, common);
-        let awaits_export = is_judged && gaps.iter().any(Gap::awaits_export);
-        self.sealed.awaits_export_until = awaits_export.then(|| self.export_revisit_at(common));
-        let is_watched = if verdict.search.is_some() { self.is_round_watched } else { !self.is_only_judged_again() };
-        match same {
-            Some(base) if self.triggers.class <= base.class && !self.triggers.has_unstored() => return Next::Unchanged,
-            Some(base) => (gaps, verdict.search, as_of) = (base.gaps.clone(), base.search.clone(), base.as_of),
-            // A revision states no watch but one that is kept, so it holds as of its base, whose watch goes on.
-            None if let Some(base) = self.base.as_ref().filter(|_| !is_watched) => as_of = base.as_of,
-            None if verdict.search.is_none() => {
-                self.named_round = Some(shared.rounds.next_number());
-                self.round = self.named_round;
-                shared.defer(Effect::Watch(self.trace));
-            }
-            None => {}
+        self.make_seal(verdict, gaps, as_of, shared);
+        self.commit(sealed, searched.filter(|_| is_watched), shared);
+        Next::Work(Alarm::NONE)
+    }
+
+    /// Makes a revision with the stored gaps, if there are triggers to list.
+    fn seal_stored_verdict(&mut self, verdict: Verdict, sealed: Sealed, shared: &mut Shared) -> Next {
+        let base = self.base.as_deref().expect("a first revision is always news");
+        if self.triggers.class <= base.class && !self.triggers.has_unstored() {
+            self.walk.take_received();
+            return Next::Unchanged(sealed);
         }
-        if same.is_some() && !gaps.iter().any(|gap| gap.detail == UNREAD_PROOF) {
+        let mut gaps = base.gaps.clone();
+        if !gaps.iter().any(|gap| gap.detail == UNREAD_PROOF) {
             gaps.extend(self.limits_reached().filter(|gap| gap.detail == UNREAD_PROOF));
         }
-        self.sealed.is_complete = gaps.is_empty();
-        self.sealed.is_partial = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        let watched = verdict.search.as_ref().filter(|_| is_watched && same.is_none());
-        let cohort = watched.and_then(|search| self.file(search, &gaps, shared));
-        self.sealed.batch = cohort.map(|cohort| cohort.batch);
-        let filing = Filing { cohort, heeded: self.base.as_ref().map_or(0, |base| base.heeded) };
-        self.send_seal(verdict, gaps, as_of, filing, shared);
-        Next::Work(NEVER)
+        self.make_seal(Verdict { search: base.search.clone(), ..verdict }, gaps, base.as_of, shared);
+        self.commit(sealed, None, shared);
+        Next::Work(Alarm::NONE)
+    }
+
+    pub(super) fn gaps(&self, findings: &[Finding], common: &Common) -> Vec<Gap> {
+        let mut gaps = super::listing::gaps(findings, self.stored_gaps(), &common.fleet);
+        self.keep_unread_gaps(&mut gaps);
+        gaps.extend(self.limits_reached());
+        gaps
+    }
+
+    pub(super) fn sealed(&self, findings: &[Finding], common: &Common) -> Sealed {
+        let awaits_export = findings.iter().any(|found| found.gap.awaits_export());
+        Sealed {
+            class: self.triggers.class,
+            sent_at: common.now,
+            awaits_export_until: awaits_export.then(|| self.export_revisit_at(common)),
+            absent: absent_hosts(findings),
+            running: running_pools(findings, common),
+        }
+    }
+
+    /// A closing round renews no watch, so a revision holds as of the round that named its trace. With no roll call at
+    /// all, it speaks only of what was pulled.
+    pub(super) fn as_of(&self, verdict: &Verdict, common: &Common) -> Time {
+        let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
+        let named = searched_until.and_then(|until| self.rolls.named_before(until, common));
+        named.map(|round| round.asked_at).or(searched_until).unwrap_or(common.now)
+    }
+
+    /// Sends the seal that has been made to the store. One that begins a watch is given how far its search reached.
+    pub(super) fn commit(&mut self, mut sealed: Sealed, searched: Option<(Since, Time)>, shared: &mut Shared) {
+        let mut seal = self.spool.lent_to.take().expect("the seal has been made");
+        let cohort = searched.and_then(|searched| self.file(searched, &seal.gaps, &mut sealed, shared));
+        Arc::make_mut(&mut seal).filing = Filing { cohort, heeded: self.base.as_ref().map_or(0, |base| base.heeded) };
+        self.history.written_as.get_or_insert(self.triggers.rank());
+        self.walk.take_received();
+        self.phase = Phase::Committing(Sealed { sent_at: shared.now, ..sealed });
+        self.spool.lent_to = Some(Arc::clone(&seal));
+        shared.output.to_store.push(StoreRequest::Seal(seal));
     }
 
     /// A trace with no spans is stored only to name a host that is known to have had some.
     fn nothing_found(&mut self, findings: &[Finding], shared: &mut Shared) -> Option<Next> {
-        if self.read_at.is_none_or(|read_at| shared.now - read_at > SILENCE) {
+        if self.history.read_at.is_none_or(|read_at| shared.now - read_at > SILENCE) {
             self.read_store(shared);
-            return Some(Next::Work(NEVER));
+            return Some(Next::Work(Alarm::NONE));
         }
         if findings.iter().any(|found| found.gap.reason != GapReason::Unverified) {
             return None;
@@ -209,16 +257,16 @@ impl Collection {
         let silent =
             findings.iter().filter(|found| may_close(&found.gap)).filter_map(|found| shared.fleet.get(found.host?));
         let may_have_it = silent.clone().any(Host::may_return);
-        let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.fired_at + HORIZON);
+        let may_return = silent.filter(|host| host.departure.is_none() && shared.now < self.dates.fired_at + HORIZON);
         self.awaited_hosts = may_return.map(|host| host.info.name.clone()).take(MOST_AWAITED_NAMED).collect();
         // Another coordinator may hold the only copy of what a host has lost with its pool, and be about to store it.
         let has_lost_pool =
             findings.iter().any(|found| matches!(found.gap.cause, Some(Doubt::Crashed | Doubt::Joined)));
-        let may_be_held = has_lost_pool && shared.now < self.fired_at + DEADLINE;
+        let may_be_held = has_lost_pool && shared.now < self.dates.fired_at + DEADLINE;
         Some(match self.awaited_hosts.is_empty() && !may_be_held {
             true if may_have_it => Next::Refuse(RefusalReason::Unreachable),
             true => Next::Refuse(RefusalReason::NotFound),
-            false => Next::Wait(shared.now + SILENCE),
+            false => Next::Wait(Timer::Poll.at(shared.now + SILENCE)),
         })
     }
 
@@ -227,7 +275,7 @@ impl Collection {
             |reason, cause, detail: &str| Gap { host: None, reason, cause, detail: detail.into(), parent_span: 0 };
         let over = "the trace has reached its limit of size or of revisions, and nothing more is collected";
         let lacks_facts = self.base.as_ref().is_some_and(|base| base.lacks_facts);
-        let over = self.is_over_limit.then(|| gap(GapReason::Evicted, None, over));
+        let over = self.evidence.is_over_limit.then(|| gap(GapReason::Evicted, None, over));
         over.into_iter().chain(lacks_facts.then(|| gap(GapReason::Unverified, Some(Doubt::Evicted), UNREAD_PROOF)))
     }
 
@@ -245,24 +293,25 @@ impl Collection {
             return fresh;
         };
         let stored = base.headline.clone();
-        if !self.facts.has_work() {
+        if !self.evidence.facts.has_work() {
             return stored;
         }
         let Some(later_by_ns @ 1..) = fresh.start_unix_ns.checked_sub(stored.start_unix_ns) else { return fresh };
         Headline { duration_ns: stored.duration_ns.max(later_by_ns.saturating_add(fresh.duration_ns)), ..stored }
     }
 
-    fn send_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, filing: Filing, shared: &mut Shared) {
+    /// Makes the seal, and lends it the spans. Returns where the facts begin in its skeleton.
+    pub(super) fn make_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, shared: &mut Shared) -> usize {
         let (common, now) = (shared.common(), shared.now);
         let base = self.base.as_ref().map_or(0, |base| base.revision);
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
-        let watch = watches.chain(self.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
+        let watch = watches.chain(self.rolls.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
         // Each passage between clocks errs early, which must not take a revision back before its base.
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
-        let (digest, spans) = (self.digest.merged(), self.spool.lend(shared));
+        let (digest, spans) = (self.evidence.digest.merged(), self.spool.lend(shared));
         let sighting = Sighting {
-            facts: &self.facts,
+            facts: &self.evidence.facts,
             digest,
             spans: Some(&spans).filter(|_| self.spool.chunks == 0),
             open: &verdict.open,
@@ -271,7 +320,7 @@ impl Collection {
             lacks_facts: self.base.as_ref().is_some_and(|base| base.lacks_facts),
         };
         let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
-        let clocks = super::clocks::measure(&digest.hosts(), self.born_at, as_of_unix_us, common, now);
+        let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at, as_of_unix_us, common, now);
         let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
         // The host's clock may have been set right since.
         if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
@@ -285,22 +334,24 @@ impl Collection {
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
-            is_closed: self.is_over_limit,
+            is_closed: self.evidence.is_over_limit,
             sealer: self.attempt.sealer,
             sealed_at: now,
             sealed_unix_ms: common.store_clock.remote_us(now, now) / 1000,
             as_of,
             as_of_unix_us,
-            born_at: self.born_at,
-            changed_at: self.facts_changed_at(),
+            born_at: self.dates.born_at,
+            changed_at: self.dates.changed_at,
             leads: self.open_leads(&verdict.open),
             search: verdict.search,
             digest,
         };
-        let mut counts = (self.facts.spans(), self.facts.serving_hosts() as u32);
+        let mut counts = (self.evidence.facts.spans(), self.evidence.facts.serving_hosts() as u32);
         if let Some(base) = &self.base {
             counts = ((counts.0 + base.unread_spans).max(base.headline.spans), counts.1.max(base.headline.hosts));
         }
+        let (skeleton, facts_from) =
+            head.encode(common.cluster_version, &self.evidence.facts.above(Prior::parent(base + 1)));
         let seal = Arc::new(Seal {
             trace: self.trace,
             attempt: self.attempt,
@@ -311,16 +362,16 @@ impl Collection {
             headline: Headline { spans: counts.0, hosts: counts.1, open_calls, ..self.with_unread_spans(headline) },
             gaps,
             triggers: self.triggers.notes.clone(),
-            trigger_count: self.triggers.count_after(base, self.is_over_limit),
+            trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + watch as u64,
-            round: self.named_round,
-            filing,
-            skeleton: head.encode(shared.cluster_version, &self.facts.above(Prior::parent(base + 1))),
+            round: self.rolls.named,
+            filing: Filing::default(),
+            skeleton,
         });
-        (self.phase, self.spool.lent_to) = (Phase::Sealing, Some(Arc::clone(&seal)));
-        shared.output.to_store.push(StoreRequest::Seal(seal));
+        self.spool.lent_to = Some(seal);
+        facts_from
     }
 
     fn open_leads(&self, open: &[Obligation]) -> Vec<Lead> {

@@ -53,7 +53,8 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub(super) fn encode(&self, version: Version, facts: &Facts) -> Vec<u8> {
+    /// A skeleton, and where its facts begin.
+    pub(super) fn encode(&self, version: Version, facts: &Facts) -> (Vec<u8>, usize) {
         let mut bytes = Vec::with_capacity(768 + 24 * facts.len());
         version.scope(|| plain::append(&(version, self), &mut bytes));
         let head_len = bytes.len();
@@ -61,10 +62,10 @@ impl Head {
         if bytes.len() > MOST_BYTES {
             bytes.truncate(head_len);
         }
-        bytes
+        (bytes, head_len)
     }
 
-    fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
+    pub(super) fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
         let (version, bytes) = match bytes.split_first()? {
             (&UNNUMBERED_MARK, rest) => (Version::UNNUMBERED, rest),
             (&number, rest) if Version(number) >= Version::FIRST => (Version(number).known().ok()?, rest),
@@ -170,7 +171,7 @@ impl Collection {
             match facts.flatten() {
                 Some(facts) => {
                     stored.add_layer(layer, facts.clone());
-                    self.facts.add_layer(layer, facts);
+                    self.evidence.facts.add_layer(layer, facts);
                 }
                 None => lacks_facts = true,
             }
@@ -207,12 +208,12 @@ impl Collection {
         let whole = stored.whole_visits();
         let unfinished = stored.visits.iter().filter(|visit| whole.binary_search(&visit.id).is_err());
         base.spans_ahead.extend(unfinished.map(|visit| ((visit.id, visit.epoch_tag), visit.spans)));
-        for arrived in self.facts.visits.iter().filter(|visit| visit.layer == FRESH) {
+        for arrived in self.evidence.facts.visits.iter().filter(|visit| visit.layer == FRESH) {
             base.reaches(arrived.id, arrived.epoch_tag, arrived.spans);
         }
         self.spool.sift(|visit, group| Base::unstored(Some(&base), &whole, visit, group), shared);
-        self.facts.tidy();
-        self.whole = self.facts.whole_visits();
+        self.evidence.facts.tidy();
+        self.evidence.whole = self.evidence.facts.whole_visits();
         for stream in self.walk.iter_mut().filter(|stream| base.has_host(stream.lead.host())) {
             stream.is_stored = true;
             stream.is_wanted &= stream.generation != 0 || stream.lead.unread().is_some();
@@ -223,9 +224,10 @@ impl Collection {
         let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
         self.triggers.build_on(first, prior.triggers);
         self.triggers.count_on(prior.trigger_count);
-        self.is_recheck |= base.gaps.iter().any(super::seal::may_close);
+        self.history.is_recheck |= base.gaps.iter().any(super::seal::may_close);
         // A seal that lost its race has kept its deadline through the winner, so the next gets a last call of its own.
-        (self.awaited, self.closing, self.weight) = (None, None, base.weight);
+        self.phase.cancel_last_call();
+        self.evidence.weight = base.weight;
         let is_closed = head.as_ref().is_some_and(|head| head.is_closed);
         let leads = head.map(|head| self.take_head(head, &mut base, prior.age_ms, shared)).unwrap_or_default();
         if let Some(search) = base.search.as_mut().filter(|_| !prior.ruled.is_empty()) {
@@ -259,14 +261,15 @@ impl Collection {
             false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),
         };
         let moved = |moment: Time| if moment <= LONG_AGO { moment } else { moment + (sealed_at - head.sealed_at) };
-        (self.born_at, self.changed_at) = (self.born_at.min(moved(head.born_at)), moved(head.changed_at));
-        (base.bytes, base.as_of, base.changed_at) = (head.bytes, moved(head.as_of), self.changed_at);
+        (self.dates.born_at, self.dates.changed_at) =
+            (self.dates.born_at.min(moved(head.born_at)), moved(head.changed_at));
+        (base.bytes, base.as_of, base.changed_at) = (head.bytes, moved(head.as_of), self.dates.changed_at);
         base.search = head.search.map(|search| Search {
             since: Since { lost: moved(search.since.lost), forgot: moved(search.since.forgot) },
             until: moved(search.until),
             ..search
         });
-        self.digest.merged().merge(head.digest);
+        self.evidence.digest.merged().merge(head.digest);
         head.leads
     }
 }

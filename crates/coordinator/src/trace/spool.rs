@@ -109,6 +109,15 @@ impl Spool {
         });
     }
 
+    /// Takes back the spans of a seal that never left. None can have come since.
+    pub(crate) fn unlend(&mut self) {
+        let seal = self.lent_to.take().expect("the spans are lent");
+        let later = std::mem::replace(&mut self.spans, Arc::unwrap_or_clone(seal).spans);
+        assert_eq!(later.memory(), 0, "a settling trace takes no piece");
+        // A copy, made because a reader shares the seal, can be smaller. The difference stays counted.
+        self.lent_memory -= self.spans.memory() as u64;
+    }
+
     /// Sends the buffered spans to the store as a chunk. No spans may be lent.
     pub(crate) fn spill(&mut self, trace: TraceId, attempt: Attempt, class: Class, shared: &mut Shared) {
         let (spans, size) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.buffered));

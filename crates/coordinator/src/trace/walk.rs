@@ -8,6 +8,7 @@ use foldhash::HashMap;
 
 use super::USUAL;
 use super::few::Few;
+use super::grants::FIRST_ALLOWANCE;
 use crate::fleet::Host;
 use crate::ids::HostIndex;
 
@@ -38,7 +39,7 @@ pub(crate) struct Stream {
     pub is_offering: bool,
     pub is_stored: bool,
     /// Its last records were stored ones.
-    pub is_repeating: bool,
+    is_repeating: bool,
     pub has_evicted: bool,
     /// The host has evicted records that it was told are stored, and the store has yet to bear that out.
     pub has_evicted_as_stored: bool,
@@ -117,7 +118,7 @@ impl Stream {
     }
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
-    pub(crate) fn count_ask(&mut self, host: &Host, rank: Rank, allowance: u64) {
+    fn count_ask(&mut self, host: &Host, rank: Rank, allowance: u64) {
         if self.generation != host.generation {
             let Self { lead, due, is_wanted, is_stored, has_evicted, .. } = *self;
             let due = if due == Due::Nothing { due } else { Due::Unmeasured };
@@ -145,7 +146,24 @@ impl Stream {
         is_empty && self.answered == 0 && self.lead.unread().is_some()
     }
 
-    pub(crate) fn count_piece(&mut self, piece: &Label, epoch_tag: u32) {
+    /// Whether the piece has the first new records after those that the host has repeated.
+    pub(crate) fn ends_repeats(&self, piece: &Label) -> bool {
+        self.is_repeating && !piece.is_repeat && piece.record_bytes > 0
+    }
+
+    /// Whether a [`Drained`] says all that matters of the stream. The crumbs that name a host matter only until it
+    /// `has_visit`.
+    pub(super) fn is_drained(&self, has_visit: bool) -> bool {
+        let is_sound =
+            !(self.has_evicted || self.has_evicted_as_stored || self.has_lost_pin || self.lead.has_evicted());
+        let is_first = !(self.is_stored || self.is_repeating) && self.allowed == FIRST_ALLOWANCE;
+        let is_done = self.is_wanted && !(self.is_offering || self.owes()) && self.lead.unread().is_none();
+        is_sound && is_first && is_done && (has_visit || self.lead.named().next().is_none())
+    }
+
+    fn count_piece(&mut self, piece: &Label, epoch_tag: u32) {
+        self.is_repeating = piece.is_repeat || (self.is_repeating && !self.ends_repeats(piece));
+        self.began_at_ms = piece.began_at_ms.or(self.began_at_ms);
         (self.answered, self.left) = (piece.asks, piece.left);
         self.received += u64::from(piece.record_bytes);
         match piece.left {
@@ -173,6 +191,23 @@ pub(crate) struct Walk {
     first: Few,
     first_ids: Few,
     later: HashMap<HostIndex, u32>,
+    /// The asks that no piece has answered yet, on any link.
+    asks_open: u32,
+    /// Crumbs that named no known host before the roster was read.
+    pub(super) unplaced_crumbs: Vec<Crumb>,
+    /// A host gave up its pin. Its stream has ended, so at most one more seal is made, of what is here.
+    pub has_lost_pin: bool,
+}
+
+/// A [`Stream`] whose host has sent all that it had, with nothing unusual, as a settling trace keeps it.
+#[derive(Debug)]
+pub(super) struct Drained {
+    pub id: HostId,
+    pub host: HostIndex,
+    pub generation: u32,
+    asks: u32,
+    ranks: Option<(Rank, Rank)>,
+    received: u64,
 }
 
 impl Walk {
@@ -188,7 +223,6 @@ impl Walk {
         self.place(host).map(|place| &mut self.streams[place])
     }
 
-    /// A trace that only waits its turn has a stream for each origin, and needs no more room than that.
     pub(crate) fn reserve_usual(&mut self) {
         self.streams.reserve(USUAL.saturating_sub(self.streams.len()));
     }
@@ -208,6 +242,55 @@ impl Walk {
     pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
         let lead = self.first_ids.position(crumb.host.0 as u32).map(|place| &self.streams[place].lead);
         lead.is_some_and(|lead| lead.named().any(|named| named == crumb))
+    }
+
+    pub(super) fn has_open_asks(&self) -> bool {
+        self.asks_open > 0
+    }
+
+    fn counted(&mut self, index: HostIndex, change: impl FnOnce(&mut Stream)) {
+        let place = self.place(index).expect("the host is in the walk");
+        let stream = &mut self.streams[place];
+        self.asks_open -= stream.asks_open();
+        change(stream);
+        self.asks_open += stream.asks_open();
+    }
+
+    pub(super) fn count_ask(&mut self, index: HostIndex, host: &Host, rank: Rank, allowance: u64) {
+        self.counted(index, |stream| stream.count_ask(host, rank, allowance));
+    }
+
+    pub(super) fn count_piece(&mut self, index: HostIndex, piece: &Label, epoch_tag: u32) {
+        self.counted(index, |stream| stream.count_piece(piece, epoch_tag));
+    }
+
+    /// A seal covers all that has been received, except from a host that has given up its pin.
+    pub(super) fn take_received(&mut self) {
+        self.iter_mut().filter(|stream| !stream.has_lost_pin).for_each(|stream| stream.taken = stream.received);
+    }
+
+    /// Sorted by their hosts' IDs. Every stream must be [drained](Stream::is_drained).
+    pub(super) fn drained(&self) -> Box<[Drained]> {
+        let drain = |&Stream { host, lead, generation, asks, ranks, received, .. }| Drained {
+            id: lead.host(),
+            host,
+            generation,
+            asks,
+            ranks,
+            received,
+        };
+        let mut streams: Box<[Drained]> = self.iter().map(drain).collect();
+        streams.sort_unstable_by_key(|stream| stream.id);
+        streams
+    }
+
+    pub(super) fn restore(&mut self, streams: &[Drained]) {
+        self.streams.reserve(streams.len());
+        for &Drained { id, host, generation, asks, ranks, received } in streams {
+            let stream = self.entry(host, id);
+            (stream.generation, stream.asks, stream.answered, stream.ranks) = (generation, asks, asks, ranks);
+            (stream.received, stream.allowed, stream.is_wanted) = (received, FIRST_ALLOWANCE, true);
+        }
     }
 
     pub(crate) fn fetch_end(&self) {

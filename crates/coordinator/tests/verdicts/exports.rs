@@ -10,7 +10,7 @@ use crate::rig::{Rig, Via};
 const OUTSIDE: u64 = 70;
 
 /// Has the host asked for another trace, so that it owes an answer from now on.
-fn make_owe(rig: &mut Rig, host: usize) {
+pub fn make_owe(rig: &mut Rig, host: usize) {
     let trace = std::mem::replace(&mut rig.trace, 1.into());
     rig.fire(host, Class::Manual);
     rig.trace = trace;
@@ -89,7 +89,7 @@ fn a_request_that_runs_on_for_three_seconds_is_complete_within_ten() {
 }
 
 #[test]
-fn a_stall_at_the_end_of_the_wait_blames_no_host() {
+fn a_stall_at_the_end_of_the_wait_casts_a_doubt_only_while_it_lasts() {
     for (stalled, stalls_at_ms) in (0..3).flat_map(|host| (4000..6000).step_by(100).map(move |ms| (host, ms))) {
         let mut rig = Rig::on_defaults(8);
         rig.pair(Via::Proxy);
@@ -99,22 +99,24 @@ fn a_stall_at_the_end_of_the_wait_blames_no_host() {
         let (first, case) = (rig.verdicts(), format!("host {stalled} at {stalls_at_ms} ms"));
         let may_outlast_deadline = (5100..=5400).contains(&stalls_at_ms);
         assert!(
-            first == ["2 spans"] || may_outlast_deadline && first == ["2 spans, ? unverified"],
+            first == ["2 spans"] || may_outlast_deadline && first == [format!("2 spans, host-{stalled} unverified")],
             "{case}: {first:?}"
         );
-        rig.run(8000);
+        rig.run(900);
         assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "{case}");
     }
 }
 
 #[test]
-fn a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host() {
+fn a_change_of_relay_that_outlasts_the_deadline_casts_a_doubt_only_while_it_lasts() {
     let mut rig = Rig::on_defaults(4);
     rig.pair(Via::Proxy);
     rig.collect(0, 3900);
     rig.hosts[1].stalled_until_ms = rig.now_ms + 3200;
     rig.run(3110);
-    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
+    assert_eq!(rig.verdicts(), ["2 spans, host-1 unverified"]);
+    rig.run(500);
+    assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
 
 #[test]
@@ -131,7 +133,7 @@ fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
 }
 
 #[test]
-fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
+fn a_host_that_finds_another_relay_as_the_deadline_comes_is_in_doubt_only_until_it_has_answered() {
     for linked_at_ms in (6600..7100).step_by(10) {
         let mut rig = Rig::on_defaults(4);
         rig.pair(Via::Proxy);
@@ -144,7 +146,10 @@ fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
         rig.start(1);
         rig.run(7200 - linked_at_ms);
         let first = rig.verdicts();
-        assert!(first == ["2 spans"] || first == ["2 spans, ? unverified"], "at {linked_at_ms} ms: {first:?}");
+        let is_too_late = linked_at_ms > 6900 && first[0] == "2 spans, host-1 unverified";
+        assert!(first == ["2 spans"] || is_too_late, "at {linked_at_ms} ms: {first:?}");
+        rig.run(500);
+        assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "at {linked_at_ms} ms");
     }
 }
 
@@ -221,11 +226,23 @@ fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     let (entry, _) = rig.pair(Via::Proxy);
     rig.collect(0, 5300);
     rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
-    rig.run(2000);
+    rig.run(1850);
     export_first(&mut rig, 2, entry);
     rig.run(15_000);
-    assert!(rig.verdicts()[0].ends_with("unverified"));
-    assert_eq!(rig.verdicts().pop().unwrap(), "3 spans, host-2 unverified");
+    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified", "3 spans, host-2 unverified"]);
+}
+
+#[test]
+fn a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
+    for (host, lasts_ms) in (1..3).flat_map(|host| [1500, 1900, 4000].map(|ms| (host, ms))) {
+        let mut rig = Rig::on_defaults(8);
+        rig.pair(Via::Proxy);
+        rig.collect(0, 5300);
+        rig.hosts[host].stalled_until_ms = rig.now_ms + lasts_ms;
+        rig.run(lasts_ms + 500);
+        let at_deadline = (5300 + lasts_ms > 7000).then(|| format!("2 spans, host-{host} unverified"));
+        assert_eq!(rig.verdicts(), Vec::from_iter(at_deadline.into_iter().chain(["2 spans".into()])));
+    }
 }
 
 #[test]

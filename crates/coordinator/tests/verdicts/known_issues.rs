@@ -104,19 +104,6 @@ fn known_issue_a_host_that_left_just_before_a_request_casts_no_doubt_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
-fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
-    let mut rig = Rig::on_defaults(8);
-    rig.pair(Via::Proxy);
-    rig.collect(0, 5300);
-    rig.hosts[2].stalled_until_ms = rig.now_ms + 1900;
-    rig.run(10_000);
-    let verdicts = rig.verdicts();
-    assert_eq!(verdicts.last().unwrap(), "2 spans");
-    assert_eq!(verdicts[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: the wait")]
 fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
     let verdict = crate::exports::verdict_after_ten_seconds(4200);

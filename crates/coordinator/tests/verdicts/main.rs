@@ -23,6 +23,7 @@ mod rig;
 mod routes;
 mod rulings;
 mod scaling;
+mod settling;
 mod shard;
 mod silence;
 mod stalls;

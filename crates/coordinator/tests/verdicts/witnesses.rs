@@ -227,8 +227,7 @@ fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
 
 #[test]
 fn a_coordinator_that_is_short_of_room_keeps_no_trace_waiting_for_a_new_stock_sdk() {
-    for settings in
-        [Settings { memory: 128, ..Settings::default() }, Settings { max_traces: 16, ..Settings::default() }]
+    for settings in [Settings { memory: 128, ..Settings::default() }, Settings { max_traces: 8, ..Settings::default() }]
     {
         let mut rig = calling_outside();
         rig.replace_coordinator_with(settings);

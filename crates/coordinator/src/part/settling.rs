@@ -1,0 +1,101 @@
+//! The settling queue: finished traces in the order in which they fall due, and then in batches by their closing round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use backtrail_model::Ticket;
+
+use super::Turn;
+use super::advance::DECISIONS_PER_TURN;
+use crate::ids::HostIndex;
+use crate::time::{SILENCE, Time};
+use crate::trace::{Alarm, Batch, BatchId, Fate, Next, wants_pins_back};
+
+/// A trace leaves for about a quarter of a decision's work.
+const LEAVING_PER_TURN: usize = 4 * DECISIONS_PER_TURN;
+
+#[derive(Debug, Default)]
+pub(super) struct Settling {
+    /// The traces that have yet to enter a closing round, by when they are due.
+    pub waiting: BTreeSet<(Time, Ticket)>,
+    batches: BTreeMap<BatchId, Batch>,
+    /// The hosts that wanted their pins back when that was last looked at, and when it may next be.
+    pressed: BTreeSet<HostIndex>,
+    relieve_at: Time,
+}
+
+impl Settling {
+    /// Lists the trace under its rounds, if it has entered a closing round.
+    pub(super) fn add_to_batch(&mut self, ticket: Ticket, trace: &Finished) {
+        trace.batch().into_iter().for_each(|id| self.batches.entry(id).or_default().add(ticket, trace));
+    }
+
+    /// Newest first. A trace that has been reopened may still be listed.
+    pub(super) fn tickets(&self) -> impl Iterator<Item = (Ticket, Option<BatchId>)> {
+        let closing = self.batches.iter().flat_map(|(&id, batch)| batch.tickets.iter().map(move |&it| (it, Some(id))));
+        closing.chain(self.waiting.iter().map(|&(_, ticket)| (ticket, None))).rev()
+    }
+}
+
+impl Turn<'_> {
+    /// The turn's hits and pieces must have been taken, since a host's answer to a round vouches only for the rest.
+    pub(super) fn advance_settling(&mut self) {
+        self.release_batches();
+        while let Some(&(due_at, ticket)) = self.table.settling.waiting.first()
+            && due_at <= self.shared.now
+        {
+            self.table.settling.waiting.pop_first();
+            let (trace, settling) = self.table.finished_mut(ticket).expect("a reopened trace leaves the queue");
+            match trace.enter_closing_round(&mut self.shared) {
+                true => settling.add_to_batch(ticket, trace),
+                false => _ = self.table.touch(ticket),
+            }
+        }
+    }
+
+    fn release_batches(&mut self) {
+        let (common, mut room) = (self.shared.common(), LEAVING_PER_TURN);
+        let mut batches = std::mem::take(&mut self.table.settling.batches);
+        batches.retain(|&id, batch| {
+            let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten() else { return true };
+            let count = room.min(batch.tickets.len());
+            room -= count;
+            batch.tickets.drain(..count).for_each(|ticket| self.release(ticket, id, fate));
+            !batch.tickets.is_empty()
+        });
+        self.table.settling.batches = batches;
+    }
+
+    fn release(&mut self, ticket: Ticket, batch: BatchId, fate: Fate<'_>) {
+        if self.table.finished(ticket).is_none_or(|trace| trace.batch() != Some(batch)) {
+            return;
+        }
+        let collection = self.table.unsettle(ticket, |trace| trace.leave(fate, &mut self.shared));
+        if collection.phase.is_committing() {
+            let charge = collection.due_charge(&Next::Work(Alarm::NONE), self.budget.usual_bytes, self.shared.common());
+            self.recharge(ticket, charge);
+        } else {
+            self.table.reopened += 1;
+            self.table.touch(ticket);
+        }
+    }
+
+    /// Reopens the traces of each host that has begun to want its pins back, so that they give up their wait.
+    pub(super) fn relieve_pins(&mut self) {
+        let (common, settling) = (self.shared.common(), &mut self.table.settling);
+        if common.now < settling.relieve_at {
+            return;
+        }
+        let pressed: BTreeSet<HostIndex> =
+            common.fleet.iter().filter(|(_, host)| wants_pins_back(host)).map(|(index, _)| index).collect();
+        let newly = &pressed - &std::mem::replace(&mut settling.pressed, pressed.clone());
+        if newly.is_empty() {
+            return;
+        }
+        // This looks at every trace in the queue.
+        settling.relieve_at = common.now + SILENCE;
+        let is_pinned_there =
+            |&ticket: &Ticket| self.table.finished(ticket).is_some_and(|it| it.hosts().any(|it| newly.contains(&it)));
+        let tickets = self.table.settling.waiting.iter().map(|&(_, ticket)| ticket).filter(is_pinned_there).collect();
+        self.table.touch_all(tickets);
+    }
+}

@@ -1,0 +1,116 @@
+//! The settling traces that one round named and another closes. They leave together, on one look at the two tallies.
+
+use std::sync::Arc;
+
+use backtrail_model::Ticket;
+use backtrail_proof::Closing;
+
+use super::collection::{Collection, LastCall};
+use super::finished::{Finished, has_only_bystanders};
+use super::last_call::may_be_stalled;
+use super::rolls::Roll;
+use super::skeleton::Head;
+use super::{Common, Shared};
+use crate::time::{DEADLINE, NEVER, STALL, Time};
+
+/// A batch's two rounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchId {
+    closing: u64,
+    named: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Batch {
+    /// Some of these traces may have been reopened since.
+    pub tickets: Vec<Ticket>,
+    /// The earliest trigger among the traces, and their earliest last call.
+    fired_at: Time,
+    last_call: Time,
+}
+
+/// What becomes of a batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Fate<'a> {
+    /// The closing round has told of nothing new, so the seals leave as they are.
+    Quiet(Closing<'a>),
+    /// It has told of a loss, a new stock SDK, a silence or a departure. The seals leave with those doubts.
+    Doubted(Closing<'a>),
+    /// It has not been answered in time, or proves nothing. Each trace goes on by itself.
+    Reopened,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self { tickets: Vec::new(), fired_at: NEVER, last_call: NEVER }
+    }
+}
+
+impl Batch {
+    pub(crate) fn add(&mut self, ticket: Ticket, trace: &Finished) {
+        let since = trace.closing_since.expect("a trace joins a batch as it enters its closing round");
+        self.tickets.push(ticket);
+        self.fired_at = self.fired_at.min(trace.dates.fired_at);
+        self.last_call = self.last_call.min(trace.dates.last_call().max(since));
+    }
+
+    /// `None` while the closing round is worth waiting for.
+    pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
+        let Common { fleet, rounds, now, .. } = common;
+        if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
+            return (*now >= LastCall::since(self.last_call).deadline(true, fleet)).then_some(Fate::Reopened);
+        }
+        let tally = |number| rounds.get(number)?.tally.as_deref().filter(|_| fleet.has_roster());
+        let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Some(Fate::Reopened) };
+        let mut newly_silent = last.awaited().filter(|&id| !named.awaits(id)).filter_map(|id| fleet.get(id));
+        if newly_silent.any(|host| may_be_stalled(host, common)) {
+            if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
+                return None;
+            }
+            if fleet.is_mostly_mute(*now) {
+                return Some(Fate::Reopened);
+            }
+        }
+        let closing = Closing { named, last };
+        Some(if closing.is_quiet() { Fate::Quiet(closing) } else { Fate::Doubted(closing) })
+    }
+}
+
+impl Finished {
+    pub(crate) fn batch(&self) -> Option<BatchId> {
+        self.closing_since.and(Some(BatchId { closing: self.rolls.last?, named: self.rolls.named? }))
+    }
+
+    /// The trace as a collection. That is committing, unless it needs another decision.
+    pub(crate) fn leave(self, fate: Fate<'_>, shared: &mut Shared) -> Box<Collection> {
+        let (Fate::Quiet(closing) | Fate::Doubted(closing)) = fate else { return self.reopen() };
+        assert!(closing.last.asked_at() >= self.terms.due_at, "only a round after the wait rules out an export");
+        let (mut collection, clearance) = self.unpack();
+        let clearance = clearance.expect("only a trace that is clear enters a batch");
+        // A host that was silent at the verdict may have answered both rounds since.
+        if matches!(fate, Fate::Quiet(_)) && clearance.silent == closing.named.awaited().len() {
+            collection.commit(clearance.sealed, Some((clearance.since, closing.last.asked_at())), shared);
+        } else {
+            collection.commit_with_doubts(closing, shared);
+        }
+        collection
+    }
+}
+
+impl Collection {
+    /// Bystanders change neither the spans nor the headline, so the seal gets only new gaps and a new search.
+    fn commit_with_doubts(&mut self, closing: Closing<'_>, shared: &mut Shared) {
+        let common = shared.common();
+        let judged = self.examine(Roll { tally: Some(closing.last), is_pending: false }, shared);
+        let findings = self.findings(&judged, common);
+        let is_clear =
+            has_only_bystanders(&judged.verdict.open, &findings) && judged.roll.covers(self.expiry(&findings, &judged));
+        let Some(search) = judged.verdict.search.filter(|_| is_clear) else { return self.spool.unlend() };
+        let (gaps, searched) = (self.gaps(&findings, common), (search.since, search.until));
+        let seal = Arc::make_mut(self.spool.lent_to.as_mut().expect("a finished trace has its seal"));
+        let (head, _) = Head::decode(&seal.skeleton).expect("this process wrote the skeleton");
+        let head = Head { search: Some(search), ..head };
+        (seal.gaps, (seal.skeleton, _)) = (gaps, head.encode(common.cluster_version, &self.evidence.facts.above(0)));
+        self.commit(self.sealed(&findings, common), Some(searched), shared);
+    }
+}

@@ -1,0 +1,174 @@
+//! From the last call to the deadline: one more roll call, and as much patience with late hosts as the time allows.
+//!
+//! Only records that a live host already holds can take a seal past the deadline, with one roll call after them.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use backtrail_model::GapReason;
+
+use super::collection::{Collection, LastCall, Phase};
+use super::decide::{Step, Timetable};
+use super::exports::ExportWait;
+use super::reasons::Finding;
+use super::rolls::{Roll, answered_by, is_held_up_only_by, round_answered_by};
+use super::timer::{Alarm, Timer};
+use super::verdict::Judged;
+use super::walk::Stream;
+use super::walking::running_visit;
+use super::{Common, Next, Shared};
+use crate::fleet::{Fleet, Host, Rounds};
+use crate::time::{DEADLINE, DELIVERY, LAST_CALL, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis, next_beat};
+
+/// A first revision that is past its deadline is looked at this often.
+const LATE_BEAT: Time = millis(50);
+/// From the trigger. Of the promised 10 s, it leaves 1.5 for the commit.
+const TAKEOVER_DEADLINE: Time = DELIVERY - millis(1500);
+/// An agent that is only being asked notices late that its relay has stopped, so its silence can outlast a stall by this much.
+const RELAY_CHANGE: Time = millis(1000);
+
+impl LastCall {
+    pub(super) fn since(since: Time) -> Self {
+        Self { since, has_called_past_deadline: false }
+    }
+
+    /// A first revision's deadline moves only with this coordinator's own delay.
+    pub(super) fn deadline(self, is_first: bool, fleet: &Fleet) -> Time {
+        let answered_by = if is_first { fleet.last_call_ends(self.since) } else { fleet.after_waits(self.since, 1) };
+        answered_by + Rounds::interval(fleet)
+    }
+}
+
+impl Collection {
+    pub(super) fn begin_last_call_if_due(&mut self, shared: &mut Shared) {
+        // A trace that turns up on a host which was silent gets the time for its walk.
+        let has_any = |stream: &Stream| stream.lead.unread().is_some() || stream.received > 0;
+        if !self.awaited_hosts.is_empty() && self.walk.iter().any(has_any) {
+            (self.awaited_hosts, self.dates.started_at) = (Vec::new(), shared.now);
+            self.phase.cancel_last_call();
+        }
+        let (due_at, Phase::Walking(walking)) = (self.dates.last_call(), &mut self.phase) else { return };
+        let closing_since = walking.closing_since.take();
+        if shared.now < due_at || !shared.fleet.has_roster() {
+            return;
+        }
+        // For a trace that was settling at its last call, the closing round was that call.
+        self.phase = Phase::LastCall(LastCall::since(closing_since.map_or(shared.now, |since| since.max(due_at))));
+        self.walk.iter_mut().filter(|stream| stream.owes()).for_each(Stream::make_due);
+        if closing_since.is_none() {
+            self.call_roll(shared);
+        }
+    }
+
+    pub(super) fn conclude_last_call(&mut self, judged: Judged<'_>, times: Timetable, shared: &mut Shared) -> Next {
+        let common = shared.common();
+        let findings = self.findings(&judged, common);
+        if let Break(next) = self.await_last_roll_call(judged.roll, &findings, times, shared) {
+            return next;
+        }
+        if let Break(next) = self.await_late_hosts(&judged, &findings, times, common) {
+            return next;
+        }
+        // When most hosts fall silent together the fault is more likely here, so the gap blames none of them.
+        if common.fleet.is_mostly_mute(common.now) && self.is_closing_stalled(judged.roll, common) {
+            self.export_wait = ExportWait::Skipped;
+            self.rolls.drop_closing_rounds();
+            let judged = self.examine(self.roll(times.deadline, common), shared);
+            return self.seal(judged, shared);
+        }
+        self.seal(judged, shared)
+    }
+
+    fn await_last_roll_call(
+        &mut self,
+        roll: Roll<'_>,
+        findings: &[Finding],
+        Timetable { deadline, poll, .. }: Timetable,
+        shared: &mut Shared,
+    ) -> Step {
+        let (common, now, must_cover) = (shared.common(), shared.now, self.must_cover());
+        let Phase::LastCall(call) = &mut self.phase else { panic!("the last call has been made") };
+        // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
+        let has_time = now < deadline || self.base.is_some();
+        // An answer wakes no trace, and the round may be held up by hosts that this seal has waited for already.
+        let poll = if has_time { poll } else { poll.min(Timer::Poll.at(next_beat(now, LATE_BEAT))) };
+        let needs_roll = roll.tally.is_none() || (running_visit(findings).is_none() && !roll.covers(must_cover));
+        let round = self.rolls.last_round(common);
+        let is_asked = roll.is_pending && round.is_none_or(|round| round.asked_at >= must_cover);
+        let may_call = now < deadline || !call.has_called_past_deadline || roll.tally.is_none();
+        if needs_roll && !is_asked && may_call {
+            call.has_called_past_deadline = now >= deadline;
+            self.call_roll(shared);
+            return Break(Next::Wait(poll.min(Timer::Answers.at(answered_by(now, deadline, common)))));
+        }
+        let is_needed = needs_roll && (is_asked || roll.tally.is_none());
+        if roll.is_pending && (has_time || is_needed) {
+            let until = round.map(|round| round_answered_by(round, deadline, common));
+            let until = until.unwrap_or_else(|| answered_by(now, deadline, common));
+            return Break(Next::Wait(poll.min(Timer::Answers.at(until).after(now))));
+        }
+        Continue(())
+    }
+
+    fn await_late_hosts(&self, judged: &Judged<'_>, findings: &[Finding], times: Timetable, common: &Common) -> Step {
+        let now = common.now;
+        let beat = Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL));
+        // A named host that has only just fallen silent gets all the time that there is.
+        let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
+        if now < times.deadline && findings.iter().any(is_worth_waiting) {
+            return Break(Next::Wait(times.poll));
+        }
+        // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
+        if let Some(stall) = judged.wait_ends.and_then(|_| self.stall_ends(judged, times, common)) {
+            return Break(Next::Wait(stall.min(beat)));
+        }
+        if let Some(until) = self.relinked_piece_due(common) {
+            return Break(Next::Work(Timer::Silence.at(until)));
+        }
+        let deadline = self.dates.fired_at + DEADLINE;
+        if now < deadline && self.is_closing_stalled(judged.roll, common) {
+            return Break(Next::Wait(Timer::Deadline.at(deadline).min(beat)));
+        }
+        Continue(())
+    }
+
+    /// Until when a revision that has time waits on for hosts that a round gave up on just as they fell silent.
+    pub(super) fn stall_ends(&self, judged: &Judged<'_>, times: Timetable, common: &Common) -> Option<Alarm> {
+        let (tally, dates) = (judged.roll.tally?, &self.dates);
+        let stalled_until = tally.awaited().filter_map(|id| common.fleet.get(id)?.stalled_until()).max()?;
+        let mut until = stalled_until.min(tally.asked_at() + STALL).min(dates.fired_at + DEADLINE);
+        // A trace that is taken over late in its wait has a deadline of its own. The fault that moved it may also have
+        // stalled a relay, so a host that has only just fallen silent gets all of that time.
+        let is_taken_over = self.base.is_none() && dates.last_call() > dates.fired_at + LAST_CALL;
+        if is_taken_over && judged.wait_ends.is_some() && stalled_until > dates.started_at {
+            until = until.max(times.deadline.min(dates.fired_at + TAKEOVER_DEADLINE));
+        }
+        (until > common.now).then_some(Timer::Stall.at(until))
+    }
+
+    /// A host that has just changed its link claims its records again at the closing round. Until when the seal waits for
+    /// the piece that follows, though its time is up.
+    fn relinked_piece_due(&self, Common { fleet, now, .. }: &Common) -> Option<Time> {
+        let until = self.dates.fired_at + DEADLINE + LONGEST_ROUND_INTERVAL;
+        let is_relinked = |stream: &Stream| {
+            let is_new = fleet[stream.host].link.as_ref().is_some_and(|link| link.opened_at > *now - SILENCE);
+            is_new && stream.lead.unread().is_some() && stream.owes()
+        };
+        let has_waited = matches!(self.export_wait, ExportWait::Ended(_));
+        (has_waited && *now < until && self.walk.iter().any(is_relinked)).then_some(until)
+    }
+
+    /// Whether only hosts that may be stalled owe the closing round their answers.
+    fn is_closing_stalled(&self, roll: Roll<'_>, common: &Common) -> bool {
+        let named = roll.tally.and_then(|last| self.rolls.named_before(last.asked_at(), common)?.tally.as_deref());
+        let is_stalled = |host: &Host| may_be_stalled(host, common);
+        roll.tally.zip(named).is_some_and(|(last, named)| is_held_up_only_by(last, named, &common.fleet, is_stalled))
+    }
+}
+
+/// Whether a host that owes an answer may only be stalled, has just changed its link, or has lost it with most others.
+pub(super) fn may_be_stalled(host: &Host, Common { fleet, now, .. }: &Common) -> bool {
+    match &host.link {
+        Some(link) => host.stalled_until() > Some(*now - RELAY_CHANGE) || link.opened_at > *now - SILENCE,
+        None => host.link_changed_at() > *now - STALL && fleet.is_mostly_mute(*now),
+    }
+}

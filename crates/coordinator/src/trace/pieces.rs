@@ -1,0 +1,132 @@
+//! Taking in a host's piece: its facts, its dates and its spans.
+
+use backtrail_model::Crumb;
+use backtrail_proof::{Visit, VisitId};
+use backtrail_wire::facts::{self, Crumbs};
+use backtrail_wire::uplink::Label;
+
+use super::collection::Collection;
+use super::skeleton::Base;
+use super::spool::CHUNK_BYTES;
+use super::{Common, Shared};
+use crate::fleet::Host;
+use crate::ids::HostIndex;
+use crate::intake::{Arrival, Contents};
+use crate::time::LONG_AGO;
+
+/// The limits of one trace, over all its revisions.
+const MAX_TRACE_BYTES: u64 = 8 << 30;
+const MAX_FACTS: usize = 8_000_000;
+
+impl Collection {
+    /// Returns whether the trace should be looked at. Most pieces are not a trace's last.
+    pub(crate) fn add_piece(
+        &mut self,
+        index: HostIndex,
+        mut arrival: Arrival,
+        contents: &mut Contents,
+        shared: &mut Shared,
+    ) -> bool {
+        let common = shared.common();
+        let host = &common.fleet[index];
+        let Some(stream) = self.walk.get_mut(index).filter(|stream| stream.is_subscribed(host)) else { return false };
+        if self.evidence.is_over_limit {
+            return false;
+        }
+        // An ask that crossed the loss of the pin has begun the stream again, and its records would be counted twice.
+        if stream.has_lost_pin {
+            stream.lose_pin();
+            stream.lead.claim(host.info.epoch.tag());
+            stream.has_evicted |= arrival.label.evicted;
+            return true;
+        }
+        // The host may have evicted what it claimed and forgotten that, which only its next roll call shows. Or the
+        // claim was for another trace with the same fingerprint.
+        if stream.is_claim_unmet(&arrival.label) {
+            self.dates.changed_at = common.now;
+        }
+        let (first_call, is_stored) = (self.evidence.facts.calls.len(), stream.is_stored);
+        let resumes = stream.ends_repeats(&arrival.label) && arrival.label.evicted;
+        let crumbs = self.take_facts(&contents.bytes[arrival.facts.range()], host, resumes);
+        // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
+        arrival.label.evicted |= crumbs.is_none();
+        let piece = &arrival.label;
+        self.walk.count_piece(index, piece, host.info.epoch.tag());
+        self.history.is_known_stored |= piece.is_stored;
+        self.dates.note_beginning(piece, host, is_stored, common.now);
+        if piece.record_bytes > 0 {
+            self.date_newest_record(index, piece, common);
+        }
+        self.evidence.digest.add(&contents.bytes[arrival.digest.range()]);
+        self.take_spans(host, &arrival, contents, shared);
+        self.follow(&crumbs.unwrap_or_default(), shared);
+        self.visit_dialled_hosts(first_call, shared);
+        self.evidence.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.evidence.facts.len() > MAX_FACTS;
+        if self.spool.buffered >= CHUNK_BYTES {
+            self.spill(shared);
+        }
+        let awaits_others = self.schedule.is_pulling && self.walk.has_open_asks();
+        !awaits_others || piece.left > 0 || piece.is_stored || self.evidence.is_over_limit
+    }
+
+    /// Returns the crumbs that the facts name, or `None` if they cannot be read. A stream `resumes` where it has repeated
+    /// what its host has not evicted of the stored records.
+    fn take_facts(&mut self, bytes: &[u8], host: &Host, resumes: bool) -> Option<Crumbs> {
+        let (evidence, pool) = (&mut self.evidence, Crumb::new(host.id, host.info.epoch));
+        if std::mem::take(&mut evidence.has_stale_whole) {
+            evidence.facts.tidy();
+            evidence.whole = evidence.facts.whole_visits();
+        }
+        if resumes {
+            evidence.facts.resume(pool, host.generation);
+        }
+        let first_visit = evidence.facts.visits.len();
+        let crumbs = facts::read(bytes, pool, host.generation, &mut evidence.facts);
+        let has_ended = |id| {
+            let is_its_end = |visit: &Visit| visit.id == id && (visit.end.is_some() || visit.has_crashed);
+            evidence.facts.visits[first_visit..].iter().any(is_its_end)
+        };
+        self.phase.end_rest_if(|rest| rest.visit.is_none_or(has_ended));
+        crumbs.ok()
+    }
+
+    fn date_newest_record(&mut self, index: HostIndex, piece: &Label, common: &Common) {
+        let now = common.now;
+        let written_by = piece.newest_at_ms.map_or(now, |at_ms| common.fleet[index].clock.latest(at_ms, now));
+        self.renew_last_call(common);
+        let dates = &mut self.dates;
+        dates.ended_by = dates.ended_by.max(Some(if piece.longest_loose_ms > 0 { LONG_AGO } else { written_by }));
+        // Records from before a roll call need no other, since they tell of nothing that happened after it. A later
+        // revision calls the roll all the same, unless its time is up, so that it is watched for a horizon of its own.
+        let at = if self.base.is_none() || self.phase.last_call().is_some() { written_by } else { now };
+        dates.last_records = dates.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
+    }
+
+    fn take_spans(&mut self, host: &Host, arrival: &Arrival, contents: &mut Contents, shared: &mut Shared) {
+        let (piece, epoch_tag) = (&arrival.label, host.info.epoch.tag());
+        let newest_at = || piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, shared.now));
+        let is_uncounted = piece.evicted && self.base.as_ref().is_some_and(|base| newest_at() > Some(base.as_of));
+        for (id, group, places) in contents.spans[arrival.spans.range()].iter_mut().filter_map(Option::take) {
+            let visit = VisitId { host: host.id, id };
+            if self.base.as_mut().is_some_and(|base| base.reaches(visit, epoch_tag, group.count)) && piece.is_repeat {
+                continue;
+            }
+            let group = (group, &contents.bytes[places.range()]);
+            if let Some((group, bytes)) = Base::unstored(self.base.as_deref(), &self.evidence.whole, visit, group) {
+                self.evidence.has_uncounted_spans |= is_uncounted;
+                self.spool.push(visit, group, &bytes, shared);
+            }
+        }
+    }
+
+    /// Adds to the walk each host that was dialled for one of the newest calls, if no reply says who took it.
+    fn visit_dialled_hosts(&mut self, first_call: usize, shared: &mut Shared) {
+        for place in first_call..self.evidence.facts.calls.len() {
+            let call = &self.evidence.facts.calls[place];
+            let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
+            if let Some(host) = unanswered.and_then(|sent| shared.fleet.dialled_by(sent)) {
+                self.visit(host, shared);
+            }
+        }
+    }
+}

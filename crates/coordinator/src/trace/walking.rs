@@ -1,0 +1,112 @@
+//! What a trace waits for before its last call: its request's end, a roll call after that, and each obligation's expiry.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use backtrail_model::GapReason;
+use backtrail_proof::{Visit, VisitId};
+
+use super::collection::{Collection, Phase, Rest};
+use super::decide::{Step, Timetable};
+use super::reasons::Finding;
+use super::rolls::Roll;
+use super::timer::{Alarm, Timer};
+use super::verdict::Judged;
+use super::{Common, Next, Shared};
+use crate::time::{LONG_AGO, LONGEST_ROUND_INTERVAL, Time, next_beat};
+
+impl Collection {
+    /// No verdict can seal a first revision while a visit runs, or without a roll call that has followed its last record.
+    /// Those two waits need no verdict either.
+    pub(super) fn await_roll_call(&mut self, roll: Roll<'_>, times: Timetable, shared: &mut Shared) -> Step {
+        let needs_roll_call = self.base.is_none() && !shared.settings.all_calls_direct && !self.evidence.is_over_limit;
+        if !needs_roll_call || self.phase.last_call().is_some() || !shared.fleet.has_roster() {
+            return Continue(());
+        }
+        if let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {
+            let until = self.pin_in_time(shared).min(times.poll);
+            return Break(self.rest(until, Some(visit), shared.now));
+        }
+        if roll.covers(self.must_cover()) {
+            return Continue(());
+        }
+        if !roll.is_pending {
+            // Only a verdict can tell whether any other open visit is worth waiting for.
+            if self.evidence.facts.best_visits().iter().any(is_open) {
+                return Continue(());
+            }
+            self.call_roll(shared);
+        }
+        Break(Next::Wait(times.poll))
+    }
+
+    /// A visit whose end its host will send unasked: the entry, if that is one.
+    fn visit_running_on_live_host(&self, roll: Roll<'_>, Common { fleet, now, .. }: &Common) -> Option<VisitId> {
+        let is_streaming = |visit: &&Visit| {
+            let Some(stream) = fleet.find(visit.id.host).and_then(|index| self.walk.get(index)) else { return false };
+            let host = &fleet[stream.host];
+            let is_heard = !fleet.is_silent(host, *now) && roll.tally.is_none_or(|tally| !tally.awaits(host.id));
+            let has_its_pool = host.info.epoch.tag() == visit.epoch_tag && host.departure.is_none();
+            stream.is_subscribed(host) && is_heard && has_its_pool
+        };
+        let visits = self.evidence.facts.best_visits();
+        let running = visits.iter().filter(|visit| is_open(visit)).filter(is_streaming);
+        running.filter_map(|visit| Some((visit.begin?.parent_span != 0, visit.id))).min().map(|(_, id)| id)
+    }
+
+    /// Seals once every open obligation has expired, and a roll call has followed that.
+    pub(super) fn conclude_walk(&mut self, judged: Judged<'_>, times: Timetable, shared: &mut Shared) -> Next {
+        let (common, now) = (shared.common(), shared.now);
+        let findings = self.findings(&judged, common);
+        let (expiry, running) = (self.expiry(&findings, &judged), running_visit(&findings));
+        if now < expiry && running.is_some() {
+            // A running request's records stream in all the while, and a verdict on each would cost more than the rest.
+            let until = self.pin_in_time(shared).min(times.poll).min(Timer::Expiry.at(expiry));
+            return self.rest(until, running, now);
+        }
+        if now < expiry && judged.roll.covers(self.must_cover()) {
+            if self.may_settle(&judged, &findings, common) {
+                return self.settle(judged, findings, expiry, shared);
+            }
+            return match judged.wait_ends.filter(|&at| now < at) {
+                // No change in the fleet can bring the seal before then.
+                Some(at) => self.rest(Timer::FirstExport.at(at), None, now),
+                None => Next::Wait(times.poll.min(Timer::Expiry.at(expiry))),
+            };
+        }
+        // Once no visit is running, only a roll call can find what is still missing.
+        if !judged.roll.covers(self.must_cover().max(expiry)) {
+            self.call_roll(shared);
+            return Next::Wait(times.poll);
+        }
+        if let Some(stall) = self.stall_ends(&judged, times, common) {
+            // A late answer wakes no trace, so it is looked for on a beat.
+            return Next::Wait(times.poll.min(stall).min(Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL))));
+        }
+        self.seal(judged, shared)
+    }
+
+    /// Until when waiting can still discharge an obligation.
+    pub(super) fn expiry(&self, findings: &[Finding], judged: &Judged<'_>) -> Time {
+        // The stored revision has waited for its request already, and hosts offer whatever that brings later.
+        let has_waited = |found: &&Finding| {
+            self.is_only_judged_again() && (found.running.is_some() || found.gap.reason == GapReason::Unanswered)
+        };
+        let expiries = findings.iter().filter(|found| !has_waited(found)).map(|found| found.expiry);
+        expiries.chain(judged.wait_ends).max().unwrap_or(LONG_AGO).min(self.dates.last_call())
+    }
+
+    fn rest(&mut self, until: Alarm, visit: Option<VisitId>, now: Time) -> Next {
+        let Phase::Walking(walking) = &mut self.phase else { panic!("a trace rests only before its last call") };
+        walking.rest = Some(Rest { until, visit });
+        Next::Wait(until.min(self.ping_alarm().after(now)))
+    }
+}
+
+fn is_open(visit: &Visit) -> bool {
+    visit.end.is_none() && !visit.has_crashed
+}
+
+/// A visit that has not ended: the entry, if that is one.
+pub(super) fn running_visit(findings: &[Finding]) -> Option<VisitId> {
+    findings.iter().filter_map(|finding| Some((finding.gap.parent_span != 0, finding.running?))).min().map(|(_, id)| id)
+}

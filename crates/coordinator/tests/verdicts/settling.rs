@@ -1,0 +1,140 @@
+//! A finished trace waits for a first export in a queue, where it is not judged.
+
+use backtrail_model::Class;
+use backtrail_wire::link::{OfferReason, Outcome};
+use backtrail_wire::store::StoreReply;
+
+use crate::rig::{Rig, TRACE, Via};
+
+/// How often traces have been judged and reopened, and how many are settling.
+fn work(rig: &Rig) -> (u64, u64, u64) {
+    let stats = rig.core.stats();
+    (stats.verdicts, stats.reopened, stats.settling)
+}
+
+/// A request of two visits that has been settling for 3 s, its entry, and the trail of the entry's call.
+fn settling() -> (Rig, u64, String) {
+    let mut rig = Rig::on_defaults(8);
+    let (entry, trail) = rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 3000), [""; 0]);
+    assert_eq!(work(&rig), (1, 0, 1));
+    (rig, entry, trail)
+}
+
+#[test]
+fn a_request_is_judged_once_though_it_runs_on_and_has_a_mirror() {
+    let mut rig = Rig::on_defaults(8);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 50);
+    for host in 1..4 {
+        let trail = rig.send_call(entry, host, Via::Proxy);
+        [host, host + 4].into_iter().for_each(|host| _ = rig.visit(host, entry, &trail));
+        rig.run(50);
+    }
+    rig.end(&[entry], 0);
+    rig.run(60_000);
+    assert_eq!((rig.verdicts(), work(&rig)), (vec!["7 spans".into()], (1, 0, 0)));
+}
+
+#[test]
+fn a_settling_trace_is_pending_and_has_a_draft_without_being_reopened() {
+    let (mut rig, ..) = settling();
+    rig.core.handle_store(rig.now(), StoreReply::IsPending { query: 1, trace: TRACE });
+    rig.run(10);
+    assert_eq!(rig.pending, Some(Vec::new()));
+    assert_eq!(rig.core.progress(TRACE).unwrap().state, "settling");
+    let draft = rig.core.draft(TRACE).unwrap().clone();
+    assert!(rig.core.drafts().eq([&draft]));
+    rig.run(3000);
+    assert_eq!(work(&rig), (1, 0, 0));
+    assert_eq!((&rig.revisions[0].1.spans, &rig.revisions[0].1.headline), (&draft.spans, &draft.headline));
+    assert_eq!((rig.core.drafts().count(), rig.core.stats().held_bytes), (0, 0));
+}
+
+#[test]
+fn a_dead_and_a_stock_bystander_cost_no_further_verdict() {
+    let mut rig = Rig::on_defaults(8);
+    rig.kill(5);
+    rig.describe(6, |info| info.export_delay_ms = 5500);
+    rig.run(2000);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 6000), ["2 spans, host-5 unverified, host-6 unverified"]);
+    assert_eq!(work(&rig), (1, 0, 0));
+}
+
+#[test]
+fn what_befalls_a_bystander_during_the_wait_is_added_to_the_seal() {
+    let faults: [fn(&mut Rig); 6] = [
+        |rig| rig.lose_pool(5),
+        |rig| rig.hosts[5].lost_ms = Some(rig.now_ms),
+        |rig| rig.describe(5, |info| info.uncounted = true),
+        |rig| rig.kill(5),
+        |rig| rig.hosts[5].is_paused = true,
+        |rig| {
+            rig.kill(5);
+            rig.list_as_departed(5, true);
+        },
+    ];
+    for (case, fault) in faults.into_iter().enumerate() {
+        let (mut rig, ..) = settling();
+        fault(&mut rig);
+        rig.run(4010);
+        assert_eq!((rig.verdicts(), work(&rig).1), (vec!["2 spans, host-5 unverified".into()], 0), "case {case}");
+    }
+}
+
+#[test]
+fn a_doubt_that_was_added_to_a_settling_trace_stays_in_its_next_revision() {
+    let (mut rig, entry, trail) = settling();
+    rig.describe(5, |info| info.uncounted = true);
+    rig.run(4000);
+    rig.describe(5, |info| info.uncounted = false);
+    rig.visit(2, entry, &trail);
+    assert_eq!(rig.revise(2, 7000), "3 spans, host-5 unverified");
+}
+
+#[test]
+fn a_host_that_was_silent_at_the_verdict_and_has_answered_since_is_in_no_doubt() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Proxy);
+    rig.hosts[5].stalled_until_ms = rig.now_ms + 3000;
+    assert_eq!(rig.collect(0, 6000), ["2 spans"]);
+}
+
+#[test]
+fn a_visit_during_the_wait_reopens_the_trace_however_it_comes_to_light() {
+    for (host, is_offered) in [(1, false), (2, true), (2, false)] {
+        let (mut rig, entry, trail) = settling();
+        rig.visit(host, entry, &trail);
+        if is_offered {
+            rig.offer(host, OfferReason::Late);
+        }
+        rig.run(7000);
+        assert_eq!(rig.verdicts(), ["3 spans, ? unverified", "3 spans"], "host {host}");
+        assert_eq!(rig.revisions[0].1.spans.to_otlp().iter().map(|group| group.count).sum::<u32>(), 3);
+    }
+}
+
+#[test]
+fn a_trace_that_was_reopened_gets_the_seal_that_it_would_have_had() {
+    let (mut rig, ..) = settling();
+    let draft = rig.core.draft(TRACE).unwrap().clone();
+    rig.fire(1, Class::Slow);
+    rig.run(3000);
+    let seal = &rig.revisions[0].1;
+    assert_eq!((work(&rig), seal.triggers.len()), ((2, 1, 0), 2));
+    assert_eq!((&seal.spans, &seal.headline, &seal.gaps), (&draft.spans, &draft.headline, &draft.gaps));
+    for host in &rig.hosts[..2] {
+        assert!(matches!(host.released[..], [Outcome::Stored { taken, .. }] if taken == host.records.len() as u64));
+    }
+}
+
+#[test]
+fn a_settling_trace_gives_up_its_wait_when_one_of_its_hosts_wants_its_pins_back() {
+    let (mut rig, ..) = settling();
+    rig.hosts[1].is_short_of_pins = true;
+    // The host says so in its answer to another trace's roll call.
+    crate::exports::make_owe(&mut rig, 1);
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
+}
