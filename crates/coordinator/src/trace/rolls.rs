@@ -8,7 +8,10 @@ use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
-use crate::time::{DEADLINE, LONG_AGO, SILENCE, Time, WALK_LIMIT};
+use crate::time::{DEADLINE, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, Time, WALK_LIMIT, millis};
+
+/// The most that a new link can hold a seal past its deadline: a prompt answer's 250 ms, and a tick to read it.
+const OVERTIME: Time = millis(270);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rolls {
@@ -177,8 +180,8 @@ pub(super) fn answered_by(asked_at: Time, deadline: Time, common: &Common) -> Ti
     common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at.max(deadline) - deadline)
 }
 
-/// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one. No host is
-/// waited for again that has let a last call's time pass.
+/// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one, within the
+/// [`OVERTIME`]. No host is waited for again that has let a last call's time pass.
 pub(super) fn round_answered_by(round: &Round, deadline: Time, common: &Common) -> Time {
     let Common { fleet, now, .. } = common;
     let has_had_time =
@@ -189,7 +192,10 @@ pub(super) fn round_answered_by(round: &Round, deadline: Time, common: &Common) 
     let usual = answered_by(round.asked_at, deadline, common);
     // Before then most of the fleet may be awaited.
     let late = round.tally.iter().filter(|_| *now >= usual).flat_map(|tally| tally.awaited());
-    late.filter_map(|id| fleet.get(id)).map(|host| host.link_changed_at() + SILENCE / 2).fold(usual, Time::max)
+    // A small fleet's short rounds bring its deadline forward, and a new link may use that time too.
+    let at_most = deadline - Rounds::interval(fleet) + LONGEST_ROUND_INTERVAL + OVERTIME;
+    let relinked_by = |host: &Host| (host.link_changed_at() + SILENCE / 2).min(at_most);
+    late.filter_map(|id| fleet.get(id)).map(relinked_by).fold(usual, Time::max)
 }
 
 /// Whether the last roll call lacks answers that the one before has, and only from such hosts.

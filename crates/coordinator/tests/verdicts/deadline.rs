@@ -171,3 +171,20 @@ fn late_work_that_is_stored_early_for_want_of_a_pin_says_that_it_could_not_wait_
     let gaps = &rig.revisions[1].1.gaps;
     assert!(gaps.iter().any(|gap| gap.awaits_export()), "{gaps:?}");
 }
+
+#[test]
+fn a_host_that_changes_its_link_at_the_deadline_does_not_hold_up_the_seal() {
+    let mut rig = Rig::new(8);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 5750);
+    rig.hosts[4].stalled_until_ms = rig.now_ms + 1000;
+    rig.run(995);
+    rig.end(&[entry], 0);
+    rig.hosts[5].is_paused = true;
+    rig.run(200);
+    rig.kill(5);
+    rig.start(5);
+    rig.hosts[5].is_paused = true;
+    rig.run(355);
+    assert_eq!(rig.verdicts(), ["1 spans, host-5 unverified"]);
+}

@@ -67,27 +67,6 @@ fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a new link")]
-fn known_issue_a_host_that_changes_its_link_at_the_deadline_does_not_hold_up_the_seal() {
-    let mut rig = Rig::new(8);
-    let entry = rig.begin(0, 0, "");
-    rig.collect(0, 5750);
-    rig.hosts[4].stalled_until_ms = rig.now_ms + 1000;
-    rig.run(995);
-    rig.end(&[entry], 0);
-    rig.hosts[5].is_paused = true;
-    rig.run(200);
-    rig.kill(5);
-    rig.start(5);
-    rig.hosts[5].is_paused = true;
-    rig.run(355);
-    let on_time = rig.verdicts();
-    rig.run(700);
-    assert_eq!(rig.verdicts(), ["1 spans, host-5 unverified"]);
-    assert!(!on_time.is_empty(), "KNOWN ISSUE: a new link at the deadline takes the seal past 7.3 s");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a goodbye")]
 fn known_issue_a_host_that_left_just_before_a_request_casts_no_doubt_on_it() {
     let mut rig = Rig::new(4);
