@@ -140,13 +140,14 @@ impl Coordinator {
     }
 
     /// The trace's first revision, if that is made and not yet stored. Its gaps leave out the wait for a first export.
+    /// Ask only while it is not [lent](Self::is_lent).
     pub fn draft(&self, trace: TraceId) -> Option<&Arc<Seal>> {
-        self.parts[part_of_trace(trace)].draft(trace)
+        self.parts[part_of_trace(trace, self.parts.len())].part.as_ref()?.draft(trace)
     }
 
-    /// The same for each settling trace.
+    /// The same for each settling trace whose part is not lent.
     pub fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
-        self.parts.iter().flat_map(Part::drafts)
+        self.parts.iter().flat_map(|berth| &berth.part).flat_map(|part| part.drafts())
     }
 
     /// Whether it has the store's roster, without which it cannot call the roll.

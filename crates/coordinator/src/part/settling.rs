@@ -8,7 +8,7 @@ use super::Turn;
 use super::advance::DECISIONS_PER_TURN;
 use crate::ids::HostIndex;
 use crate::time::{SILENCE, Time};
-use crate::trace::{Alarm, Batch, BatchId, Fate, Next, wants_pins_back};
+use crate::trace::{Alarm, Batch, BatchId, Fate, Finished, Next, wants_pins_back};
 
 /// A trace leaves for about a quarter of a decision's work.
 const LEAVING_PER_TURN: usize = 4 * DECISIONS_PER_TURN;
