@@ -219,13 +219,13 @@ impl Links {
     pub fn schedule(&mut self, hash: u64, pin: &mut Pin) {
         for subscription in pin.subscriptions.iter_mut().filter(|it| it.ticket != Subscription::QUEUED) {
             let link = &mut self[usize::from(subscription.link)];
-            let has_more = subscription.caught_up != pin.version;
+            let has_more = subscription.caught_up != pin.records.version;
             if has_more && subscription.enqueue() {
                 link.turns[pin.rank as usize].push_back(hash);
             }
-            let has_crumbs = usize::from(subscription.crumbs_sent) < pin.crumbs.len();
+            let has_crumbs = usize::from(subscription.crumbs_sent) < pin.learnt.crumbs.len();
             subscription.owed |= has_more && (has_crumbs || !subscription.told_more);
-            subscription.owed |= pin.evicted && !subscription.told_evicted;
+            subscription.owed |= pin.records.evicted && !subscription.told_evicted;
             link.owed.extend(subscription.owed.then_some(Owed::Piece(hash)));
         }
     }
@@ -299,9 +299,10 @@ impl Agent {
     /// Only a coordinator that knows of a running visit can say so when this pool is lost. The one that knew may have gone,
     /// and its heir reads only the last minutes' seals.
     fn offer_old_running_visits(&mut self) {
-        for pin in self.pins.all.values_mut().filter(|pin| !pin.unstored && !pin.ending && pin.held.is_none()) {
-            let is_old = pin.began_at_ms.is_some_and(|at_ms| at_ms + INHERITED_FOR_MS < self.now.ms);
-            pin.unstored = is_old && self.visits.is_running(pin.trace);
+        for pin in self.pins.all.values_mut().filter(|pin| !pin.revisions.unstored && !pin.ending && pin.held.is_none())
+        {
+            let is_old = pin.learnt.began_at_ms.is_some_and(|at_ms| at_ms + INHERITED_FOR_MS < self.now.ms);
+            pin.revisions.unstored = is_old && self.visits.is_running(pin.trace);
         }
     }
 
@@ -313,7 +314,7 @@ impl Agent {
             for pin in self.pins.all.values_mut() {
                 pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
                 pin.offered.take_if(|offered| usize::from(offered.link) == link);
-                pin.late_loss.forget_offer(link);
+                pin.revisions.late_loss.forget_offer(link);
             }
             self.reports.link_lost(link);
             self.offer_old_running_visits();

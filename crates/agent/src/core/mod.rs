@@ -4,7 +4,6 @@
 //! [`Agent::advance`], and sends what [`Agent::output`] then holds. It calls `advance` again by [`Agent::deadline_ms`].
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
-mod bookmark;
 mod checkpoints;
 mod clock;
 mod former_statuses;
@@ -21,6 +20,7 @@ mod pins;
 mod recent_calls;
 mod refused_triggers;
 mod related;
+mod releases;
 mod renewal;
 mod report;
 mod roll_call;

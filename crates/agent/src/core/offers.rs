@@ -4,31 +4,53 @@ use backtrail_model::TriggerId;
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
-use super::pin::{Offered, Pending};
+use super::links::Links;
+use super::pin::{Offered, Pending, Phase, Pin, Timer};
 use super::watch::LateLoss;
 
-/// A link loses nothing, and pings find a dead coordinator, so one that is live and has not answered is most likely
-/// behind. A repeat only adds to its queue, and the wait for the next doubles.
-const FIRST_RETRY_MS: u64 = 2_000;
-const MOST_DOUBLINGS: u8 = 3;
-/// A slow coordinator gets this long to finish a trace that should leave it, which is then offered to another. Nine
-/// traces in ten of a healthy storm are stored sooner, and the other has 1.3 s left to pin this one.
-const MOVE_AFTER_MS: u64 = 700;
-/// A trigger that its coordinator has not answered after this long also goes to another, whatever that one's weight,
-/// which has a second left to pin the trace.
-const SECOND_OFFER_MS: u64 = 1_000;
-/// A host that was only asked gives the trace's origin this long to offer it to another coordinator.
-const ORPHAN_MS: u64 = 2_000;
 const LONGEST_LATE_MS: u64 = 15_000;
-
-fn retry_ms(offered: Offered) -> u64 {
-    offered.at_ms + (FIRST_RETRY_MS << offered.repeats.min(MOST_DOUBLINGS))
-}
 
 impl Pending {
     fn offer(&mut self, id: TriggerId) -> OfferReason {
         self.offered = true;
         OfferReason::Fired { trigger: self.trigger(id), cause: self.cause.clone(), repeats: self.repeats }
+    }
+}
+
+/// What has become of a pin's last offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// It is good until one of its timers ends.
+    Stands { link: usize, is_leaving: bool },
+    /// Its coordinator has not answered in time, and this other one is idle.
+    Unheeded { second: usize, leaves: Option<usize> },
+    /// There is none, or it must be made again. The coordinator that it `leaves` for being slow is told so.
+    Lapsed { leaves: Option<usize> },
+}
+
+impl Links {
+    fn standing(&self, pin: &Pin, now_ms: u64) -> Standing {
+        let Some(offered) = pin.offered else { return Standing::Lapsed { leaves: None } };
+        let has_ended = |timer| pin.due_ms(timer).is_some_and(|due_ms| due_ms <= now_ms);
+        let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
+        let is_leaving = self.should_leave(link, pin.trace, now_ms - offered.at_ms);
+        let leaves = is_leaving.then_some(place);
+        let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
+        if is_first
+            && !offered.answered
+            && has_ended(Timer::SecondOffer)
+            && let Some(second) = self.idle_besides(place, pin.trace)
+        {
+            return Standing::Unheeded { second, leaves };
+        }
+        let is_in_hand = match offered.answered {
+            true => pin.subscription(place).is_some(),
+            false => !has_ended(Timer::Retry) && !self.is_passed_over(link),
+        };
+        match link.is_live() && is_in_hand && !(is_leaving && has_ended(Timer::Move)) {
+            true => Standing::Stands { link: place, is_leaving },
+            false => Standing::Lapsed { leaves },
+        }
     }
 }
 
@@ -38,7 +60,7 @@ impl Agent {
         let mut touched = std::mem::take(&mut self.pins.touched);
         for hash in touched.drain(..) {
             let Some(pin) = self.pins.get_mut(hash) else { continue };
-            if std::mem::take(&mut pin.touched) {
+            if std::mem::take(&mut pin.listing.touched) {
                 self.links.schedule(hash, pin);
                 let due_ms = self.review(hash);
                 self.pins.set_timer(hash, due_ms);
@@ -61,72 +83,62 @@ impl Agent {
 
     /// Returns when to look at the pin again. A change in any link has every pin looked at.
     fn review(&mut self, hash: u64) -> Option<u64> {
-        let (now_ms, late_ms) = (self.now.ms, (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS));
+        let now_ms = self.now.ms;
         let pin = self.pins.get_mut(hash)?;
-        let subscribed = self.links.live_subscriber(pin).is_some();
-        pin.orphaned_ms = (!subscribed && pin.asked.is_some()).then(|| pin.orphaned_ms.unwrap_or(now_ms));
-        // The time from which there has been something to offer.
-        let since_ms = if !pin.pending.is_empty() {
-            0
-        } else if subscribed {
-            self.links.set_offered(pin, None, now_ms);
-            return None;
-        } else if let Some(orphaned_ms) = pin.orphaned_ms {
-            // A subscriber that is only silent may be about to seal the trace.
-            orphaned_ms + if pin.is_late_origin && pin.subscriptions.is_empty() { 0 } else { ORPHAN_MS }
-        } else if let Some((_, until_ms)) = pin.held {
-            if now_ms < until_ms {
-                return Some(until_ms);
+        if cfg!(debug_assertions) {
+            pin.check();
+        }
+        let (trace, is_subscribed) = (pin.trace, self.links.live_subscriber(pin).is_some());
+        if let Some(asked) = &mut pin.asked {
+            asked.orphaned_ms = (!is_subscribed).then(|| asked.orphaned_ms.unwrap_or(now_ms));
+        }
+        match pin.phase(is_subscribed, || self.visits.is_running(trace)) {
+            Phase::Flagged => return self.keep_on_offer(hash),
+            Phase::Collected => self.links.set_offered(pin, None, now_ms),
+            Phase::Orphaned => return self.offer_at(Timer::Orphan, hash),
+            Phase::Held if pin.due_ms(Timer::Hold) > Some(now_ms) => return pin.due_ms(Timer::Hold),
+            Phase::Unstored => {
+                let interval_ms = (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS);
+                let running_interval_ms = self.visits.is_running(trace).then_some(interval_ms);
+                return self.offer_at(Timer::LateWork { running_interval_ms }, hash);
             }
-            // The trace was refused, or its coordinator and its origin are both gone.
-            self.end_pin(hash);
-            return None;
-        } else {
-            match (pin.ending, pin.unstored, self.visits.is_running(pin.trace)) {
-                // Retries of a trace that no coordinator knows end after half a minute, running or not.
-                (false, true, true) if pin.has_outcome && pin.denials == 0 => pin.hold_ms.max(pin.quiet_ms + late_ms),
-                (false, true, _) => pin.hold_ms,
-                (false, false, running) if running || !pin.subscriptions.is_empty() => return None,
-                _ => {
-                    self.end_pin(hash);
-                    return None;
-                }
+            Phase::Idle => {}
+            // A hold ends if the trace was refused, or its coordinator and its origin are both gone.
+            Phase::Held | Phase::Over => self.end_pin(hash),
+        }
+        None
+    }
+
+    fn offer_at(&mut self, timer: Timer, hash: u64) -> Option<u64> {
+        let pin = self.pins.get_mut(hash)?;
+        let due_ms = pin.due_ms(timer).expect("a phase's own timer is running");
+        if due_ms <= self.now.ms {
+            return self.keep_on_offer(hash);
+        }
+        self.links.set_offered(pin, None, self.now.ms);
+        Some(due_ms)
+    }
+
+    /// Makes an offer, unless one stands that has all of the pin's triggers.
+    fn keep_on_offer(&mut self, hash: u64) -> Option<u64> {
+        let (pin, now_ms) = (self.pins.get(hash)?, self.now.ms);
+        let (trace, is_late_work, standing) = (pin.trace, pin.is_late_work(), self.links.standing(pin, now_ms));
+        let second_ms = pin.due_ms(Timer::SecondOffer).filter(|&due_ms| now_ms < due_ms);
+        let (second, leaves) = match standing {
+            Standing::Stands { is_leaving, .. } if pin.pending.iter().all(|pending| pending.offered) => {
+                return pin
+                    .due_ms(if is_leaving { Timer::Move } else { Timer::Retry })
+                    .into_iter()
+                    .chain(second_ms)
+                    .min();
             }
+            Standing::Stands { link, is_leaving } => (None, is_leaving.then_some(link)),
+            Standing::Unheeded { second, leaves } => (Some(second), leaves),
+            Standing::Lapsed { leaves } => (None, leaves),
         };
-        if now_ms < since_ms {
-            self.links.set_offered(pin, None, now_ms);
-            return Some(since_ms);
-        }
-        let leaving = pin.offered.filter(|offered| {
-            self.links.should_leave(&self.links[usize::from(offered.link)], pin.trace, now_ms - offered.at_ms)
-        });
-        let moves_ms = leaving.map(|offered| offered.at_ms + MOVE_AFTER_MS);
-        let unpinned_ms =
-            pin.pending.first().filter(|_| pin.asked.is_none()).map(|first| first.since_ms + SECOND_OFFER_MS);
-        let unheeded = pin.offered.filter(|offered| !offered.answered && Some(offered.at_ms) < unpinned_ms);
-        let second = unheeded
-            .filter(|_| unpinned_ms <= Some(now_ms))
-            .and_then(|offered| self.links.idle_besides(offered.link.into(), pin.trace));
-        let second_ms = unpinned_ms.filter(|&due_ms| now_ms < due_ms);
-        let standing = pin.offered.filter(|offered| {
-            let link = &self.links[usize::from(offered.link)];
-            link.is_live()
-                && second.is_none()
-                && moves_ms.is_none_or(|moves_ms| now_ms < moves_ms)
-                && match offered.answered {
-                    true => pin.subscription(offered.link.into()).is_some(),
-                    false => now_ms < retry_ms(*offered) && !self.links.is_passed_over(link),
-                }
-        });
-        if let Some(offered) = standing.filter(|_| pin.pending.iter().all(|pending| pending.offered)) {
-            let due_ms = moves_ms.or((!offered.answered).then_some(retry_ms(offered)));
-            return due_ms.into_iter().chain(second_ms).min();
-        }
-        let is_late = pin.pending.is_empty() && pin.asked.is_none();
-        let trace = pin.trace;
-        let caller = if is_late { self.roll_caller(hash, trace) } else { None };
+        let caller = if is_late_work { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
-        let owner = second.or(caller).or_else(|| self.links.owner(pin.trace, Some(pin), now_ms));
+        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             self.links.set_offered(pin, None, now_ms);
             return self.links.starting_until_ms(now_ms);
@@ -135,39 +147,42 @@ impl Agent {
             self.links[owner].window.wait(pin.rank, pin.pending.first().map_or(0, |first| first.since_ms), hash);
             return None;
         }
-        if let Some(former) = leaving.map(|offered| usize::from(offered.link)).filter(|&former| former != owner) {
+        if let Some(former) = leaves.filter(|&former| former != owner) {
             self.links[former].out.push(ToCoordinator::Withdrawn { trace });
         }
-        let has_earlier = standing.is_some_and(|offered| usize::from(offered.link) == owner);
+        self.send_offers(hash, owner, matches!(standing, Standing::Stands { link, .. } if link == owner));
+        second_ms.or(self.pins.get(hash)?.due_ms(Timer::Retry))
+    }
+
+    /// An owner that `has_earlier` offers is sent only the new triggers.
+    fn send_offers(&mut self, hash: u64, owner: usize, has_earlier: bool) {
+        let (pin, now_ms) = (self.pins.get_mut(hash).expect("only a pin is offered"), self.now.ms);
         pin.read_up(&mut self.pool, self.now);
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
-            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.crumbs[..].into() };
+            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.learnt.crumbs[..].into() };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
             self.links[owner].window.note_sent();
         };
         for pending in pin.pending.iter_mut().filter(|pending| !(has_earlier && pending.offered)) {
-            offer(
-                pending.offer(self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence)),
-                pending.since_ms,
-            );
+            let id = self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence);
+            offer(pending.offer(id), pending.since_ms);
         }
-        match (pin.pending.is_empty(), pin.asked) {
+        match pin.asked {
+            _ if !pin.pending.is_empty() => {}
             // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.
-            (true, Some(trigger)) => offer(OfferReason::Orphaned { trigger }, pin.asked_ms),
+            Some(asked) => offer(OfferReason::Orphaned { trigger: asked.trigger }, asked.since_ms),
             // Each late offer starts a revision of its own, with its whole time for the walk.
-            (true, None) if pin.late_loss == LateLoss::None => offer(OfferReason::Late, now_ms),
-            (true, None) => {
+            None if pin.revisions.late_loss == LateLoss::None => offer(OfferReason::Late, now_ms),
+            None => {
                 offer(OfferReason::LateAndLost, now_ms);
-                pin.late_loss = LateLoss::Told(owner as u16);
+                pin.revisions.late_loss = LateLoss::Told(owner as u16);
             }
-            (false, _) => {}
         }
-        pin.is_late_origin |= is_late;
+        pin.late.is_origin |= pin.is_late_work();
         let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
         let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
         let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered: false };
         self.links.set_offered(pin, Some(offered), now_ms);
-        Some(second_ms.unwrap_or(retry_ms(offered)))
     }
 }

@@ -149,7 +149,7 @@ impl Agent {
     pub(super) fn adopt_untracked(&mut self, trace: TraceId, hash: u64) {
         let Some(pin) = self.pins.get(hash).filter(|pin| pin.trace == trace) else { return };
         let (pool, mut begun, mut ended) = (&mut self.pool, Vec::new(), BTreeSet::new());
-        for extent in pin.parts.iter().filter_map(|part| part.extent) {
+        for extent in pin.records.parts.iter().filter_map(|part| part.extent) {
             if !pool.log.is_structural(extent) {
                 continue;
             }
@@ -164,7 +164,7 @@ impl Agent {
         }
         for visit in begun.into_iter().filter(|visit| !ended.contains(&visit.id)) {
             // The trace is flagged, so no hang needs to fire. Nor does a death, if the End may have been evicted.
-            let visit = match pin.may_lack_ends {
+            let visit = match pin.records.may_lack_ends {
                 true => Visit { flags: 0, doubted_ms: Some(self.now.ms), ..visit },
                 false => Visit { flags: visit.flags & !flag::ENTRY, ..visit },
             };
@@ -286,7 +286,7 @@ impl Agent {
     /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.
     fn give_up_on_end(&mut self, trace: TraceId) {
         let hash = self.settings.key.hash(trace);
-        self.pins.get_mut(hash).into_iter().for_each(|pin| pin.unstored |= pin.version > 0);
+        self.pins.get_mut(hash).into_iter().for_each(|pin| pin.revisions.unstored |= pin.records.version > 0);
         self.pins.touch(hash);
     }
 

@@ -44,7 +44,8 @@ impl Pin {
         pool: &mut Pool,
     ) -> usize {
         self.redactor.take_if(|own| own.rules != judge.version());
-        if judge.redactor().is_empty() || self.redactor.as_ref().is_some_and(|own| own.version == self.version) {
+        if judge.redactor().is_empty() || self.redactor.as_ref().is_some_and(|own| own.version == self.records.version)
+        {
             return 0;
         }
         let new = || PinRedactor {
@@ -55,7 +56,7 @@ impl Pin {
             sources: BTreeSet::new(),
         };
         let (own, mut read) = (self.redactor.get_or_insert_with(|| Box::new(new())), 0);
-        for extent in self.parts[own.parts_read..].iter().rev().filter_map(|part| part.extent) {
+        for extent in self.records.parts[own.parts_read..].iter().rev().filter_map(|part| part.extent) {
             if read >= MOST_READ_BYTES {
                 break;
             }
@@ -68,7 +69,7 @@ impl Pin {
                 span_of(templates, record.body).into_iter().for_each(|span| own.redactor.learn(&span));
             }
         }
-        (own.version, own.parts_read) = (self.version, self.parts.len().saturating_sub(1));
+        (own.version, own.parts_read) = (self.records.version, self.records.parts.len().saturating_sub(1));
         read
     }
 }

@@ -85,7 +85,7 @@ impl Pins {
     /// Has the pin reviewed in the next `advance`.
     pub fn touch(&mut self, hash: u64) {
         if let Some(pin) = self.all.get_mut(&hash)
-            && !std::mem::replace(&mut pin.touched, true)
+            && !std::mem::replace(&mut pin.listing.touched, true)
         {
             self.touched.push(hash);
         }
@@ -97,7 +97,8 @@ impl Pins {
 
     fn touch_where(&mut self, is_chosen: impl Fn(&Pin) -> bool) {
         let chosen = self.all.iter_mut().inspect(step).filter(|(_, pin)| is_chosen(pin));
-        let untouched = chosen.filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.touched, true)).then_some(hash));
+        let untouched =
+            chosen.filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.listing.touched, true)).then_some(hash));
         self.touched.extend(untouched);
     }
 
@@ -118,24 +119,24 @@ impl Pins {
         let Some(pin) = self.all.get_mut(&hash) else { return };
         let former = pin.rank;
         pin.raise_rank(least);
-        self.carried[former as usize] -= pin.carried;
-        self.carried[pin.rank as usize] += pin.carried;
-        if let Some(victims) = self.victims.as_mut().filter(|_| pin.rank != former || pin.charge == 0) {
+        self.carried[former as usize] -= pin.records.carried;
+        self.carried[pin.rank as usize] += pin.records.carried;
+        if let Some(victims) = self.victims.as_mut().filter(|_| pin.rank != former || pin.listing.charge == 0) {
             victims.push(victim((&hash, pin)));
         }
         let charge = pin.due_charge();
-        self.charged = self.charged - std::mem::replace(&mut pin.charge, charge) + charge;
-        if !std::mem::replace(&mut pin.unsaved, true) {
+        self.charged = self.charged - std::mem::replace(&mut pin.listing.charge, charge) + charge;
+        if !std::mem::replace(&mut pin.listing.unsaved, true) {
             self.unsaved.push(hash);
         }
-        if !std::mem::replace(&mut pin.touched, true) {
+        if !std::mem::replace(&mut pin.listing.touched, true) {
             self.touched.push(hash);
         }
     }
 
     /// Call [`Pins::changed`] once the pin has its reason to exist.
     pub fn insert(&mut self, hash: u64, pin: Box<Pin>) {
-        self.bytes += pin.bytes;
+        self.bytes += pin.records.bytes;
         self.all.insert(hash, pin);
     }
 
@@ -148,10 +149,10 @@ impl Pins {
 
     pub fn remove(&mut self, hash: u64) -> Option<Box<Pin>> {
         let pin = self.all.remove(&hash)?;
-        self.charged -= pin.charge;
-        self.carried[pin.rank as usize] -= pin.carried;
-        self.bytes -= pin.bytes;
-        if !pin.unsaved {
+        self.charged -= pin.listing.charge;
+        self.carried[pin.rank as usize] -= pin.records.carried;
+        self.bytes -= pin.records.bytes;
+        if !pin.listing.unsaved {
             self.unsaved.push(hash);
         }
         Some(pin)
@@ -191,20 +192,20 @@ impl Pins {
     #[inline]
     pub fn arrived(&mut self, hash: u64, record: &Record<'_>, len: usize, new_extent: Option<u64>, now: Now) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
-        pin.parts.extend(new_extent.map(|extent| Part { extent: Some(extent), carried: 0 }));
+        pin.records.parts.extend(new_extent.map(|extent| Part { extent: Some(extent), carried: 0 }));
         pin.learn(record, now.ms, now);
-        pin.version += 1;
-        pin.unstored = true;
-        pin.unstored_at_ms.get_or_insert(now.ms);
-        pin.bytes += len as u64;
+        pin.records.version += 1;
+        pin.revisions.unstored = true;
+        pin.revisions.unstored_at_ms.get_or_insert(now.ms);
+        pin.records.bytes += len as u64;
         self.bytes += len as u64;
-        if !std::mem::replace(&mut pin.touched, true) {
+        if !std::mem::replace(&mut pin.listing.touched, true) {
             self.touched.push(hash);
         }
     }
 
     pub fn mark_evicted(&mut self, hash: u64) {
-        if self.get_mut(hash).is_some_and(|pin| !std::mem::replace(&mut pin.evicted, true)) {
+        if self.get_mut(hash).is_some_and(|pin| !std::mem::replace(&mut pin.records.evicted, true)) {
             self.changed(hash);
         }
         self.touch(hash);
@@ -213,7 +214,7 @@ impl Pins {
     pub fn set_timer(&mut self, hash: u64, due_ms: Option<u64>) {
         let due_ms = due_ms.map(|due_ms| due_ms.next_multiple_of(TICK_MS));
         if let Some(pin) = self.all.get_mut(&hash)
-            && std::mem::replace(&mut pin.due_ms, due_ms) != due_ms
+            && std::mem::replace(&mut pin.listing.due_ms, due_ms) != due_ms
         {
             self.timers.extend(due_ms.map(|due_ms| Reverse((due_ms, hash))));
         }
@@ -226,11 +227,11 @@ impl Pins {
             self.touch_where(|pin| pin.offered.is_some() || !pin.pending.is_empty());
         }
         while let Some(&Reverse((due_ms, hash))) = self.timers.peek() {
-            if let Some(pin) = self.get_mut(hash).filter(|pin| pin.due_ms == Some(due_ms)) {
+            if let Some(pin) = self.get_mut(hash).filter(|pin| pin.listing.due_ms == Some(due_ms)) {
                 if due_ms > now_ms {
                     return;
                 }
-                pin.due_ms = None;
+                pin.listing.due_ms = None;
                 self.touch(hash);
             }
             self.timers.pop();
@@ -250,8 +251,8 @@ impl Pins {
     #[cold]
     fn shed_carried(&mut self, hash: u64, rank: Rank) {
         if self.carried[..rank as usize].iter().any(|&carried| carried > 0) {
-            let lower = self.all.iter().filter(|(_, pin)| pin.carried > 0 && pin.rank < rank);
-            let mut lower: Vec<_> = lower.map(|(&hash, pin)| (pin.rank, Reverse(pin.carried), hash)).collect();
+            let lower = self.all.iter().filter(|(_, pin)| pin.records.carried > 0 && pin.rank < rank);
+            let mut lower: Vec<_> = lower.map(|(&hash, pin)| (pin.rank, Reverse(pin.records.carried), hash)).collect();
             lower.sort_unstable();
             for (.., hash) in lower {
                 if self.carried.iter().sum::<usize>() > self.most_carried - self.most_carried / 16 {
@@ -273,14 +274,14 @@ impl Keeper for Pins {
             self.shed_carried(hash, rank);
         }
         let pin = self.all.get_mut(&hash)?;
-        let has_room = pin.carried <= self.most_carried / 10 * 9;
-        let part = pin.part_of(extent)?;
+        let has_room = pin.records.carried <= self.most_carried / 10 * 9;
+        let part = pin.records.part_of(extent)?;
         if has_room {
             return Some(pin.trace);
         }
         // A trace that never ends must not take the whole pool. It goes on without its oldest records.
         let carried = std::mem::replace(part, Part { extent: None, carried: 0 }).carried as usize;
-        pin.carried -= carried;
+        pin.records.carried -= carried;
         self.carried[pin.rank as usize] -= carried;
         self.mark_evicted(hash);
         None
@@ -288,17 +289,17 @@ impl Keeper for Pins {
 
     fn moved(&mut self, hash: u64, from: u64, to: u64, weight: usize) {
         let Some(pin) = self.all.get_mut(&hash) else { return };
-        let Some(part) = pin.part_of(from) else { return };
+        let Some(part) = pin.records.part_of(from) else { return };
         let before = std::mem::replace(part, Part { extent: Some(to), carried: weight as u32 }).carried as usize;
-        pin.carried = pin.carried - before + weight;
+        pin.records.carried = pin.records.carried - before + weight;
         self.carried[pin.rank as usize] = self.carried[pin.rank as usize] - before + weight;
     }
 
     #[inline]
     fn lost(&mut self, hash: u64, last_ms: u64) {
         let is_unstored = |unstored_at_ms: Option<u64>| unstored_at_ms.is_some_and(|at_ms| at_ms <= last_ms);
-        if let Some(pin) = self.given_up.get_mut(&hash).filter(|pin| is_unstored(pin.unstored_at_ms)) {
-            pin.late_loss = LateLoss::Untold;
+        if let Some(pin) = self.given_up.get_mut(&hash).filter(|pin| is_unstored(pin.revisions.unstored_at_ms)) {
+            pin.revisions.late_loss = LateLoss::Untold;
         }
         if let Some(put_off) = self.put_off.get_mut(&hash) {
             put_off.is_lost |= is_unstored(put_off.unstored_at_ms);
@@ -311,22 +312,23 @@ impl Agent {
     pub(super) fn gather(&mut self, trace: TraceId, hash: u64) -> Box<Pin> {
         // What a revision has in full was not lost by being evicted.
         let is_stored = matches!(self.ending(hash), Some(Ending::Stored(_)));
-        let (mut pin, pool) = (Box::new(Pin::new(trace, self.now.ms)), &mut self.pool);
-        pin.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
-        pin.parts.reverse();
+        let (mut pin, pool) = (Box::new(Pin::new(trace)), &mut self.pool);
+        pin.records.parts.extend(pool.log.extents(hash).map(|extent| Part { extent: Some(extent), carried: 0 }));
+        pin.records.parts.reverse();
         let (evicted_ms, forgotten_ms) =
             (pool.evicted.earliest_ms(&pool.memory, hash), pool.evicted.forgotten_ms(&pool.memory));
-        let mut times = pin.parts.iter().filter_map(|part| Some(pool.log.extent_ms(part.extent?)));
-        pin.may_lack_ends =
+        let mut times = pin.records.parts.iter().filter_map(|part| Some(pool.log.extent_ms(part.extent?)));
+        pin.records.may_lack_ends =
             evicted_ms.is_some() || forgotten_ms.is_some_and(|forgotten_ms| times.any(|ms| ms <= forgotten_ms));
-        pin.evicted_as_stored = is_stored && evicted_ms.is_some();
+        pin.records.evicted_as_stored = is_stored && evicted_ms.is_some();
         if let Some(earliest_ms) = evicted_ms.filter(|_| !is_stored) {
-            pin.evicted = true;
+            pin.records.evicted = true;
             pin.raise_age(self.now.ms.saturating_sub(earliest_ms.max(pool.created_ms)), self.now.ms);
         }
-        (pin.version, pin.unstored) = (pin.parts.len() as u64, !pin.parts.is_empty());
-        pin.unread = pin.unstored;
-        pin.bytes = pin.parts.iter().filter_map(|part| Some(pool.log.extent_len(part.extent?) as u64)).sum();
+        (pin.records.version, pin.revisions.unstored) = (pin.records.parts.len() as u64, !pin.records.parts.is_empty());
+        pin.learnt.unread = pin.revisions.unstored;
+        pin.records.bytes =
+            pin.records.parts.iter().filter_map(|part| Some(pool.log.extent_len(part.extent?) as u64)).sum();
         pin
     }
 

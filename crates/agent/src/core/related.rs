@@ -63,7 +63,7 @@ impl Agent {
     pub(super) fn follow_links(&mut self, hash: u64) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
         let Linked { seen, fresh } = &mut pin.linked;
-        if fresh.is_empty() || pin.asked.is_none_or(|trigger| trigger.is_related()) {
+        if fresh.is_empty() || pin.asked.is_none_or(|asked| asked.trigger.is_related()) {
             return;
         }
         let room = MAX_RELATED.saturating_sub(seen.len() - fresh.len());

@@ -5,6 +5,7 @@ use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator}
 use bytes::Bytes;
 
 use super::Agent;
+use super::pin::Hold;
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::Ending;
 
@@ -65,7 +66,7 @@ impl Agent {
                 }
                 // Late work must still be offered when the hold has ended.
                 let is_watched = self.ending(hash).is_some() || self.was_called(hash);
-                let held = (!is_watched).then_some((link as u16, self.now.ms + HOLD_MS));
+                let held = (!is_watched).then_some(Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS });
                 self.pins.get_mut(hash).expect("it was just pinned").held = held;
                 self.pins.raise(hash, rank);
             }
@@ -81,7 +82,9 @@ impl Agent {
     #[inline]
     fn has_news(&self, link: usize, called: Fingerprint, since_ms: u64) -> bool {
         let is_news = |hash| match self.pins.get(hash) {
-            Some(pin) => pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.version),
+            Some(pin) => {
+                pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.records.version)
+            }
             None => !matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Closed)),
         };
         let log = &self.pool.log;
@@ -102,9 +105,9 @@ impl Agent {
             return self.put_off(trace, None);
         }
         let pin = self.pins.get_mut(hash).expect("it was just pinned");
-        (pin.held, pin.hold_ms) = (None, pin.hold_ms.max(self.now.ms + LATER_RETRY_MS));
+        (pin.held, pin.late.not_before_ms) = (None, pin.late.not_before_ms.max(self.now.ms + LATER_RETRY_MS));
         // No seal can still be on its way, so one denial is final.
-        pin.denials = if is_last_look { UNFLAGGED_RETRIES } else { pin.denials };
+        pin.late.denials = if is_last_look { UNFLAGGED_RETRIES } else { pin.late.denials };
         self.pins.raise(hash, rank);
     }
 

@@ -8,10 +8,9 @@ use backtrail_model::{Epoch, HostId, Ledger, Rank, RefusedTriggers, Source, Trac
 use backtrail_wire::link::FormerStatus;
 use serde::{Deserialize, Serialize};
 
-use super::bookmark::Bookmark;
 use super::long_visits::Key;
 use super::open_counts::OpenCount;
-use super::pin::{Pending, Pin};
+use super::pin::{Asked, Bookmark, Pending, Pin};
 use super::steps::Steps;
 use super::visits::Visit;
 use super::{Agent, new_map};
@@ -157,8 +156,8 @@ impl Agent {
         templates.into_iter().for_each(|number| append(&self.template_entry(number), &mut out));
         for hash in self.pins.unsaved.drain(..) {
             match self.pins.all.get_mut(&hash) {
-                Some(pin) if pin.unsaved => {
-                    pin.unsaved = false;
+                Some(pin) if pin.listing.unsaved => {
+                    pin.listing.unsaved = false;
                     append(&pin_entry(pin), &mut out);
                 }
                 Some(_) => {}
@@ -299,10 +298,11 @@ impl Agent {
         });
         for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
             let mut pin = self.gather(trace, hash);
-            (pin.asked, pin.pending, pin.evicted) = (asked, pending, pin.evicted || evicted);
-            (pin.may_lack_ends, pin.may_have_revision) = (may_lack_ends, self.visits.is_running(trace));
+            (pin.asked, pin.pending, pin.records.evicted) =
+                (asked.map(|trigger| Asked::new(trigger, now.ms)), pending, pin.records.evicted || evicted);
+            (pin.records.may_lack_ends, pin.revisions.may_exist) = (may_lack_ends, self.visits.is_running(trace));
             bookmark.into_iter().for_each(|bookmark| pin.open_at(bookmark, &mut self.pool));
-            let is_late_work = pin.pending.is_empty() && pin.asked.is_none();
+            let is_late_work = pin.is_late_work();
             pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });
             if !self.pins.restore(hash, pin) {
                 return Err(Unusable::Corrupt);
@@ -321,14 +321,14 @@ impl Agent {
 
 fn pin_entry(pin: &Pin) -> Entry<'_> {
     // While a trigger is pending, a restarted agent offers that and is asked again.
-    let asked = pin.asked.filter(|_| pin.pending.is_empty());
+    let asked = pin.asked.filter(|_| pin.pending.is_empty()).map(|asked| asked.trigger);
     Entry::Pin {
         trace: pin.trace,
         asked,
         pending: Cow::Borrowed(&pin.pending),
-        evicted: pin.evicted,
-        may_lack_ends: pin.may_lack_ends,
+        evicted: pin.records.evicted,
+        may_lack_ends: pin.records.may_lack_ends,
         // A collection that is under way may store more, and the next agent would not hear of it.
-        bookmark: pin.bookmark.filter(|_| pin.asked.is_none() && pin.pending.is_empty()),
+        bookmark: pin.revisions.bookmark.filter(|_| pin.is_late_work()),
     }
 }

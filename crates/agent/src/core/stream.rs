@@ -4,7 +4,7 @@ use backtrail_model::{Source, Ticket, TraceId, Trigger};
 use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
-use super::pin::{Offered, Subscription};
+use super::pin::{Asked, Offered, Subscription};
 use super::templates::{append_outbound, is_delivery};
 use super::watch::Ending;
 use super::{Agent, sources};
@@ -43,7 +43,9 @@ impl Agent {
             .iter()
             .filter(|pending| pending.offered)
             .map(|pending| pending.trigger(self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence)));
-        if let Some(trigger) = pin.asked.into_iter().chain(own).rev().max_by_key(|trigger| trigger.rank()) {
+        if let Some(trigger) =
+            pin.asked.map(|asked| asked.trigger).into_iter().chain(own).rev().max_by_key(|trigger| trigger.rank())
+        {
             self.subscribe(link, hash, Subscription::QUEUED, trigger);
             self.pins.changed(hash);
         }
@@ -63,8 +65,8 @@ impl Agent {
         }
         // An upgrade must not wait for its turn in the lower rank.
         subscription.queued &= trigger.rank() <= pin.rank;
-        pin.asked_ms = if pin.asked.is_some() { pin.asked_ms } else { self.now.ms };
-        (pin.asked, pin.ending, pin.held) = (Some(trigger), false, None);
+        let asked = Asked::new(trigger, pin.asked.map_or(self.now.ms, |asked| asked.since_ms));
+        (pin.asked, pin.ending, pin.held) = (Some(asked), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
             self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), self.now.ms);
         }
@@ -122,9 +124,10 @@ impl Agent {
         let Some(pin) = self.pins.get_mut(hash) else { return 0 };
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
-        let left = subscription.left(pin.bytes);
+        let left = subscription.left(pin.records.bytes);
         let may_send = is_turn || subscription.owed && !link.is_congested && left <= MAX_PIECE_BYTES as u64;
-        let has_records = may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.version;
+        let has_records =
+            may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.records.version;
         if !std::mem::take(&mut subscription.owed) && !has_records {
             return 0;
         }
@@ -136,12 +139,17 @@ impl Agent {
         let subscription = &mut pin.subscriptions[place];
         let (mut piece, mut size, mut age_ms, mut newest_at_ms) = (Piece::default(), 0, None, None);
         // A stream that has lost its stored start begins with a repeat all the same, if only an empty one.
-        let stored = pin.stored;
-        let mut is_repeat =
-            has_records && pin.evicted && subscription.sent == 0 && !subscription.told_repeat && stored > (0, 0);
+        let stored = pin.revisions.stored;
+        let mut is_repeat = has_records
+            && pin.records.evicted
+            && subscription.sent == 0
+            && !subscription.told_repeat
+            && stored > (0, 0);
         if has_records {
-            piece.records.reserve(pin.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
-            'parts: while let Some(part) = pin.parts.get(subscription.part as usize) {
+            piece
+                .records
+                .reserve(pin.records.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
+            'parts: while let Some(part) = pin.records.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
                 newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));
                 let stream = part.extent.map(|extent| self.pool.log.read(&self.pool.memory, extent, pin.trace));
@@ -169,7 +177,7 @@ impl Agent {
                         append_outbound(&self.templates, (&self.judge, redactor), (record, bytes), &mut piece)
                     });
                     let Some(added) = appended.flatten() else {
-                        (pin.evicted, subscription.offset) = (true, offset);
+                        (pin.records.evicted, subscription.offset) = (true, offset);
                         continue;
                     };
                     if size + added > MAX_PIECE_BYTES && size > 0 {
@@ -186,7 +194,7 @@ impl Agent {
                     {
                         piece.deliveries.push(record.header.visit);
                     }
-                    if pin.unread {
+                    if pin.learnt.unread {
                         age_ms = age_ms.max(Some(self.now.age_of(&record, came_ms)));
                     }
                     if let Some(held) = source.flatten()
@@ -199,8 +207,8 @@ impl Agent {
                     }
                 }
                 // The last part may still grow, so the stream stays in it.
-                if subscription.part as usize + 1 == pin.parts.len() {
-                    subscription.caught_up = pin.version;
+                if subscription.part as usize + 1 == pin.records.parts.len() {
+                    subscription.caught_up = pin.records.version;
                     break;
                 }
                 (subscription.part, subscription.offset) = (subscription.part + 1, 0);
@@ -210,7 +218,7 @@ impl Agent {
         if size > 0 && self.visits.is_running(pin.trace) {
             subscription.note_piece_end();
         }
-        let more = subscription.caught_up != pin.version;
+        let more = subscription.caught_up != pin.records.version;
         if more && subscription.enqueue() {
             link.turns[pin.rank as usize].push_back(hash);
         }
@@ -222,21 +230,21 @@ impl Agent {
         if more {
             pin.read_up(&mut self.pool, self.now);
         }
-        let began_at_ms = pin.began_at_ms;
+        let began_at_ms = pin.learnt.began_at_ms;
         let (subscription, work) = (&mut pin.subscriptions[place], PIECE_WORK + size + learnt);
-        let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.crumbs.len() as u16);
-        (subscription.told_more, subscription.told_evicted) = (more, pin.evicted);
+        let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.learnt.crumbs.len() as u16);
+        (subscription.told_more, subscription.told_evicted) = (more, pin.records.evicted);
         subscription.told_repeat |= is_repeat;
         self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,
             asks: subscription.asks,
-            left: if more { subscription.left(pin.bytes).max(1) } else { 0 },
-            crumbs: if more { pin.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
+            left: if more { subscription.left(pin.records.bytes).max(1) } else { 0 },
+            crumbs: if more { pin.learnt.crumbs[crumbs_sent.into()..].to_vec() } else { Vec::new() },
             began_at_ms,
             newest_at_ms,
-            evicted: pin.evicted,
-            evicted_as_stored: pin.evicted_as_stored,
+            evicted: pin.records.evicted,
+            evicted_as_stored: pin.records.evicted_as_stored,
             is_stored,
             is_repeat,
             ..piece

@@ -26,8 +26,9 @@ pub struct PutOff {
 }
 
 /// Whether a pin's trace has lost late work that no revision yet tells of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LateLoss {
+    #[default]
     None,
     Untold,
     /// An offer on this link has said so.
@@ -46,17 +47,17 @@ impl LateLoss {
 impl Pin {
     /// A revision has the first `taken` bytes of a stream that has ended.
     pub fn settle_late_work(&mut self, ended: &Subscription, taken: u64, log: &Log) {
-        if ![LateLoss::None, LateLoss::Told(ended.link)].contains(&self.late_loss) {
+        if ![LateLoss::None, LateLoss::Told(ended.link)].contains(&self.revisions.late_loss) {
             return;
         }
-        self.late_loss = LateLoss::None;
-        self.unstored &= ended.caught_up != self.version || taken < ended.sent;
-        if !self.unstored {
-            self.unstored_at_ms = None;
+        self.revisions.late_loss = LateLoss::None;
+        self.revisions.unstored &= ended.caught_up != self.records.version || taken < ended.sent;
+        if !self.revisions.unstored {
+            self.revisions.unstored_at_ms = None;
         } else if taken > 0 {
             // The revision lacks the parts that the stream did not reach, and the end of the last part.
-            let unreached = self.parts.iter().skip(ended.part as usize + 1).chain(self.parts.last());
-            self.unstored_at_ms = unreached.filter_map(|part| Some(log.extent_last_ms(part.extent?))).min();
+            let unreached = self.records.parts.iter().skip(ended.part as usize + 1).chain(self.records.parts.last());
+            self.revisions.unstored_at_ms = unreached.filter_map(|part| Some(log.extent_last_ms(part.extent?))).min();
         }
     }
 }
@@ -239,9 +240,9 @@ impl Agent {
 
     /// The same for a pin that was given up.
     pub(super) fn put_off_pin(&mut self, hash: u64, pin: &Pin) {
-        self.put_off(pin.trace, pin.unstored_at_ms);
+        self.put_off(pin.trace, pin.revisions.unstored_at_ms);
         if let Some(put_off) = self.pins.put_off.get_mut(&hash) {
-            put_off.is_lost |= pin.late_loss != LateLoss::None;
+            put_off.is_lost |= pin.revisions.late_loss != LateLoss::None;
         }
     }
 
@@ -255,12 +256,12 @@ impl Agent {
             let put_off = self.pins.put_off.remove(&hash).expect("only a retry ends it");
             let pin = self.pins.get_mut(hash).expect("it was just pinned");
             if put_off.is_lost {
-                (pin.evicted, pin.late_loss) = (true, LateLoss::Untold);
+                (pin.records.evicted, pin.revisions.late_loss) = (true, LateLoss::Untold);
             }
-            pin.unstored_at_ms = earliest(put_off.unstored_at_ms, pin.unstored_at_ms);
+            pin.revisions.unstored_at_ms = earliest(put_off.unstored_at_ms, pin.revisions.unstored_at_ms);
             // If it has been evicted meanwhile, the next revision says so.
-            pin.unstored |= pin.evicted;
-            pin.may_have_revision |= self.visits.is_running(trace);
+            pin.revisions.unstored |= pin.records.evicted;
+            pin.revisions.may_exist |= self.visits.is_running(trace);
             self.pins.raise(hash, Rank::Slow);
         }
     }

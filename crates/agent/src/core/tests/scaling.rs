@@ -68,7 +68,7 @@ fn replies_from_many_hosts_to_a_pinned_trace() {
             record(1, 1, 0, Body::Reply { number: host as u32, trail: &trail })
         };
         let steps = steps_of(|| rig.record(&(1..=tasks / 4).chain(1..=tasks / 4).map(reply).collect::<Vec<_>>()));
-        assert_eq!(rig.agent.pins.get(KEY.hash(id(1))).unwrap().crumbs.len() as u64, tasks / 4);
+        assert_eq!(rig.agent.pins.get(KEY.hash(id(1))).unwrap().learnt.crumbs.len() as u64, tasks / 4);
         steps
     });
 }

@@ -390,7 +390,7 @@ fn a_stream_that_has_shed_all_its_stored_records_begins_with_an_empty_repeat() {
     rig.wait(2_000);
     rig.record(&[span(1, 1, 468)]);
     let pin = rig.agent.pins.get_mut(rig.agent.settings.key.hash(id(1))).unwrap();
-    (pin.parts[0].extent, pin.evicted) = (None, true);
+    (pin.records.parts[0].extent, pin.records.evicted) = (None, true);
     rig.receive(0, ask(1, 2, Class::Error));
     let pieces = Vec::from_iter(rig.pieces().into_iter().map(|piece| (piece.is_repeat, piece.records)));
     assert_eq!(pieces, [(true, Vec::new()), (false, span(1, 1, 468))]);

@@ -250,7 +250,7 @@ fn late_work_is_offered_as_lost_though_an_older_record_was_carried_past_it() {
     rig.wait(10);
     rig.fill(40_000);
     rig.record(&[span(1, 1, 50)]);
-    let first_extent = |rig: &Rig| rig.agent.pins.get(KEY.hash(id(1))).unwrap().parts[0].extent;
+    let first_extent = |rig: &Rig| rig.agent.pins.get(KEY.hash(id(1))).unwrap().records.parts[0].extent;
     let before = first_extent(&rig);
     while first_extent(&rig) == before {
         rig.fill(4_000);

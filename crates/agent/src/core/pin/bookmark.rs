@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::pin::{Part, Pin, Place};
+use super::{Part, Pin, Place};
 use crate::pool::Pool;
 
 /// Names the last part with stored records. No later part has the same time.
@@ -21,13 +21,14 @@ pub struct Bookmark {
 impl Pin {
     /// An acknowledged revision has the records up to this place.
     pub fn note_stored(&mut self, place: Place, is_running: bool, pool: &mut Pool) {
-        if place > self.stored {
-            (self.stored, self.bookmark) = (place, is_running.then(|| self.bookmark_at(place, pool)).flatten());
+        if place > self.revisions.stored {
+            (self.revisions.stored, self.revisions.bookmark) =
+                (place, is_running.then(|| self.bookmark_at(place, pool)).flatten());
         }
     }
 
     fn bookmark_at(&self, (part, offset): Place, pool: &mut Pool) -> Option<Bookmark> {
-        let (earlier, later) = self.parts.split_at(part as usize + 1);
+        let (earlier, later) = self.records.parts.split_at(part as usize + 1);
         let (last, extent) = earlier.iter().enumerate().rev().find_map(|(at, part)| Some((at, part.extent?)))?;
         let came_ms = pool.log.extent_ms(extent);
         let next_ms = later.iter().find_map(|part| part.extent).map(|next| pool.log.extent_ms(next));
@@ -42,7 +43,7 @@ impl Pin {
 
     /// Puts the stored parts of a restored pin first, and finds where they end.
     pub fn open_at(&mut self, bookmark: Bookmark, pool: &mut Pool) {
-        let mut parts = std::mem::take(&mut self.parts);
+        let mut parts = std::mem::take(&mut self.records.parts);
         let mut order = |extent| {
             let came_ms = pool.log.extent_ms(extent);
             (came_ms, came_ms == bookmark.came_ms && self.first_record(extent, pool) == Some(bookmark.first_record))
@@ -51,12 +52,12 @@ impl Pin {
         let marked = Some((bookmark.came_ms, true));
         let before = parts.partition_point(|part| part.extent.map(&mut order) < marked);
         if parts.get(before).is_some_and(|part| part.extent.map(&mut order) == marked) {
-            self.stored = (before as u32, bookmark.offset);
+            self.revisions.stored = (before as u32, bookmark.offset);
         } else {
             // The marked part has been shed since.
             parts.insert(before, Part { extent: None, carried: 0 });
-            self.stored = (before as u32, u32::MAX);
+            self.revisions.stored = (before as u32, u32::MAX);
         }
-        (self.parts, self.bookmark) = (parts, Some(bookmark));
+        (self.records.parts, self.revisions.bookmark) = (parts, Some(bookmark));
     }
 }
