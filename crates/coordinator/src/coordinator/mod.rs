@@ -123,6 +123,11 @@ impl Coordinator {
         }
     }
 
+    /// Ticks that are closer than this gain little. Their best times are its multiples.
+    pub fn step(&self) -> Duration {
+        Duration::from_micros(self.links.step() as u64)
+    }
+
     /// The newest table of coordinators that it has.
     pub fn tier(&self) -> &Arc<Tier> {
         &self.tier

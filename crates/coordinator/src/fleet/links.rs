@@ -12,11 +12,13 @@ use crate::time::{Time, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
 /// second.
-const FRAMES_PER_S: Time = 8000;
+const FRAMES_PER_S: Time = 4000;
 /// Or to this, when the coordinator is short of time.
 const FRAMES_PER_S_STRAINED: Time = 1000;
 const MAX_FLUSH_INTERVAL: Time = millis(100);
-pub(crate) const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
+const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
+/// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
+const LINKS_IN_A_STEP: Time = 32;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
 const AWAIT_ANSWER: Time = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
@@ -57,6 +59,12 @@ impl Links {
     /// How often parts are lent. A walk waits for its frames anyway, and each turn costs a snapshot and a thread's wake-up.
     pub(crate) fn turn_interval(&self) -> Time {
         (self.interval / 8).max(PHASE_STEP)
+    }
+
+    /// How often frames fall due. Waking a thread costs as much as several frames, so a small fleet's phases go together.
+    pub(crate) fn step(&self) -> Time {
+        let for_a_batch = self.interval * LINKS_IN_A_STEP / self.len().max(1) as Time;
+        halved_to(self.turn_interval(), for_a_batch.max(PHASE_STEP).min(self.turn_interval()))
     }
 
     /// Returns the host if the link is new.
@@ -177,7 +185,7 @@ impl Links {
         let before = std::mem::replace(&mut self.flushed_at, now);
         let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
         let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as Time * millis(1000) / per_s);
-        self.interval = interval;
+        (self.interval, fleet.flush_interval) = (interval, interval);
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
         for phase in 0..PHASES {
             let offset = phase as Time * PHASE_STEP % interval.max(PHASE_STEP);

@@ -26,7 +26,7 @@ use self::host::Link;
 pub(crate) use self::host::{Departure, Host};
 pub(crate) use self::inherited::Inherited;
 pub use self::links::LinkAction;
-pub(crate) use self::links::{Links, PHASE_STEP};
+pub(crate) use self::links::Links;
 pub(crate) use self::lost_entries::EntryTracker;
 pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
@@ -93,6 +93,8 @@ pub(crate) struct Fleet {
     heard_round_trip: Time,
     /// The waits that a host gets beyond the usual one.
     further_waits: Time,
+    /// A link gets at most one frame in this time.
+    flush_interval: Time,
     pub outboxes: Private<outboxes::Outboxes>,
 }
 

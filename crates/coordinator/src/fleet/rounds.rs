@@ -23,7 +23,8 @@ use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
 
-/// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds.
+/// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds. Rounds
+/// that are more frequent than frames would only travel together.
 const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
 /// No seal waits for a round that asks about nothing. It only has each host tell of its losses.
 const EMPTY_ROUND_INTERVAL: Time = millis(1000);
@@ -199,7 +200,7 @@ impl Rounds {
     }
 
     pub(crate) fn interval(fleet: &Fleet) -> Time {
-        halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0))
+        halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0)).max(fleet.flush_interval)
     }
 
     /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.

@@ -16,9 +16,7 @@ use super::lanes::Lanes;
 use super::metrics::CoreMetrics;
 use super::strain::Strain;
 use super::workers::Workers;
-use crate::fleet::PHASE_STEP;
 use crate::intake::Inbound;
-use crate::time::{Time, next_beat};
 use crate::{Coordinator, Done, LinkAction, LinkId, MAX_TICK_INTERVAL, Progress};
 
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
@@ -142,7 +140,7 @@ impl Driver {
             }
             rests.begin();
             // Input gathers until the next frames are due, so that no message costs a thread's wake-up.
-            let next_tick = next_beat((woke - began).as_micros() as Time, PHASE_STEP);
+            let next_tick = ((woke - began).as_micros() + 1).next_multiple_of(self.core.step().as_micros());
             std::thread::sleep(Duration::from_micros(next_tick as u64).saturating_sub(began.elapsed()));
         }
         // Lets the lanes write the last releases.
@@ -181,10 +179,14 @@ impl Driver {
     fn send(&mut self) {
         self.inbox.tier.lock().unwrap_or_else(PoisonError::into_inner).clone_from(self.core.tier());
         self.core.poll_store().for_each(|request| self.store.send(request));
-        self.lanes.act(self.core.poll_links().inspect(|(link, action)| {
-            if *action == LinkAction::Close {
-                self.links.remove(link);
-            }
-        }));
+        let step = self.core.step();
+        self.lanes.act(
+            step,
+            self.core.poll_links().inspect(|(link, action)| {
+                if *action == LinkAction::Close {
+                    self.links.remove(link);
+                }
+            }),
+        );
     }
 }

@@ -1,11 +1,14 @@
 //! The threads that serve the links, each a fixed share of them.
 //!
-//! Waking a thread costs more than a frame does. So a lane rests before it waits for its sockets, and then takes all
-//! that has come; and it writes a whole flush itself, with no task or channel for each link.
+//! Waking a thread costs more than a frame does. So a lane rests until the core's next frames, and then takes all
+//! that has come. It writes a whole flush itself, with no task or channel for each link.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::Thread;
 use std::time::Duration;
 
 use backtrail_node::{Incoming, throttled};
@@ -21,8 +24,6 @@ use super::link::{Link, Traffic, hand_over};
 use super::strain::Strain;
 use crate::{LinkAction, LinkId};
 
-const REST: Duration = Duration::from_millis(2);
-
 enum Order {
     Serve(LinkId, Box<Incoming>),
     /// The core awaits the answer to a link's frame before it sends many more, which bounds these.
@@ -31,7 +32,11 @@ enum Order {
 
 /// The lanes and their links end when the last clone is dropped.
 #[derive(Clone)]
-pub(super) struct Lanes(Vec<mpsc::UnboundedSender<Order>>);
+pub(super) struct Lanes {
+    lanes: Vec<(mpsc::UnboundedSender<Order>, Thread)>,
+    /// A lane that gets no frames to write rests for this long.
+    rest_us: Arc<AtomicU64>,
+}
 
 impl Lanes {
     pub(super) fn start(
@@ -41,13 +46,14 @@ impl Lanes {
         traffic: &Traffic,
         strain: &mut Strain,
     ) -> std::io::Result<Self> {
+        let rest_us = Arc::<AtomicU64>::default();
         let start = |_| {
             let rests = strain.add_thread();
-            let (ended, core) = (rests.clone(), Arc::clone(inbox));
+            let (ended, core, rest_us) = (rests.clone(), Arc::clone(inbox), Arc::clone(&rest_us));
             let rest = move || {
                 hand_over(&core);
                 rests.begin();
-                std::thread::sleep(REST);
+                std::thread::park_timeout(Duration::from_micros(rest_us.load(Relaxed)));
             };
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().on_thread_park(rest).on_thread_unpark(move || ended.end()).build()?;
@@ -57,30 +63,33 @@ impl Lanes {
                 let lane = Rc::new(Lane { links: RefCell::default(), inbox, door, traffic });
                 LocalSet::new().block_on(&runtime, lane.run(orders));
             };
-            std::thread::Builder::new().name("links".into()).spawn(run).map(|_| sender)
+            std::thread::Builder::new().name("links".into()).spawn(run).map(|lane| (sender, lane.thread().clone()))
         };
-        (0..count).map(start).collect::<Result<_, _>>().map(Self)
+        Ok(Self { lanes: (0..count).map(start).collect::<Result<_, _>>()?, rest_us })
     }
 
     fn place(&self, link: LinkId) -> usize {
-        link.0 as usize % self.0.len()
+        link.0 as usize % self.lanes.len()
     }
 
     pub(super) fn serve(&self, link: LinkId, incoming: Incoming) {
-        self.0[self.place(link)].send(Order::Serve(link, Box::new(incoming))).ok();
+        self.lanes[self.place(link)].0.send(Order::Serve(link, Box::new(incoming))).ok();
     }
 
-    pub(super) fn act(&self, actions: impl Iterator<Item = (LinkId, LinkAction)>) {
-        let mut shares: SmallVec<[_; 8]> = self.0.iter().map(|_| Vec::new()).collect();
+    /// The next call is expected after `step`.
+    pub(super) fn act(&self, step: Duration, actions: impl Iterator<Item = (LinkId, LinkAction)>) {
+        self.rest_us.store(step.as_micros() as u64 * 5 / 4, Relaxed);
+        let mut shares: SmallVec<[_; 8]> = self.lanes.iter().map(|_| Vec::new()).collect();
         actions.for_each(|action| shares[self.place(action.0)].push(action));
-        for (lane, share) in self.0.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+        for ((lane, thread), share) in self.lanes.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
             lane.send(Order::Act(share)).ok();
+            thread.unpark();
         }
     }
 
     /// Ready if a lane has failed.
     pub(super) async fn stopped(&self) {
-        futures::future::select_all(self.0.iter().map(|lane| Box::pin(lane.closed()))).await;
+        futures::future::select_all(self.lanes.iter().map(|(lane, _)| Box::pin(lane.closed()))).await;
     }
 }
 
