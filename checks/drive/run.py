@@ -73,7 +73,8 @@ class Run:
             clients = [partial(load, share) for share in range(_CLIENTS)]
             join = self._fork([partial(probe.run, self._folder, stop), *clients])
             if self._profile.upgrades_to:
-                Upgrade(cluster, self._profile.upgrades_to.resolve(strict=True), recorder).run()
+                newer = self._profile.upgrades_to.resolve(strict=True)
+                Upgrade(cluster, newer, recorder).run(load_ends_at=start + self._profile.seconds)
             else:
                 self._inject(injector)
             if any(statuses := [player.wait() for player in players]):

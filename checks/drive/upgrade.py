@@ -25,11 +25,15 @@ class Upgrade:
         self._cluster, self._recorder = cluster, recorder
         self._older, self._newer = cluster.nodes[0].command[0], str(newer)
         self._store = cluster.role("store")[0]
+        # These get no time to stop. An agent must keep its pool all the same.
+        self._killed = {*cluster.role("agent")[1::2], *cluster.role("coordinator")[1:]}
 
-    def run(self) -> None:
+    def run(self, load_ends_at: float) -> None:
         nodes, agents = self._cluster.nodes, self._cluster.role("agent")
         crumbs = [agent.get("/api/v1/crumb") for agent in agents]
         self._roll(nodes, self._newer)
+        # A loaded coordinator takes 9 s to stop in good order, so one does that once.
+        self._killed.update(self._cluster.role("coordinator"))
         self._roll(nodes, self._older)
         laggards = [self._cluster.role(role)[-1] for role in _ROLES]
         self._roll([node for node in nodes if node not in laggards], self._newer)
@@ -40,6 +44,7 @@ class Upgrade:
         before = self._describe()["cluster_version"]
         self._await(self._store, "refused the raise", lambda: self._raise_version().returncode == 0)
         self._await(self._store, "kept its version", lambda: self._describe()["cluster_version"] == before + 1)
+        self._expect(self._store, "was raised only after the load", time.time() < load_ends_at)
         raised = f"pool_version {before + 1}"
         self._await(laggards[-1], "kept its pool's version", lambda: raised in (laggards[-1].get("/metrics") or ""))
         # Each node must come back from what it has stored in the new version.
@@ -51,9 +56,8 @@ class Upgrade:
         """The roles roll side by side, so that each build of one meets both builds of the others."""
 
         def roll_role(role: str) -> None:
-            for place, node in enumerate(node for node in nodes if node.role == role):
-                # An agent must keep its pool even if it gets no time to stop.
-                kind = "kill" if role == "agent" and place % 2 else "term"
+            for node in (node for node in nodes if node.role == role):
+                kind = "kill" if node in self._killed else "term"
                 self._restart(node, kind, program, node in (tries_older or []))
                 time.sleep(_REST_SECONDS[role])
 
