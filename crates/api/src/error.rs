@@ -7,7 +7,6 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use backtrail_model::{BadTraceId, TraceId};
-use backtrail_pack::PackError;
 use serde_json::{Value, json};
 
 use crate::Unavailable;
@@ -100,11 +99,5 @@ impl From<Unavailable> for Failure {
 impl From<BadTraceId> for Failure {
     fn from(error: BadTraceId) -> Self {
         Self::bad(error)
-    }
-}
-
-impl From<PackError> for Unavailable {
-    fn from(error: PackError) -> Self {
-        Self(error.to_string())
     }
 }

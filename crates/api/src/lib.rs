@@ -36,7 +36,6 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
-pub use reader::blocking;
 pub use search::SearchBytes;
 pub use store::{
     Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Ruled, Store, Stored, Stretch,

@@ -5,6 +5,8 @@ use std::future::ready;
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::{HostId, Source, Text, TraceId};
+pub(crate) use backtrail_node::blocking;
+use backtrail_node::joined;
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -13,7 +15,6 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use sbbf_rs_safe::Filter;
 use serde_json::json;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::doubt::warnings;
@@ -471,23 +472,6 @@ pub(crate) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     if bytes <= INLINE_BYTES { work() } else { blocking(work).await }
 }
 
-/// Runs work that may wait for the disk, or is long.
-///
-/// The thread then hands its empty pages back to the allocator's shared arenas. Otherwise each of dozens of mostly idle
-/// threads would keep up to 4 MiB for every size of block that it has used.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let task = tokio::task::spawn_blocking(|| {
-        let result = work();
-        #[allow(unsafe_code)]
-        // SAFETY: any thread may call it at any time, and it frees no block that is in use.
-        unsafe {
-            libmimalloc_sys::mi_collect(false);
-        }
-        result
-    });
-    joined(task.await).await
-}
-
 /// Starts work whose result is wanted later. It must be a task: a future that waits its turn in a stream is not
 /// polled, and would stall everyone who needs a block that it has begun to load.
 pub(crate) fn ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
@@ -495,13 +479,4 @@ pub(crate) fn ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
 ) -> impl Future<Output = T> + Send {
     let task = AbortOnDropHandle::new(tokio::spawn(work));
     async { joined(task.await).await }
-}
-
-async fn joined<T>(result: Result<T, JoinError>) -> T {
-    match result.map_err(JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and will drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+pub use backtrail_model::Unavailable;
 use backtrail_model::ruling::{Change, Filing};
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
@@ -11,11 +12,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Docket, Entered};
-
-/// The answer cannot be known now. The text says why, to an operator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{0}")]
-pub struct Unavailable(pub String);
 
 /// Where a seal or chunk is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

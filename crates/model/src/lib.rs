@@ -25,6 +25,7 @@ pub mod tier;
 pub mod trail;
 mod trigger;
 mod trigger_count;
+mod unavailable;
 pub mod version;
 pub mod work;
 
@@ -47,3 +48,4 @@ pub use trigger::{
     RefusedTriggers, StoredBy, Trigger, TriggerId, related_traces,
 };
 pub use trigger_count::TriggerCount;
+pub use unavailable::Unavailable;

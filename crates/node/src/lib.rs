@@ -31,6 +31,7 @@ pub mod parse;
 mod read_ahead;
 mod security;
 mod stream;
+mod tasks;
 mod throttle;
 mod tls;
 
@@ -43,6 +44,7 @@ pub use node::Node;
 pub use prometheus;
 pub use security::{Incoming, Listener, Peer, Security, bind};
 pub use stream::Stream;
+pub use tasks::{blocking, joined};
 pub use throttle::Throttle;
 pub use tls::api_client_config;
 #[doc(hidden)]

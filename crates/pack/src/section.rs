@@ -22,6 +22,12 @@ pub enum PackError {
     Corrupt,
 }
 
+impl From<PackError> for backtrail_model::Unavailable {
+    fn from(error: PackError) -> Self {
+        Self(error.to_string())
+    }
+}
+
 impl From<postcard::Error> for PackError {
     fn from(_: postcard::Error) -> Self {
         Self::Corrupt

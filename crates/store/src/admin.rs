@@ -226,7 +226,7 @@ fn stall_advice(view: &View) -> String {
 async fn abandon(view: &View, address: String) -> anyhow::Result<String> {
     let live = view.live();
     let is_awaited = |(_, status): &(_, Arc<Status>)| {
-        let is_in = |replica: &ReplicaStatus| replica.testimony.membership.get_node(&node_id(&address)).is_some();
+        let is_in = |replica: &ReplicaStatus| replica.members.contains(&node_id(&address));
         status.rumoured.contains(&address) || status.replicas.iter().flatten().any(is_in)
     };
     layout_with(view, &address, |layout| layout.bars.contains_key(&address) || live.iter().any(is_awaited))?;

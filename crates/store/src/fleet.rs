@@ -26,6 +26,7 @@ use backtrail_model::{
     Cause, Class, Counts, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry,
     Text, TraceId, Trigger, TriggerId,
 };
+pub use backtrail_wire::store::EXPIRE_MS;
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
 use serde::{Deserialize, Serialize};
 
@@ -39,9 +40,6 @@ use self::refused::Origin;
 pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
 pub use self::thresholds::Thresholds;
 
-/// A host that is silent for this long has expired: roll calls are no longer kept for it, and its pending triggers count as
-/// `origin_lost`. Silence does not show that it has stopped serving, so verdicts still list it.
-pub const EXPIRE_MS: u64 = 5 * 60_000;
 /// A host that has left or been removed is forgotten after this long. One that is only silent may still be serving.
 const FORGET_MS: u64 = 7 * 24 * 3_600_000;
 /// Each expired host costs every roll call and every open trace a little, so one entry stands for any beyond these.

@@ -6,12 +6,14 @@ use std::{fmt, io};
 use backtrail_model::TraceId;
 use backtrail_model::ruling::Decree;
 use backtrail_model::version::Version;
+pub use backtrail_store_client::{Group, node_id};
 use backtrail_wire::store::Sync;
 use bytes::Bytes;
 use openraft::{BasicNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::fleet::{Claims, Filed, FormerSync, Tally};
+use crate::generation::Generation;
 use crate::layout::{FormerLayout, Layout, UnzonedLayout};
 use crate::placement::Body;
 use crate::shard::Horizon;
@@ -23,14 +25,6 @@ pub type Leader = alias::CommittedLeaderIdOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Membership = alias::StoredMembershipOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
-
-/// A shard's number, or the number of shards for the group that keeps the fleet's state.
-pub type Group = u32;
-
-/// A node's Raft ID, which follows from its advertised address.
-pub fn node_id(address: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(address.as_bytes())
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Command {
@@ -164,4 +158,18 @@ pub fn note_entry(log_id: LogId, version: Version, note: &Note, unix_us: u64) ->
 
 pub fn log_id(term: u64, node_id: u64, index: u64) -> LogId {
     LogId::new(Leader { term, node_id }, index)
+}
+
+pub fn body_id(body: Body) -> LogId {
+    log_id(body.term, body.leader, body.position)
+}
+
+pub fn generation_of(id: Option<LogId>) -> Generation {
+    id.map(|id| Generation::of(id.leader_id.term)).unwrap_or_default()
+}
+
+#[test]
+fn a_body_is_stored_as_it_was_with_a_log_id() {
+    let body = Body { shard: 1, term: 2, leader: 3, position: 4, unix_us: 5 };
+    assert_eq!(crate::encode(&body), crate::encode(&(1_u32, body_id(body), 5_u64)));
 }

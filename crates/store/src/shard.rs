@@ -12,11 +12,10 @@ use backtrail_api::{Docket, Revision, Stored};
 use backtrail_model::ruling::Filing;
 use backtrail_model::{Attempt, Awaits, Class, RefusalReason, TraceId, Watch};
 use backtrail_pack::{Entry, Part};
+pub use backtrail_store_client::protocol::Horizon;
+pub use backtrail_wire::store::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, SealResult, Watched};
 use serde::{Deserialize, Serialize};
-
-/// A seal past this many revisions of one trace is refused as too large.
-pub const MAX_REVISIONS: u32 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
@@ -71,23 +70,13 @@ impl Catalog for MemoryCatalog {
     }
 }
 
-/// What has expired: whatever was written at this position or a lower one.
-///
-/// It is a position and not a time, so that it can never apply to what is written after it was decided.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Horizon {
-    pub position: u64,
-    /// The index may drop expired keys from before this time. Their traces then read as `unknown`, not as `expired`.
-    pub forget_before_us: u64,
-}
-
-impl Horizon {
-    fn keeps(self, placed: &Placed) -> bool {
-        placed.stored.position > self.position
+impl Placed {
+    fn is_kept(&self, horizon: Horizon) -> bool {
+        self.stored.position > horizon.position
     }
 
-    pub fn forgets(self, placed: &Placed) -> bool {
-        !self.keeps(placed) && placed.unix_us < self.forget_before_us
+    pub fn is_forgotten(&self, horizon: Horizon) -> bool {
+        !self.is_kept(horizon) && self.unix_us < horizon.forget_before_us
     }
 }
 
@@ -149,7 +138,7 @@ pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Res
             break;
         }
         match chunks(catalog, trace, seal.attempt, seal.chunks, horizon)? {
-            Some(chunks) if horizon.keeps(&seal) => {
+            Some(chunks) if seal.is_kept(horizon) => {
                 revisions.push(Revision {
                     committed_unix_us: seal.unix_us,
                     complete: seal.complete,
@@ -180,7 +169,7 @@ fn chunks<C: Catalog>(
 ) -> Result<Option<Vec<Stored>>, C::Error> {
     let chunk = |index| {
         let placed = catalog.get(Key::Chunk(trace, attempt, index))?;
-        Ok(placed.filter(|placed| horizon.keeps(placed)).map(|placed| placed.stored))
+        Ok(placed.filter(|placed| placed.is_kept(horizon)).map(|placed| placed.stored))
     };
     (0..count).map(chunk).collect()
 }
@@ -221,7 +210,7 @@ pub fn decide<C: Catalog>(
 /// The entry's answer, unless it is to be written.
 fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<Option<SealResult>, C::Error> {
     let Part::Seal { base, chunks: count } = entry.part else {
-        return Ok(catalog.get(Key::of(entry))?.filter(|chunk| horizon.keeps(chunk)).map(|_| SealResult::Committed));
+        return Ok(catalog.get(Key::of(entry))?.filter(|chunk| chunk.is_kept(horizon)).map(|_| SealResult::Committed));
     };
     let latest = match history(catalog, entry.trace, horizon)? {
         History::Revisions(revisions) => revisions.len() as u32,

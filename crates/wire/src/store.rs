@@ -14,6 +14,12 @@ use backtrail_model::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A seal past this many revisions of one trace is refused as too large.
+pub const MAX_REVISIONS: u32 = 4096;
+/// A host that is silent for this long has expired: roll calls are no longer kept for it, and its pending triggers count as
+/// `origin_lost`. Silence does not show that it has stopped serving, so verdicts still list it.
+pub const EXPIRE_MS: u64 = 5 * 60_000;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreRequest {
     Chunk(Chunk),

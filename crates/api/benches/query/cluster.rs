@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_node::{Node, NodeConfig, Role};
-use backtrail_store::{DEFAULT_SHARDS, StoreClient};
+use backtrail_store::DEFAULT_SHARDS;
+use backtrail_store_client::StoreClient;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;

@@ -30,10 +30,8 @@ const MOST_COPIED_BYTES: u64 = 2 << 10;
 pub(super) const COMMITS_AT_ONCE: usize = 64;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
-impl From<io::Error> for Unavailable {
-    fn from(error: io::Error) -> Self {
-        Self(format!("the search index failed: {error}"))
-    }
+pub(super) fn failed(error: io::Error) -> Unavailable {
+    Unavailable(format!("the search index failed: {error}"))
 }
 
 /// What the search index adds to the disk without asking for room, since its traces are stored already.
@@ -167,14 +165,15 @@ impl ShardIndex {
             Some(segments) => segments,
             None => {
                 let dir = self.dir.clone();
-                let (mut segments, runs) = blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await?;
+                let (mut segments, runs) =
+                    blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await.map_err(failed)?;
                 // Two logs that share an entry share all before it, so the newest segment that fits vouches for the rest.
                 while let Some(newest) = segments.last_entry() {
                     if fits(store, self.shard, newest.get(), oldest_position).await? {
                         break;
                     }
                     tracing::warn!(path = %newest.get().path.display(), "a search segment does not fit the log");
-                    tokio::fs::remove_file(&newest.remove().path).await?;
+                    tokio::fs::remove_file(&newest.remove().path).await.map_err(failed)?;
                 }
                 let end = segments.values().last().map_or(0, |last| last.table.through);
                 runs.iter()
@@ -203,7 +202,7 @@ impl ShardIndex {
     ) -> Result<(), Unavailable> {
         while let Some(oldest) = segments.first_entry().filter(|oldest| oldest.get().table.through < oldest_position) {
             match tokio::fs::remove_file(&oldest.remove().path).await {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(failed(error)),
                 _ => {}
             }
         }
@@ -217,10 +216,10 @@ impl ShardIndex {
             if !fill(store, self.shard, &mut draft, through).await? {
                 return Err(Unavailable("the replica is behind its search index".into()));
             }
-            segments.insert(after, self.write(draft).await?);
+            segments.insert(after, self.write(draft).await.map_err(failed)?);
         }
         while fill(store, self.shard, &mut self.draft, u64::MAX).await? {
-            segments.insert(self.draft.after, self.write(self.draft.clone()).await?);
+            segments.insert(self.draft.after, self.write(self.draft.clone()).await.map_err(failed)?);
             self.draft = Draft::after(self.draft.through).into();
         }
         Ok(())
@@ -248,7 +247,7 @@ async fn fits(
     });
     let row = match last_row.await {
         Ok(Some(row)) => row,
-        Err(error) if error.raw_os_error().is_some() => return Err(error.into()),
+        Err(error) if error.raw_os_error().is_some() => return Err(failed(error)),
         _ => return Ok(false),
     };
     let commit_at = async |position: u64| {

@@ -14,7 +14,7 @@ use backtrail_pack::{Block, Part};
 use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
-use super::index::{COMMITS_AT_ONCE, View};
+use super::index::{COMMITS_AT_ONCE, View, failed};
 use super::outdated::Restated;
 use super::query::outline_hashes;
 use super::run::Run;
@@ -122,16 +122,16 @@ impl Indexer {
         let (first, work, written) = match (offer, merge) {
             (Some((commits, Offer::Ready(file))), _) => {
                 let copy = blocking(move || Run::import(&dir, commits, &file));
-                (commits, Work::Copied, copy.await.map_err(Unavailable::from))
+                (commits, Work::Copied, copy.await.map_err(failed))
             }
             (_, Some(inputs)) => {
                 let first = inputs[0].segments()[0];
-                (first, Work::Built, blocking(move || Run::merge(&dir, &inputs)).await.map_err(Unavailable::from))
+                (first, Work::Built, blocking(move || Run::merge(&dir, &inputs)).await.map_err(failed))
             }
             (Some((commits, Offer::Never)), None) => {
                 let written = async {
                     let hashes = self.terms(shard, commits).await?;
-                    Ok(blocking(move || Run::of_segment(&dir, commits, hashes.into_sorted())).await?)
+                    blocking(move || Run::of_segment(&dir, commits, hashes.into_sorted())).await.map_err(failed)
                 };
                 (commits, Work::Built, written.await)
             }

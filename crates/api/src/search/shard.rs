@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::index::{Index, View};
+use super::index::{Index, View, failed};
 use super::query::{Bounds, Hashes, all_of};
 use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
@@ -146,7 +146,7 @@ impl Index {
             self.discard(shard, &segment).await;
             rebuilds += 1;
             if rebuilds > 2 {
-                return Err(error.into());
+                return Err(failed(error));
             }
         }
     }

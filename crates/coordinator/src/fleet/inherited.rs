@@ -22,9 +22,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
-use backtrail_store::fleet::EXPIRE_MS;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
-use backtrail_wire::store::{StoreRequest, Succession, Watched};
+use backtrail_wire::store::{EXPIRE_MS, StoreRequest, Succession, Watched};
 use bytes::Bytes;
 use foldhash::HashMap;
 

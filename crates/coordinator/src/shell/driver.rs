@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use backtrail_model::TraceId;
 use backtrail_model::tier::Tier;
 use backtrail_node::Node;
-use backtrail_store::StoreClient;
+use backtrail_store_client::StoreClient;
 use backtrail_wire::store::StoreReply;
 use foldhash::HashSet;
 use tokio::sync::oneshot;

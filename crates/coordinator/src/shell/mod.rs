@@ -18,7 +18,7 @@ use anyhow::Context;
 use backtrail_model::tier::Identity;
 use backtrail_node::{Node, NodeConfig, Role, parse};
 use backtrail_rules::MergerConfig;
-use backtrail_store::StoreClient;
+use backtrail_store_client::StoreClient;
 use tokio_util::sync::CancellationToken;
 
 use self::door::Door;

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use backtrail_model::ruling::Filing;
 use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
 use backtrail_proof::{Lead, Obligation, Search, Since, Verdict};
-use backtrail_store::shard::MAX_REVISIONS;
-use backtrail_wire::store::{Prior, StoreRequest};
+use backtrail_wire::store::{MAX_REVISIONS, Prior, StoreRequest};
 use foldhash::HashSet;
 
 use super::collection::{Collection, Phase};

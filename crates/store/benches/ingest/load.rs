@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use backtrail_lab::content::{Content, SpanSpec};
 use backtrail_model::{Attempt, Class, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket, TraceId};
 use backtrail_node::{Node, NodeConfig, Role};
-use backtrail_store::StoreClient;
+use backtrail_store_client::StoreClient;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;

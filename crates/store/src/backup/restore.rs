@@ -22,7 +22,7 @@ use crate::generation::Generation;
 use crate::layout::Layout;
 use crate::node::founding_layout;
 use crate::protocol::{Inner, Request};
-use crate::raft::{Entry, Group, Note, log_id, node_id, note_entry, refounding_entries};
+use crate::raft::{Entry, Group, Note, generation_of, log_id, node_id, note_entry, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Live;
 
@@ -64,7 +64,7 @@ impl Restore {
         let unix_us = clocks[clocks.len() / 2];
         let (founders, zones) = addresses_and_zones(&nodes);
         let (mut layout, old) = (founding_layout(&founders[0], &founders, &zones, source.shards())?, &source.manifest);
-        let generations = (0..=source.shards()).map(|group| Generation::of_entry(source.log(group).last()));
+        let generations = (0..=source.shards()).map(|group| generation_of(source.log(group).last()));
         let latest = generations.fold(Generation::of(old.layout_version), Generation::max);
         layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
         (layout.cluster, layout.retention) = (old.cluster.restored(), old.retention);

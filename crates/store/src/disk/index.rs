@@ -383,7 +383,7 @@ impl CompactionFilter for Forget {
             postcard::take_from_bytes::<u64>(&value).is_ok_and(|(position, _)| position <= horizon.position)
         } else {
             item.key() != &PROGRESS_KEY
-                && postcard::from_bytes(&padded(value)).is_ok_and(|placed| horizon.forgets(&placed))
+                && postcard::from_bytes::<Placed>(&padded(value)).is_ok_and(|placed| placed.is_forgotten(horizon))
         };
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }

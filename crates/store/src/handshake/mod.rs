@@ -20,7 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::raft::{LogId, Membership, Vote};
+use crate::protocol::ReplicaStatus;
+use crate::raft::{LogId, Membership, Vote, generation_of};
 
 /// What a replica's disk says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,13 @@ pub struct Testimony {
     pub last: Option<LogId>,
     /// The newest that the replica knows of, committed or not.
     pub membership: Membership,
+}
+
+impl Testimony {
+    /// `None` if it is corrupt. Its parts are on every replica's disk too, so no release may change their encoding.
+    pub fn of(replica: &ReplicaStatus) -> Option<Self> {
+        postcard::from_bytes(&replica.testimony).ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,9 +63,7 @@ pub fn judge(
 ) -> Finding {
     // A log that has reached a later generation without a membership shows that it belongs to a history that was given up.
     let is_given_up = |id: Option<LogId>| {
-        heard
-            .values()
-            .any(|one| Generation::of_entry(one.last) > Generation::of_entry(id) && *one.membership.log_id() < id)
+        heard.values().any(|one| generation_of(one.last) > generation_of(id) && *one.membership.log_id() < id)
     };
     let memberships = heard.values().map(|one| &one.membership).filter(|membership| !is_given_up(*membership.log_id()));
     let newest = memberships.max_by_key(|membership| *membership.log_id());

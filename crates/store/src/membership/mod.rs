@@ -19,31 +19,13 @@ mod simulation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+pub use backtrail_store_client::protocol::Hearsay;
+pub use backtrail_store_client::view::Contact;
 
 use crate::generation::Generation;
 use crate::handshake::{Finding, Testimony, judge};
 use crate::layout::Layout;
 use crate::raft::{Group, node_id};
-
-/// What a process has heard from an address since it began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Contact {
-    Never,
-    /// A node that it must not hear.
-    Foreign,
-    /// A node whose disk has the layout of this version.
-    Heard {
-        saved_version: u64,
-        is_live: bool,
-    },
-}
-
-impl Contact {
-    fn is_live(self) -> bool {
-        matches!(self, Self::Heard { is_live: true, .. })
-    }
-}
 
 pub trait Peers {
     /// The advertised address of each node in this node's settings.
@@ -51,22 +33,6 @@ pub trait Peers {
     fn contact(&self, address: &str) -> Contact;
     /// Whether a coordinator is in touch.
     fn has_coordinator(&self) -> bool;
-}
-
-/// What a caller says of the members with each poll.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Hearsay {
-    pub layout_version: u64,
-    /// The active members of the caller's layout, if the node's layout may be older.
-    pub members: Vec<String>,
-    /// The silent nodes in a coordinator's settings, if the store may be of one node.
-    pub named: Vec<String>,
-    /// The addresses in those settings that have turned out to be other names of the called node.
-    pub aliases: Vec<String>,
-    /// The caller is no store node, and no command. A command has seen too little of the store to vouch for it.
-    pub is_coordinator: bool,
-    /// The caller has seen this cluster's fleet group with a leader.
-    pub has_seen_leader: bool,
 }
 
 /// What a folder keeps of a [`Member`].

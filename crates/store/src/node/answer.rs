@@ -201,3 +201,57 @@ impl Context {
         Ok(Synced { unix_ms: self.now_us() / 1000, thresholds, cluster_version: self.view.cluster_version(), ..synced })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use backtrail_node::{Role, Security};
+    use backtrail_wire::store::Prior;
+    use clap::Parser;
+
+    use super::*;
+    use crate::beat::BEAT;
+    use crate::rpc::Dialer;
+    use crate::view::{View, Viewer};
+
+    type Priors = Vec<Result<Option<Prior>, Unavailable>>;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        config: backtrail_store::Config,
+    }
+
+    #[tokio::test]
+    async fn a_relayed_request_is_answered_by_the_leader_but_gains_no_rights() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = backtrail_node::certificates::Authority::open_or_create(dir.path()).unwrap();
+        let [store, coordinator] = [Role::Store, Role::Coordinator].map(|role| {
+            authority.issue(role, None, &[], &dir.path().join(role.name())).unwrap();
+            dir.path().join(role.name())
+        });
+        let address = std::net::TcpListener::bind("127.0.74.30:0").unwrap().local_addr().unwrap().to_string();
+        let (data, addresses) = (dir.path().join("data"), [address.clone()]);
+        backtrail_store::bootstrap(&data, &address, &addresses, 1).unwrap();
+        let (data, tls) = (data.to_str().unwrap(), store.to_str().unwrap());
+        let flags = ["store", "--listen", &address, "--http", "127.0.0.1:0", "--data-dir", data, "--tls-dir", tls];
+        tokio::spawn(backtrail_store::run(Flags::parse_from(flags).config, <_>::default()));
+
+        let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
+        let (view, patience) =
+            (View::start(Dialer::new(security, <_>::default()), Viewer::Coordinator, &addresses), BEAT * 240);
+        let (prior, fleet) = (Request::Priors(0, vec![1.into()]), Request::from(Inner::Fleet));
+        assert_eq!(view.call_leader::<Priors>(0, &prior, None, patience).await, Ok(vec![Ok(None)]));
+        while view.relay(0).is_none() {
+            tokio::time::sleep(BEAT).await;
+        }
+        let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
+        let link = &view.relay(0).unwrap().control;
+        assert_eq!(link.call::<Priors>(relayed(&prior), patience).await, Ok((vec![Ok(None)], vec![])));
+        let to_no_shard = Message::new(&Request::Relay(7), Message::new(&prior, []).into_parts());
+        let refusal = link.call::<()>(to_no_shard, patience).await.unwrap_err();
+        assert!(refusal.0.starts_with("shard 7 has no leader"), "{refusal}");
+        assert_eq!(link.call::<()>(relayed(&fleet), patience).await, Err(unavailable("cannot relay that")));
+        let refusal = link.call::<()>(Message::new(&fleet, []), patience).await.unwrap_err();
+        assert!(refusal.0.contains("certificate"), "{refusal}");
+    }
+}

@@ -113,8 +113,7 @@ impl Context {
     /// may only be unmounted. It then takes a node that ran without its own, and that the operator has stopped for this.
     fn gives_up(&self, layout: &Layout, group: Group, address: &String, running: &[String]) -> bool {
         let (nodes, last) = (&layout.places[group as usize], self.view.peer(address).seen().status);
-        let ran_empty =
-            last.is_some_and(|it| it.replica(group).is_some_and(|replica| replica.testimony.last.is_none()));
+        let ran_empty = last.is_some_and(|it| it.replica(group).is_some_and(|replica| replica.last_term.is_none()));
         // One node's word gives the group up, and this one may not have heard a node that answers the operator.
         let are_all_down = nodes.iter().all(|node| !running.contains(node) && self.view.peer(node).fresh().is_none());
         nodes.contains(address) && !self.has_log(group) && (ran_empty || are_all_down)
@@ -122,7 +121,7 @@ impl Context {
 
     /// Whether some live node has a log of the group.
     pub fn has_log(&self, group: Group) -> bool {
-        self.view.live().iter().any(|(_, status)| status.replica(group).is_some_and(|it| it.testimony.last.is_some()))
+        self.view.live().iter().any(|(_, status)| status.replica(group).is_some_and(|it| it.last_term.is_some()))
     }
 
     pub fn is_given_up(&self, group: Group) -> bool {

@@ -155,10 +155,11 @@ async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
         connections.spawn(async move {
             let Ok((stream, peer)) = incoming.handshake().await else { return };
             let (is_store, key, address) = (peer.may_act_as(Role::Store), context.key, context.address.clone());
-            let served = rpc::serve(stream, key, &address, &readers, move |request, cluster| {
-                context.clone().answer(request, cluster, is_store)
-            })
-            .await;
+            let served =
+                rpc::serve(stream, key, &address, &readers, crate::disk::pack_buffer, move |request, cluster| {
+                    context.clone().answer(request, cluster, is_store)
+                })
+                .await;
             if let Some(error) = served.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {
                 throttled!(warn, address = %peer.address, %error, "refused a connection");
             }

@@ -17,6 +17,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::Context;
+use crate::handshake::Testimony;
 use crate::placement::Body;
 use crate::protocol::{Inner, Request};
 use crate::raft::Group;
@@ -376,7 +377,7 @@ impl Store for Context {
         });
         let voters = |group| {
             let status = self.view.leader(group)?.fresh()?;
-            let membership = &status.replica(group)?.testimony.membership;
+            let membership = Testimony::of(status.replica(group)?)?.membership;
             let addresses = membership.voter_ids().filter_map(|id| Some(membership.get_node(&id)?.addr.clone()));
             Some(addresses.collect::<Vec<_>>())
         };

@@ -14,9 +14,10 @@ use super::Context;
 use super::members::RECOVERY;
 use crate::beat::BEAT;
 use crate::generation::Generation;
+use crate::handshake::Testimony;
 use crate::layout::{Layout, Standing};
 use crate::protocol::Status;
-use crate::raft::{Command, Group, Note, entry_len};
+use crate::raft::{Command, Group, Note, entry_len, generation_of};
 use crate::space::{Space, Usage};
 use crate::view::Peer;
 use crate::{blocking, disk};
@@ -101,9 +102,9 @@ impl Context {
     /// the layout of a node from after the backup.
     fn is_generation_known(&self, layout: &Layout) -> bool {
         let fleet = layout.fleet_group();
-        let last = self.view.leader(fleet).and_then(|leader| leader.fresh()?.replica(fleet)?.testimony.last);
+        let last = self.view.leader(fleet).and_then(|leader| Testimony::of(leader.fresh()?.replica(fleet)?)?.last);
         let mut statuses = layout.active().filter_map(|member| self.view.peer(member).fresh());
-        last.is_some() && statuses.all(|status| Generation::of(status.layout_version) >= Generation::of_entry(last))
+        last.is_some() && statuses.all(|status| Generation::of(status.layout_version) >= generation_of(last))
     }
 
     /// The disks of the nodes that answer. One that has not counted its bytes is left out.

@@ -6,6 +6,7 @@ use backtrail_model::Text;
 use serde::Serialize;
 
 use super::Context;
+use crate::handshake::Testimony;
 use crate::layout::Layout;
 use crate::raft::{Group, Membership};
 use crate::zones::{Exposure, Zones};
@@ -62,8 +63,8 @@ impl Context {
     /// By the newest membership that any live node has.
     fn voters(&self, group: Group) -> Voters {
         let live = self.view.live();
-        let memberships = live.iter().filter_map(|(_, status)| Some(&status.replica(group)?.testimony.membership));
-        let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
+        let memberships = live.iter().filter_map(|(_, status)| Some(Testimony::of(status.replica(group)?)?.membership));
+        let membership = memberships.max_by_key(|membership| *membership.log_id()).unwrap_or_default();
         Voters { membership, current: self.view.lead(group).map(|lead| lead.current).unwrap_or_default() }
     }
 }

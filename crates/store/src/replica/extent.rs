@@ -11,10 +11,10 @@ use openraft::LogIdOptionExt;
 use tokio::time::timeout;
 
 use super::Replica;
-use crate::generation::Generation;
+use crate::handshake::Testimony;
 use crate::placement::Body;
 use crate::protocol::Inner;
-use crate::raft::{Command, Entry, Note};
+use crate::raft::{Command, Entry, Note, body_id, generation_of};
 
 const LOST_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -44,8 +44,8 @@ impl Replica {
     /// A restore or an abandon can take a body's shard further back than its head's. Nothing brings that body back.
     pub async fn void_if_lost(&self, position: u64, body: Body) {
         let (context, shard) = (&self.context, self.group);
-        let last = context.view.leader(body.shard).and_then(|it| it.fresh()?.replica(body.shard)?.testimony.last);
-        if Generation::of_entry(last) > Generation::of_entry(Some(body.id))
+        let last = context.view.leader(body.shard).and_then(|it| Testimony::of(it.fresh()?.replica(body.shard)?)?.last);
+        if generation_of(last) > generation_of(Some(body_id(body)))
             && self.index.as_ref().is_some_and(|index| !index.is_void(position))
             && context.at_leader(body.shard, Inner::HasLostBody(body)).await == Ok(true)
         {
@@ -62,18 +62,18 @@ impl Replica {
     /// Only a leader knows that no other replica has it.
     pub async fn has_lost_body(&self, body: Body) -> Result<bool, Unavailable> {
         self.barrier().await?;
-        Ok(self.log.log_id(body.id.index) != Some(body.id) && Some(body.id.index) > self.log.purged().index())
+        Ok(self.log.log_id(body.position) != Some(body_id(body)) && Some(body.position) > self.log.purged().index())
     }
 
     /// A checked part of a pack that this shard keeps for another. The body's ID proves that the entry is the committed
     /// one, even if this replica has yet to hear of the commit.
     pub async fn body_extent(self: &Arc<Self>, body: Body, extent: Extent) -> Result<Bytes, Unavailable> {
-        if self.log.log_id(body.id.index) == Some(body.id)
-            && let Found::Here(part) = self.find(body.id.index, extent).await?
+        if self.log.log_id(body.position) == Some(body_id(body))
+            && let Found::Here(part) = self.find(body.position, extent).await?
         {
             return Ok(part);
         }
-        Err(self.problem(format!("does not have the pack at position {}", body.id.index)))
+        Err(self.problem(format!("does not have the pack at position {}", body.position)))
     }
 
     async fn find(self: &Arc<Self>, position: u64, extent: Extent) -> Result<Found, Unavailable> {
@@ -100,7 +100,9 @@ impl Replica {
     }
 
     pub async fn has_damaged_body(self: &Arc<Self>, body: Body, extent: Extent) -> bool {
-        self.repaired(body.id.index).await.is_some_and(|it| it.log_id == body.id && find_in(&it, extent).is_none())
+        self.repaired(body.position)
+            .await
+            .is_some_and(|it| it.log_id == body_id(body) && find_in(&it, extent).is_none())
     }
 
     /// The entry, which lacks a part only if every replica does.

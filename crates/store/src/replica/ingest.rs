@@ -99,7 +99,13 @@ impl Replica {
         let unix_us = command.unix_us;
         let id = self.propose_as(self.leadership()?, command).await?;
         self.context.metrics.body_bytes.inc_by(bytes as u64);
-        Ok(Body { shard: self.group, id, unix_us })
+        Ok(Body {
+            shard: self.group,
+            term: id.leader_id.term,
+            leader: id.leader_id.node_id,
+            position: id.index,
+            unix_us,
+        })
     }
 
     /// The note for a pack whose `written` entries have won.

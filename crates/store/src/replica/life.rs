@@ -22,7 +22,7 @@ use super::{Raft, Replica};
 use crate::beat::{self, BEAT};
 use crate::disk::index::{Index, Progress};
 use crate::disk::log::{Base, Log};
-use crate::handshake::Finding;
+use crate::handshake::{Finding, Testimony};
 use crate::node::Context;
 use crate::raft::{Group, Membership};
 use crate::{blocking, disk};
@@ -245,7 +245,7 @@ impl Replica {
         self.log.last().filter(|_| !context.places(self.group).contains(&context.address))?;
         let status = context.view.leader(self.group)?.fresh()?;
         let leader = status.replica(self.group).filter(|one| one.lead.as_ref().is_some_and(|lead| lead.is_settled))?;
-        Some(leader.testimony.membership.clone()).filter(|membership| membership.get_node(&context.id).is_none())
+        Some(Testimony::of(leader)?.membership).filter(|membership| membership.get_node(&context.id).is_none())
     }
 
     /// Deletes purged segments and saves the index. It returns if the index fails.

@@ -1,6 +1,5 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
-mod catch_up;
 mod expired;
 mod expiry;
 mod extent;
@@ -33,7 +32,6 @@ use std::sync::{Arc, OnceLock};
 use backtrail_api::Unavailable;
 use backtrail_model::version::Version;
 use backtrail_pack::Directory;
-pub use catch_up::CatchUp;
 pub use life::keep;
 pub use opening::segment_limits;
 use openraft::LogIdOptionExt;
@@ -163,7 +161,11 @@ impl Replica {
         let (lead, is_running) = (self.lead(), self.is_running());
         let (testimony, log_bytes) = (self.log.testimony(), self.log.disk_bytes());
         ReplicaStatus {
-            testimony,
+            vote: testimony.vote.map(|vote| (vote.leader_id.term, vote.leader_id.node_id)),
+            last_term: testimony.last.map(|id| id.leader_id.term),
+            members: testimony.membership.nodes().map(|(id, _)| *id).collect(),
+            members_position: testimony.membership.log_id().index(),
+            testimony: crate::encode(&testimony).into(),
             applied: self.applied().index(),
             horizon: self.horizon(),
             log_bytes,

@@ -82,7 +82,7 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
 /// have heard this replica, and they survive the loss of its disk.
 fn is_awaited_by_two(context: &Context, group: Group, mark: LogId) -> bool {
     let live = context.view.live();
-    let testimony = |status: &Status| Some((node_id(&status.address), status.replica(group)?.testimony.clone()));
+    let testimony = |status: &Status| Some((node_id(&status.address), Testimony::of(status.replica(group)?)?));
     let heard: BTreeMap<_, _> = live.iter().filter_map(|(_, status)| testimony(status)).collect();
     let Some(newest) = heard.values().map(|one| &one.membership).max_by_key(|it| *it.log_id()) else { return false };
     let lasts = newest.voter_ids().filter(|&id| id != context.id).map(|id| heard.get(&id)?.last);
@@ -106,7 +106,7 @@ async fn replace_base(context: &Context, group: Group) -> Option<()> {
 async fn fetch_base(context: &Context, group: Group, position: u64) -> Option<Base> {
     let request = Message::new(&Request::from(Inner::Base(group, position)), []);
     for (peer, status) in context.view.live_in_latest_generation(group) {
-        let is_fellow = status.replica(group).is_some_and(|it| it.testimony.membership.get_node(&context.id).is_some());
+        let is_fellow = status.replica(group).is_some_and(|it| it.members.contains(&context.id));
         if is_fellow && let Ok(base) = peer.call_bulk(request.clone(), GIVE_UP_AFTER).await {
             return Some(base);
         }
@@ -125,7 +125,8 @@ async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
     let committed = |partner: &ReplicaStatus| end.or(mark.filter(|_| partner.is_running));
     let is_partner = |status: &Status| {
         let pair = BTreeSet::from([context.id, node_id(&status.address)]);
-        status.replica(group).is_some_and(|replica| stands_for_pair(&replica.testimony, pair, committed(replica)))
+        let partner = status.replica(group).and_then(|replica| Some((Testimony::of(replica)?, committed(replica))));
+        partner.is_some_and(|(testimony, committed)| stands_for_pair(&testimony, pair, committed))
     };
     context.view.live().iter().any(|(_, status)| is_partner(status))
 }

@@ -20,10 +20,10 @@ use super::Replica;
 use crate::beat::BEAT;
 use crate::blocking;
 use crate::generation::{Generation, Rejoin, Start};
-use crate::handshake::Finding;
+use crate::handshake::{Finding, Testimony};
 use crate::membership::Handshake;
 use crate::protocol::{Inner, Request};
-use crate::raft::{LogId, Membership, Vote, log_id, node_id, refounding_entries};
+use crate::raft::{LogId, Membership, Vote, generation_of, log_id, node_id, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Peer;
 
@@ -53,7 +53,7 @@ impl Replica {
         }
         for (peer, status) in view.live() {
             let replica = status.replica(self.group).filter(|_| peer.seen().asked >= opened);
-            heard.extend(replica.map(|replica| (node_id(&status.address), replica.testimony.clone())));
+            heard.extend(replica.and_then(Testimony::of).map(|testimony| (node_id(&status.address), testimony)));
         }
         heard.insert(self.context.id, self.log.testimony());
         // The peers are listed again, to include those that the statuses above have named.
@@ -130,15 +130,15 @@ impl Replica {
     /// The live node whose log ends latest, and that log's generation.
     pub(super) fn best_log(&self) -> Option<(Generation, Arc<Peer>)> {
         let logs = self.context.view.live().into_iter();
-        let logs = logs.filter_map(|(peer, status)| Some((status.replica(self.group)?.testimony.last, peer)));
-        logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (Generation::of_entry(last), peer))
+        let logs = logs.filter_map(|(peer, status)| Some((Testimony::of(status.replica(self.group)?)?.last, peer)));
+        logs.max_by_key(|(last, _)| *last).map(|(last, peer)| (generation_of(last), peer))
     }
 
     /// The group's latest generation, once it is certain that it has all that this replica has committed.
     async fn check_descent(&self) -> Option<Generation> {
-        let (own, committed) = (Generation::of_entry(self.log.last()), self.log.committed());
+        let (own, committed) = (generation_of(self.log.last()), self.log.committed());
         let Some((latest, peer)) = self.best_log() else { return Some(own) };
-        if let Some(committed) = committed.filter(|_| latest > Generation::of_entry(committed)) {
+        if let Some(committed) = committed.filter(|_| latest > generation_of(committed)) {
             let request = Message::new(&Request::from(Inner::Holds(self.group, committed, latest)), []);
             if !peer.control.call::<bool>(request, CHECK_PATIENCE).await.ok()?.0 {
                 self.context.report_fork(self.context.view.name(self.group));
@@ -150,7 +150,7 @@ impl Replica {
 
     /// Whether this log, which must have reached `generation`, has the entry or has deleted its position.
     pub fn holds(&self, id: LogId, generation: Generation) -> Result<bool, Unavailable> {
-        if Generation::of_entry(self.log.last()) < generation {
+        if generation_of(self.log.last()) < generation {
             return Err(self.problem("is behind"));
         }
         Ok(self.log.log_id(id.index).map_or(Some(id.index) < self.log.purged().index(), |own| own == id))

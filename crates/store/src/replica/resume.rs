@@ -29,7 +29,7 @@ impl Replica {
     /// Whether this replica and other live voters with logs are a majority.
     fn has_quorum_in_reach(&self) -> bool {
         let live = self.context.view.live().into_iter().map(|(_, status)| status);
-        let with_logs = live.filter(|status| status.replica(self.group).is_some_and(|it| it.testimony.last.is_some()));
+        let with_logs = live.filter(|status| status.replica(self.group).is_some_and(|it| it.last_term.is_some()));
         let in_reach: BTreeSet<_> = with_logs.map(|status| node_id(&status.address)).collect();
         let membership = self.log.testimony().membership;
         let is_majority = |voters: &BTreeSet<u64>| 2 * voters.intersection(&in_reach).count() > voters.len();

@@ -9,6 +9,7 @@ use backtrail_node::throttled;
 use openraft::raft::TransferLeaderRequest;
 
 use super::Replica;
+use crate::handshake::Testimony;
 use crate::raft::node_id;
 
 impl Replica {
@@ -33,7 +34,7 @@ impl Replica {
         let candidate = |id| {
             let peer = self.context.view.peer(&membership.get_node(&id)?.addr);
             let status = peer.fresh().filter(|status| !peer.is_slow() && !status.is_stopping)?;
-            let last = status.replica(self.group).filter(|replica| replica.is_running)?.testimony.last;
+            let last = Testimony::of(status.replica(self.group).filter(|replica| replica.is_running)?)?.last;
             let rank = order.iter().position(|address| node_id(address) == id).unwrap_or(order.len());
             Some((last, Reverse(rank), id))
         };

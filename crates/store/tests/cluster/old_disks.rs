@@ -5,7 +5,7 @@ use std::path::Path;
 
 use backtrail_model::{Seal, TraceId};
 use backtrail_node::{Node, NodeConfig, Role};
-use backtrail_store::StoreClient;
+use backtrail_store_client::StoreClient;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest};
 
 use crate::harness::{Cluster, copy, until};

@@ -7,7 +7,7 @@ use backtrail_model::{
     Attempt, Class, Epoch, Headline, HostId, HostInfo, OpenTriggers, Seal, Source, SpanGroup, Ticket, TraceId,
 };
 use backtrail_node::{Node, NodeConfig, Role};
-use backtrail_store::StoreClient;
+use backtrail_store_client::StoreClient;
 use backtrail_wire::store::{HostReport, SealResult, StoreReply, StoreRequest, Sync};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};

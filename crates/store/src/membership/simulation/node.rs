@@ -7,7 +7,7 @@ use crate::generation::{Generation, Rejoin, Start};
 use crate::handshake::{Finding, Testimony};
 use crate::layout::Layout;
 use crate::membership::{Contact, Handshake, Member, Peers};
-use crate::raft::{LogId, Vote, node_id};
+use crate::raft::{LogId, Vote, generation_of, node_id};
 use crate::space::Space;
 use crate::steering::{Health, Role, Seat, Step, next_step};
 
@@ -66,7 +66,7 @@ impl View {
     /// The live node whose log ends latest, and that log's generation.
     pub fn best_log(&self) -> Option<(Generation, &String)> {
         let best = self.live().max_by_key(|(_, status)| status.testimony.last);
-        best.map(|(node, status)| (Generation::of_entry(status.testimony.last), node))
+        best.map(|(node, status)| (generation_of(status.testimony.last), node))
     }
 }
 
@@ -231,7 +231,7 @@ impl Node {
             Finding::Refound { term } => return self.refound(Generation::of(term).dated(layout, now_s), step),
             Finding::Join { vote, floor, membership } => (vote, floor, membership),
         };
-        let (own, voters) = (Generation::of_entry(self.disk.last()), membership.voter_ids().collect::<BTreeSet<_>>());
+        let (own, voters) = (generation_of(self.disk.last()), membership.voter_ids().collect::<BTreeSet<_>>());
         let rejoin = Rejoin {
             latest: self.view.best_log().map_or(own, |(latest, _)| latest.max(own)),
             voted: vote.map(|vote| Generation::of(vote.leader_id.term)).unwrap_or_default(),

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk::{Disk, Payload};
 use super::node::{Node, Seen};
-use crate::generation::Generation;
 use crate::handshake::{Finding, Testimony};
 use crate::layout::Layout;
 use crate::membership::{Hearsay, Saved};
-use crate::raft::{Vote, node_id};
+use crate::raft::{Vote, generation_of, node_id};
 
 pub const NODES: usize = 4;
 
@@ -137,11 +136,11 @@ impl World {
         let Some(((id, _), (latest, best))) = disk.log[..disk.committed].last().zip(view.best_log()) else {
             return Some(true);
         };
-        if latest <= Generation::of_entry(Some(*id)) {
+        if latest <= generation_of(Some(*id)) {
             return Some(true);
         }
         let best = (0..NODES).find(|&other| address(other) == *best && self.reaches(node, other))?;
-        let best = Some(&self.nodes[best].disk).filter(|best| Generation::of_entry(best.last()) >= latest)?;
+        let best = Some(&self.nodes[best].disk).filter(|best| generation_of(best.last()) >= latest)?;
         Some(best.log.iter().any(|(own, _)| own == id))
     }
 
@@ -189,7 +188,7 @@ impl World {
         if to != from {
             disk.membership().get_node(&id)?;
             let follower = &mut self.nodes[to];
-            let running = follower.running.as_mut().filter(|it| Generation::of_entry(disk.last()) <= it.generation)?;
+            let running = follower.running.as_mut().filter(|it| generation_of(disk.last()) <= it.generation)?;
             if follower.disk.vote.is_some_and(|own| Some(own.leader_id) > disk.vote.map(|vote| vote.leader_id)) {
                 self.nodes[from].disk.vote = self.nodes[to].disk.vote;
                 return self.nodes[from].running.as_mut()?.matched.take().map(drop);

@@ -12,8 +12,8 @@ use backtrail_model::version::Version;
 use serde::{Deserialize, Serialize};
 
 pub use self::former::{FormerLayout, UnzonedLayout};
+use crate::Group;
 use crate::cluster_id::ClusterId;
-use crate::raft::Group;
 use crate::space::Space;
 use crate::zones::{Spread, Zones};
 
@@ -85,7 +85,6 @@ impl Layout {
         }
     }
 
-    #[cfg(test)]
     pub fn founding(addresses: &[String], shards: u32) -> Self {
         Self::founding_in(addresses, &Zones::new(), shards)
     }

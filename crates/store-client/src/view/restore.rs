@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::View;
 use crate::generation::Generation;
 use crate::layout::{Layout, Standing};
+use crate::node_id;
 use crate::protocol::Status;
-use crate::raft::node_id;
 
 /// A node's folder and history, by its status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,15 +107,13 @@ impl View {
 
     /// Whether neither the layout nor any member's replica knows of the node at this address.
     pub fn is_stranger(&self, layout: &Layout, address: &str) -> bool {
-        let knows = |status: &Status| {
-            status.replicas.iter().flatten().any(|it| it.testimony.membership.get_node(&node_id(address)).is_some())
-        };
+        let knows = |status: &Status| status.replicas.iter().flatten().any(|it| it.members.contains(&node_id(address)));
         !layout.members.contains_key(address)
             && !layout.members.keys().any(|member| self.peer(member).fresh().is_some_and(|status| knows(&status)))
     }
 
     pub(super) fn is_left_over(&self, own: &Layout, status: &Status) -> bool {
-        let has_logs = || status.replicas.iter().flatten().any(|replica| replica.testimony.last.is_some());
+        let has_logs = || status.replicas.iter().flatten().any(|replica| replica.last_term.is_some());
         match status.layout.as_ref().filter(|layout| layout.version > own.version) {
             Some(newer) => self.is_given_up(newer),
             None => self.own.as_ref() != Some(&status.address) && has_logs() && self.is_stranger(own, &status.address),

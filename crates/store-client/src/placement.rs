@@ -12,8 +12,8 @@ use backtrail_model::Class;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::Group;
 use crate::protocol::Lead;
-use crate::raft::{Group, LogId};
 use crate::view::{Peer, View};
 use crate::zones::Exposure;
 
@@ -21,7 +21,10 @@ use crate::zones::Exposure;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Body {
     pub shard: Group,
-    pub id: LogId,
+    /// The three parts of its log entry's ID.
+    pub term: u64,
+    pub leader: u64,
+    pub position: u64,
     pub unix_us: u64,
 }
 

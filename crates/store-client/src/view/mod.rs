@@ -12,16 +12,16 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use backtrail_api::Unavailable;
 use backtrail_model::Class;
+use backtrail_model::Unavailable;
 use backtrail_model::version::{TooNew, Version};
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
 use futures::future::{Either, select};
-use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-pub use peer::{Peer, Seen};
+pub use peer::{Contact, Peer, Seen};
 pub use restore::Sightings;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -34,11 +34,10 @@ use crate::cluster_id::ClusterId;
 use crate::delays::Judge;
 use crate::generation::Generation;
 use crate::layout::Layout;
-use crate::membership::Hearsay;
-use crate::protocol::{Lead, Request, Status};
-use crate::raft::{Group, node_id};
+use crate::protocol::{Hearsay, Lead, Request, RequestOf, Status};
 use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
+use crate::{Group, node_id};
 
 /// The shortest time between two polls of a node, and between two tries of a call.
 const HURRIED_POLL: Duration = Duration::from_millis(25);
@@ -168,8 +167,7 @@ impl View {
         let is_out = |group| {
             let (status, id) = (self.leader(group)?.fresh()?, node_id(address));
             let leader = status.replica(group).filter(|replica| replica.lead.is_some())?;
-            let membership = &leader.testimony.membership;
-            Some(membership.get_node(&id).is_none() && membership.log_id().index() <= leader.applied)
+            Some(!leader.members.contains(&id) && leader.members_position <= leader.applied)
         };
         let groups = 0..self.layout().map_or(0, |layout| layout.places.len() as Group);
         groups.filter(|&group| is_out(group) != Some(true)).collect()
@@ -188,8 +186,7 @@ impl View {
     /// The live nodes, but for those whose replica of the group is in an older generation than another's. Such a
     /// replica may hold entries that the group went on without.
     pub fn live_in_latest_generation(&self, group: Group) -> Vec<(Arc<Peer>, Arc<Status>)> {
-        let generation_of =
-            |status: &Status| Some(Generation::of(status.replica(group)?.testimony.last?.leader_id.term));
+        let generation_of = |status: &Status| Some(Generation::of(status.replica(group)?.last_term?));
         let mut live = self.live();
         let latest = live.iter().filter_map(|(_, status)| generation_of(status)).max();
         live.retain(|(_, status)| generation_of(status).is_none_or(|own| Some(own) == latest));
@@ -251,7 +248,7 @@ impl View {
     }
 
     /// A node that reaches the group's leader.
-    fn relay(&self, group: Group) -> Option<Arc<Peer>> {
+    pub fn relay(&self, group: Group) -> Option<Arc<Peer>> {
         self.live()
             .into_iter()
             .find(|(_, one)| one.sees_leaders.get(group as usize) == Some(&true))
@@ -275,14 +272,14 @@ impl View {
         let leaders = (0..self.layout().map_or(0, |layout| layout.places.len() as Group)).map(|group| {
             let claims = live.iter().filter_map(|(peer, status)| {
                 let replica = status.replica(group).filter(|replica| replica.lead.is_some())?;
-                Some((replica.testimony.vote?.leader_id, &peer.address))
+                Some((replica.vote?, &peer.address))
             });
             claims.max()
         });
         let leaders: Vec<_> = leaders.collect();
-        if let Some(Some((fleets, _))) = leaders.last() {
+        if let Some(Some(((term, _), _))) = leaders.last() {
             let mut led = self.led_generation.lock();
-            *led = Some(Generation::of(fleets.term)).max(*led);
+            *led = Some(Generation::of(*term)).max(*led);
         }
         let leaders: Vec<_> = leaders.into_iter().map(|leader| Some(leader?.1.clone())).collect();
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);
@@ -310,11 +307,11 @@ impl View {
     pub async fn call_leader<T: DeserializeOwned>(
         &self,
         group: Group,
-        request: &Request,
+        request: &RequestOf<impl Serialize>,
         pack: Option<Bytes>,
         patience: Duration,
     ) -> Result<T, Unavailable> {
-        let is_question = matches!(request, Request::Inner(_));
+        let is_question = matches!(request, RequestOf::Inner(_));
         // A pack that fails on a detour stays on the direct path, so that neither keeps cutting the other short.
         let mut may_detour = pack.as_ref().is_some_and(|pack| pack.len() <= detour::MOST_BYTES);
         let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));
@@ -493,56 +490,5 @@ async fn poll(view: Weak<View>, peer: Arc<Peer>, hurry: Arc<Notify>) {
         if let Either::Right(_) = select(pin!(beat::next(BEAT)), pin!(hurry.notified())).await {
             sleep_until(asked + HURRIED_POLL).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use backtrail_node::{Role, Security};
-    use backtrail_wire::store::Prior;
-    use clap::Parser;
-
-    use super::*;
-
-    type Priors = Vec<Result<Option<Prior>, Unavailable>>;
-
-    #[derive(Parser)]
-    struct Flags {
-        #[command(flatten)]
-        config: backtrail_store::Config,
-    }
-
-    #[tokio::test]
-    async fn a_relayed_request_is_answered_by_the_leader_but_gains_no_rights() {
-        let dir = tempfile::tempdir().unwrap();
-        let authority = backtrail_node::certificates::Authority::open_or_create(dir.path()).unwrap();
-        let [store, coordinator] = [Role::Store, Role::Coordinator].map(|role| {
-            authority.issue(role, None, &[], &dir.path().join(role.name())).unwrap();
-            dir.path().join(role.name())
-        });
-        let address = std::net::TcpListener::bind("127.0.74.30:0").unwrap().local_addr().unwrap().to_string();
-        let (data, addresses) = (dir.path().join("data"), [address.clone()]);
-        backtrail_store::bootstrap(&data, &address, &addresses, 1).unwrap();
-        let (data, tls) = (data.to_str().unwrap(), store.to_str().unwrap());
-        let flags = ["store", "--listen", &address, "--http", "127.0.0.1:0", "--data-dir", data, "--tls-dir", tls];
-        tokio::spawn(backtrail_store::run(Flags::parse_from(flags).config, <_>::default()));
-
-        let security = Security::new(Some(&coordinator), Role::Coordinator).unwrap();
-        let (view, patience) =
-            (View::start(Dialer::new(security, <_>::default()), Viewer::Coordinator, &addresses), BEAT * 240);
-        let (prior, fleet) = (Request::Priors(0, vec![1.into()]), Request::from(crate::protocol::Inner::Fleet));
-        assert_eq!(view.call_leader::<Priors>(0, &prior, None, patience).await, Ok(vec![Ok(None)]));
-        while view.relay(0).is_none() {
-            sleep(BEAT).await;
-        }
-        let relayed = |request| Message::new(&Request::Relay(0), Message::new(request, []).into_parts());
-        let link = &view.relay(0).unwrap().control;
-        assert_eq!(link.call::<Priors>(relayed(&prior), patience).await, Ok((vec![Ok(None)], vec![])));
-        let to_no_shard = Message::new(&Request::Relay(7), Message::new(&prior, []).into_parts());
-        let refusal = link.call::<()>(to_no_shard, patience).await.unwrap_err();
-        assert!(refusal.0.starts_with("shard 7 has no leader"), "{refusal}");
-        assert_eq!(link.call::<()>(relayed(&fleet), patience).await, Err(unavailable("cannot relay that")));
-        let refusal = link.call::<()>(Message::new(&fleet, []), patience).await.unwrap_err();
-        assert!(refusal.0.contains("certificate"), "{refusal}");
     }
 }

@@ -29,10 +29,6 @@ impl Generation {
         Self(term >> COUNT_BITS)
     }
 
-    pub fn of_entry(id: Option<crate::raft::LogId>) -> Self {
-        id.map_or(Self(0), |id| Self::of(id.leader_id.term))
-    }
-
     pub fn first_term(self) -> u64 {
         self.0 << COUNT_BITS
     }

@@ -12,8 +12,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
 use super::Shared;
+use crate::Group;
 use crate::protocol::{Request, Unread};
-use crate::raft::Group;
 
 /// A lone request leaves at once. Those that follow it wait up to this long, as a storm's seals do, or until they fill a batch.
 const PERIOD: Duration = Duration::from_millis(125);

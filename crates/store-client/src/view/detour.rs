@@ -11,8 +11,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::{Peer, View};
+use crate::Group;
 use crate::beat::BEAT;
-use crate::raft::Group;
 
 /// A path is slow once a pack has been on it for this long, and quick while packs and polls take under an eighth of that.
 const SLOW: Duration = Duration::from_secs(2);

@@ -15,8 +15,8 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use backtrail_api::Unavailable;
 use backtrail_model::ClusterKey;
+use backtrail_model::Unavailable;
 use backtrail_model::version::{Version, Versions};
 use backtrail_node::{Role, Security, Stream};
 use backtrail_wire::tagged;
@@ -85,7 +85,10 @@ pub fn outcome<T: DeserializeOwned>(
     Ok((result?, packs))
 }
 
-async fn read_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Message)> {
+/// Makes the buffer for a part of this length, which is read in after what the buffer holds.
+pub type Allocator = fn(usize) -> Vec<u8>;
+
+async fn read_frame(input: &mut (impl AsyncRead + Unpin), allocate: Allocator) -> io::Result<(u64, Message)> {
     let too_large = || io::Error::new(ErrorKind::InvalidData, "a frame is over the limit");
     let (call, count) = (input.read_u64_le().await?, input.read_u32_le().await? as usize);
     let mut lens = (1..=MAX_PARTS).contains(&count).then(|| vec![0; count]).ok_or_else(too_large)?;
@@ -97,7 +100,7 @@ async fn read_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<(u64, Me
     }
     let mut parts = Vec::with_capacity(count);
     for len in lens {
-        let buffer = crate::disk::pack_buffer(len);
+        let buffer = allocate(len);
         let (start, mut part) = (buffer.len(), buffer.limit(len));
         while part.has_remaining_mut() {
             if input.read_buf(&mut part).await? == 0 {
@@ -167,6 +170,7 @@ pub async fn serve<F>(
     key: ClusterKey,
     own_address: &str,
     readers: &Handle,
+    allocate: Allocator,
     answer: impl Fn(Message, Option<ClusterId>) -> F + Send + Sync + 'static,
 ) -> io::Result<()>
 where
@@ -176,12 +180,16 @@ where
     stream.write_all(&[&(own_address.len() as u16).to_le_bytes(), own_address.as_bytes()].concat()).await?;
     stream.flush().await?;
     let is_for_readers = timeout(GREETING_PATIENCE, stream.read_u8()).await?? == 1;
-    let answering = answer_calls(stream, answer);
+    let answering = answer_calls(stream, allocate, answer);
     if is_for_readers { AbortOnDropHandle::new(readers.spawn(answering)).await? } else { answering.await }
 }
 
 /// Each call has its own task, which runs to its end even if the connection breaks.
-async fn answer_calls<F>(stream: Stream, answer: impl Fn(Message, Option<ClusterId>) -> F) -> io::Result<()>
+async fn answer_calls<F>(
+    stream: Stream,
+    allocate: Allocator,
+    answer: impl Fn(Message, Option<ClusterId>) -> F,
+) -> io::Result<()>
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
@@ -191,7 +199,7 @@ where
         let (mut input, places) = (BufReader::with_capacity(BUFFER, input), Arc::new(Semaphore::new(MAX_CALLS)));
         loop {
             let place = places.clone().acquire_owned().await;
-            let (call, request) = read_frame(&mut input).await?;
+            let (call, request) = read_frame(&mut input, allocate).await?;
             let opened = request.open().and_then(|(cluster, parts)| Ok((Message::from_parts(parts)?, cluster)));
             let (request, cluster) = opened.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
             let (answering, answers) = (answer(request, cluster), answers.clone());
@@ -362,7 +370,7 @@ impl Connection {
         let (input, output) = tokio::io::split(stream);
         let read = async {
             let mut input = BufReader::with_capacity(BUFFER, input);
-            while let Ok((call, message)) = read_frame(&mut input).await {
+            while let Ok((call, message)) = read_frame(&mut input, Vec::with_capacity).await {
                 if let Some(caller) = self.calls.lock().1.remove(&call) {
                     caller.send(message).ok();
                 }
@@ -397,7 +405,9 @@ mod tests {
 
         let (stream, _) = listener.accept().await.handshake().await.unwrap();
         let echo = |request: Message, _| async { Ok(Message::answer(request.open::<u8>()?.0, [])) };
-        tokio::spawn(async move { serve(stream, <_>::default(), &address, &Handle::current(), echo).await });
+        tokio::spawn(async move {
+            serve(stream, <_>::default(), &address, &Handle::current(), Vec::with_capacity, echo).await
+        });
         assert_eq!(link.call(Message::new(&9_u8, []), GREETING_PATIENCE).await, Ok((9_u8, vec![])));
     }
 
@@ -424,14 +434,14 @@ mod tests {
         drop(frames);
         let mut stream = Vec::new();
         write_frames(&mut stream, queue, |_| true).await.unwrap();
-        let (call, got) = read_frame(&mut &stream[..]).await.unwrap();
+        let (call, got) = read_frame(&mut &stream[..], Vec::with_capacity).await.unwrap();
         assert_eq!((call, got.0), (9, sent.0));
 
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..20_000 {
             let mut bytes = stream.clone();
             (0..3).for_each(|_| bytes[random.random_range(0..stream.len())] = random.random_range(0..24));
-            if let Ok((_, message)) = read_frame(&mut &bytes[..]).await {
+            if let Ok((_, message)) = read_frame(&mut &bytes[..], Vec::with_capacity).await {
                 message.open::<Request>().ok();
             }
         }

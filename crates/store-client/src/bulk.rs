@@ -313,7 +313,9 @@ mod tests {
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await.handshake().await {
                 let answer = answer.clone();
-                tokio::spawn(async move { serve(stream, <_>::default(), "", &Handle::current(), answer).await });
+                tokio::spawn(async move {
+                    serve(stream, <_>::default(), "", &Handle::current(), Vec::with_capacity, answer).await
+                });
             }
         });
         for _ in 0..CALLS {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_api::Unavailable;
+use backtrail_model::Unavailable;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
@@ -12,10 +12,9 @@ use tokio::time::sleep;
 use crate::addressee::Addressee;
 use crate::beat::BEAT;
 use crate::bulk::Bulk;
+use crate::catch_up::CatchUp;
 use crate::delays::Trouble;
-use crate::membership::Contact;
 use crate::protocol::Status;
-use crate::replica::CatchUp;
 use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
 
@@ -25,6 +24,25 @@ const LATE: Duration = Duration::from_millis(600);
 const FRESH: Duration = Duration::from_millis(1500);
 /// A node's round trip is the median of its last few, of which at most one is taken in each beat.
 const ROUND_TRIPS_KEPT: usize = 5;
+
+/// What a process has heard from an address since it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contact {
+    Never,
+    /// A node that it must not hear.
+    Foreign,
+    /// A node whose disk has the layout of this version.
+    Heard {
+        saved_version: u64,
+        is_live: bool,
+    },
+}
+
+impl Contact {
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Heard { is_live: true, .. })
+    }
+}
 
 pub struct Peer {
     pub address: String,

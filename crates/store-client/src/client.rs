@@ -23,11 +23,11 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 
+use crate::Group;
 use crate::beat::{self, BEAT};
 use crate::lane::{Lane, PACKS_IN_FLIGHT, Write};
 use crate::placement::choose_shard;
 use crate::protocol::Request;
-use crate::raft::Group;
 use crate::rpc::{Dialer, MAX_FRAME, Message};
 use crate::view::{Peer, View, Viewer};
 
@@ -294,9 +294,10 @@ impl Shared {
         let _turn = self.packers.acquire().await;
         let mut packer = self.idle_packers.lock().pop().unwrap_or_default();
         packer.version = self.view.cluster_version();
-        let (pack, packer) =
-            crate::blocking(move || (packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort), packer))
-                .await;
+        let (pack, packer) = backtrail_node::blocking(move || {
+            (packer.pack(&writes.iter().map(Write::item).collect::<Vec<_>>(), effort), packer)
+        })
+        .await;
         self.idle_packers.lock().push(packer);
         pack.into()
     }
