@@ -1,6 +1,7 @@
 //! What a span holds, and how that becomes its record.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use backtrail_plugin::{Event, Finished, Kind, Link, Status, remote_flags};
 use bumpalo::Bump;
@@ -25,6 +26,8 @@ pub struct Content {
     pub values: Py<PyDict>,
     /// Each as in [`EventFields`].
     pub events: Option<Py<PyList>>,
+    /// Whether the span's first status is an error, and its message. Any details have the later word.
+    pub status: Option<(bool, Option<Arc<str>>)>,
     /// The `spans.Details` of a span that has needed the SDK's own containers.
     pub details: Option<Py<PyAny>>,
 }
@@ -35,7 +38,8 @@ type EventFields<'py> = (Object<'py>, Object<'py>, Bound<'py, PyDict>, u32);
 /// The two IDs, whether the span is remote, its `tracestate`, and then as for an event.
 type LinkFields<'py> = (u128, u64, bool, Object<'py>, Bound<'py, PyDict>, u32);
 /// What `Details.fields` gives: the status's code and message, the type, the events, the links and the dropped counts.
-type DetailFields<'py> = (u8, Object<'py>, Object<'py>, Option<Bound<'py, PyList>>, Bound<'py, PyList>, [u32; 3]);
+type DetailFields<'py> =
+    (Option<(u8, Object<'py>)>, Object<'py>, Option<Bound<'py, PyList>>, Bound<'py, PyList>, [u32; 3]);
 
 impl Content {
     pub fn clone_ref(&self, py: Python<'_>) -> Self {
@@ -46,6 +50,7 @@ impl Content {
             values: self.values.clone_ref(py),
             events: self.events.as_ref().map(|events| events.clone_ref(py)),
             details: self.details.as_ref().map(|details| details.clone_ref(py)),
+            status: self.status.clone(),
             ..*self
         }
     }
@@ -91,13 +96,21 @@ impl Content {
             start_unix_ns: self.start_ns,
             end_unix_ns: self.end_ns,
             attributes: own,
+            status: match &self.status {
+                Some((true, message)) => Status::Error(message.as_deref().unwrap_or_default()),
+                Some((false, _)) => Status::Ok,
+                None => Status::Unset,
+            },
             ..Finished::default()
         };
         let mut events = self.events.as_ref().map(|events| events.bind(py).clone());
         if let Some(details) = &self.details {
-            let (code, message, span_type, bounded_events, links, dropped): DetailFields<'_> =
+            let (status, span_type, bounded_events, links, dropped): DetailFields<'_> =
                 details.bind(py).call_method0(intern!(py, "fields"))?.extract()?;
-            span.status = [Status::Unset, Status::Ok, Status::Error(text(arena, &message))][usize::from(code.min(2))];
+            if let Some((code, message)) = status {
+                span.status =
+                    [Status::Unset, Status::Ok, Status::Error(text(arena, &message))][usize::from(code.min(2))];
+            }
             (span.span_type, span.dropped, events) = (text(arena, &span_type), dropped, bounded_events.or(events));
             span.links = each(arena, &links, &mut span.dropped[2], |fields| link(arena, fields));
         }

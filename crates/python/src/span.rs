@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use backtrail_plugin::{Caller, Kind, Role, dialled, lock, unix_ns};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyList};
+use pyo3::types::{PyDict, PyList, PyString};
 use pyo3::{IntoPyObjectExt, PyTraverseError, PyVisit, intern};
 
 use crate::api::{Api, handled_exception};
@@ -235,6 +235,22 @@ impl Span {
     /// Whether the span shows a failure, by the agent's rule.
     fn _has_failed(&self, py: Python<'_>) -> PyResult<bool> {
         self.content(py).with_finished(py, |span| self.place.get().inner.shows_failure(span))
+    }
+
+    /// Returns false, and does nothing, if the SDK must decide whether the span takes the status.
+    fn _set_first_status(&self, is_error: bool, message: Option<&Bound<'_, PyString>>) -> bool {
+        let Ok(message) = message.map(|text| text.to_str().map(Into::into)).transpose() else { return false };
+        let content = &mut self.state().content;
+        let is_first = self.is_open() && content.status.is_none() && content.details.is_none();
+        if is_first {
+            content.status = Some((is_error, message));
+        }
+        is_first
+    }
+
+    #[getter(_first_status)]
+    fn first_status(&self) -> Option<(bool, Option<String>)> {
+        self.state().content.status.clone().map(|(is_error, message)| (is_error, message.as_deref().map(Into::into)))
     }
 
     /// Gives the span these `Details` unless it has some, and returns the ones that it has.

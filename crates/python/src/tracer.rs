@@ -213,6 +213,7 @@ impl Tracer {
             end_ns: 0,
             values: values.unbind(),
             events: None,
+            status: None,
             details,
         };
         let start_time = options.start_time.as_ref().map(|time| time.clone_ref(py));

@@ -16,6 +16,7 @@ from opentelemetry.sdk.trace.export import SimpleSpanProcessor
 from opentelemetry.sdk.trace.export.in_memory_span_exporter import InMemorySpanExporter
 
 from backtrail_opentelemetry import _native, install, tracers
+from backtrail_opentelemetry.quick import usual
 
 KEY = "000102030405060708090a0b0c0d0e0f"
 SIGNATURE = "tCsnL6uw"
@@ -124,6 +125,14 @@ def exporter(sdk):
     sdk.provider.add_span_processor(SimpleSpanProcessor(exporter))
     yield exporter
     dispatcher._span_processors = before
+
+
+@pytest.fixture(params=["own hooks", "stock hooks"])
+def either_hooks(request, monkeypatch):
+    """Runs a test twice: with the plug-in's own HTTP hooks, and with each giving way to the stock one."""
+    if request.param == "stock hooks":
+        monkeypatch.setattr(usual, "native_of", lambda _: None)
+        monkeypatch.setattr(usual, "is_unread", lambda _: False)
 
 
 def another_provider(sdk, **settings):

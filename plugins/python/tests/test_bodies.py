@@ -42,6 +42,8 @@ from werkzeug.test import Client
 
 from backtrail_opentelemetry import clients
 
+pytestmark = pytest.mark.usefixtures("either_hooks")
+
 TRACEPARENT = INBOUND["traceparent"]
 SCOPE = {"type": "http", "method": "GET", "path": "/", "scheme": "http", "server": ("rates", 80), "headers": []}
 

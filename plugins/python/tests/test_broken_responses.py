@@ -17,6 +17,8 @@ from opentelemetry.instrumentation.django import _DjangoMiddleware
 from servers import django_response, flask_client, serve_aiohttp, start_django, traced
 from werkzeug.test import Client
 
+pytestmark = pytest.mark.usefixtures("either_hooks")
+
 
 def rows():
     yield b"row"

@@ -147,6 +147,23 @@ def test_a_hook_that_does_not_fit_makes_the_process_send_heartbeats_at_once(sdk,
     assert stamps(agent) == ["1 1 note 700\n."]
 
 
+LATER_SDK = """
+from opentelemetry.sdk.trace import TracerProvider, _Span
+import backtrail_opentelemetry
+
+stock_init = _Span.__init__
+_Span.__init__ = lambda span, *args, **kwargs: stock_init(span, *args, **kwargs) or setattr(span, "_unknown", [])
+backtrail_opentelemetry.install(provider := TracerProvider())
+assert type(provider.get_tracer("test").start_span("job")) is _Span
+"""
+
+
+def test_an_sdk_that_does_not_fit_keeps_its_own_spans_and_the_agent_is_told(agent, monkeypatch):
+    monkeypatch.setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", agent.address)
+    subprocess.run([sys.executable, "-c", LATER_SDK], check=True, timeout=120)
+    assert set(stamps(agent)) == {"1 1 note 700\n."}
+
+
 def is_locked(ring):
     with ring.open() as file:
         try:

@@ -27,6 +27,8 @@ from opentelemetry.instrumentation.propagators import FuncSetter, get_global_res
 from servers import answering, ask, flask_client, traced
 from werkzeug.test import Client
 
+pytestmark = pytest.mark.usefixtures("either_hooks")
+
 HEADER = (b"content-type", b"text/plain")
 REPLY = "1OWNOWNOWNOWN000000aa"
 

@@ -16,6 +16,8 @@ from opentelemetry.instrumentation.django import _DjangoMiddleware
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
 from servers import answering, ask, serve_aiohttp, start_django, traced
 
+pytestmark = pytest.mark.usefixtures("either_hooks")
+
 
 @pytest.mark.parametrize("headers", [INBOUND, {}])
 def test_a_request_that_finds_an_earlier_one_current_has_its_own_trace(sdk, headers):

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import enum
+import itertools
 import json
 import subprocess
 import sys
@@ -64,6 +65,38 @@ def test_a_span_keeps_and_records_what_the_sdks_would(sdk, values, limits):
         span.trace_id = span.span_id = b""
         span.attributes.sort(key=lambda pair: pair.key)
     assert kept == expected and recorded == expected
+
+
+STATUSES = [
+    (StatusCode.OK,),
+    (StatusCode.OK, "why"),
+    (StatusCode.ERROR,),
+    (Status(StatusCode.ERROR, "why"),),
+    (Status(),),
+    (1,),
+]
+
+
+@pytest.mark.parametrize("statuses", list(itertools.product(STATUSES, repeat=2)))
+def test_a_span_takes_the_status_that_the_sdks_would(sdk, statuses):
+    stock, ours = (tracer.start_span("job") for tracer in (TracerProvider().get_tracer("test"), sdk.tracer))
+    for span, status in itertools.product((stock, ours), statuses):
+        span.set_status(*status)
+    ours.add_link(SpanContext(1, 2, True))
+    ours.end()
+    recorded, expected = sdk.recorded()[-1]["status"], (stock.status.status_code.value, stock.status.description)
+    assert (
+        (ours.status.status_code.value, ours.status.description)
+        == (recorded["code"], recorded.get("message"))
+        == expected
+    )
+
+
+def test_a_span_of_15_mib_is_whole_and_a_larger_one_counts_what_it_drops(sdk):
+    tracer = another_provider(sdk).get_tracer("test")
+    tracer.start_span("large", attributes={"fits": "x" * (15 << 20), "more": "x" * (2 << 20), "small": 1}).end()
+    (span,) = (span for span in sdk.recorded() if "name" in span)
+    assert ([pair["key"] for pair in span["attributes"][:-1]], span["droppedAttributesCount"]) == (["fits", "small"], 1)
 
 
 def test_values_are_taken_as_they_are_set(sdk):

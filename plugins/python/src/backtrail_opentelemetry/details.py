@@ -9,13 +9,13 @@ from opentelemetry.sdk.trace import Event
 from opentelemetry.sdk.util import BoundedList
 from opentelemetry.trace import Link, Status
 
-UNSET = Status()
 #: With their trails, this many links fit in a span that the agent takes.
 _MOST_LINKS = 32_768
 
 
 class Details:
-    status = UNSET
+    #: Until one is set here, the span's first status holds.
+    status: Status
     span_type: str | None = None
     #: Ends the span in the SDK's own metrics.
     on_end: Callable[[], None] | None = None
@@ -40,7 +40,8 @@ class Details:
         links = [_link(link) for link in (*self.own_links, *self.surplus_links, *(self.links or ()))]
         dropped = [getattr(part, "dropped", 0) for part in (self.attributes, self.events, self.links)]
         dropped[2] = max(dropped[2] - len(self.surplus_links), 0)
-        return self.status.status_code.value, self.status.description, self.span_type, events, links, dropped
+        status = (self.status.status_code.value, self.status.description) if "status" in vars(self) else None
+        return status, self.span_type, events, links, dropped
 
 
 def _attributes(item: Event | Link) -> tuple[Mapping[str, Any], int]:

@@ -8,6 +8,8 @@ from . import patches, pools, quick, servers, spans, tasks, tracers, w3c, worker
 from .headers import CAPTURE_SETTING, PROXY_HEADERS, REPLY_HEADER
 from .processor import Processor
 
+_SDK = "opentelemetry.sdk"
+
 
 def install(provider: TracerProvider) -> Processor | None:
     """Records `provider`'s spans in Backtrail. Call it once, before libraries are instrumented.
@@ -15,14 +17,16 @@ def install(provider: TracerProvider) -> Processor | None:
     An SDK that is disabled, or that the plug-in does not fit, is left as it is. Its spans then count as stock spans.
     """
     tracer, processor = provider.get_tracer("backtrail"), None
-    if isinstance(tracer, Tracer):
-        with patches.fitting("opentelemetry.sdk"):
-            spans.check_fit()
-            processor = Processor(provider._active_span_processor, tracer)
-    if processor is None:
+    if not isinstance(tracer, Tracer):
         return None
-    provider.add_span_processor(processor)
-    os.register_at_fork(after_in_child=processor.after_fork)
+    with patches.fitting(_SDK):
+        # Even for an SDK that does not fit, the processor's link tells the agent so.
+        processor = Processor(provider._active_span_processor, tracer)
+        provider.add_span_processor(processor)
+        os.register_at_fork(after_in_child=processor.after_fork)
+        spans.check_fit()
+    if processor is None or _SDK in patches.misfits:
+        return processor
     tracers.install(provider, processor.hub)
     w3c.install(processor)
     quick.install()

@@ -28,7 +28,7 @@ _log = logging.getLogger("backtrail")
 
 
 class Processor(SpanProcessor):
-    """As one of the provider's span processors, it is only flushed and shut down."""
+    """As one of the provider's span processors, it gets no span to record, but is flushed and shut down."""
 
     def __init__(self, dispatcher: SpanProcessor, tracer: Tracer) -> None:
         self._dispatcher, self._address = dispatcher, agent_address()
@@ -209,6 +209,11 @@ class Processor(SpanProcessor):
     @guarded
     def _record_unended(self) -> None:
         self.hub.record_unended()
+
+    def on_start(self, span: AnySpan, parent_context: Context | None = None) -> None:
+        """With an SDK that the plug-in does not fit, this is what links a forked child."""
+        if type(span) is not Span:
+            self.link()
 
     def shutdown(self) -> None:
         if self._link.pid == os.getpid():

@@ -123,6 +123,8 @@ def _set_tornado_trails_last(propagator: _ReplyPropagator, streams: Streams, web
 
     @functools.wraps(stock_flush)
     def flush(handler: Any, *args: Any, **kwargs: Any) -> object:
+        # Some versions of Tornado raise for clearing a header that was added twice.
+        handler.set_header(REPLY_HEADER, "")
         handler.clear_header(REPLY_HEADER)
         if context := propagator.handlers.get(handler):
             propagator.set_trail(handler, context, setter)

@@ -16,10 +16,12 @@ from opentelemetry.trace import Span as AnySpan
 
 from . import _native, decisions
 from ._native import Place
-from .details import UNSET, Details
+from .details import Details
 
 #: The attribute by which the agent knows the SDK's export of a span.
 STAMP = "backtrail.visit"
+_UNSET = Status()
+_UNSET_CODE, _OK, _ERROR = StatusCode.UNSET, StatusCode.OK, StatusCode.ERROR
 
 
 def place_of(context: SpanContext | None) -> Place | None:
@@ -90,7 +92,6 @@ class Span(_native.Span, sdk._Span):
     _context: Any = _Default(_native.Span.get_span_context)
     _parent: Any = _Default(lambda span: span._given_parent)
     _lock: Any = _Default(lambda span: span._with_details().lock)
-    _status = _detail("status")
     _type_value = _detail("span_type")
     _record_end_metrics = _detail("on_end")
     _bounded_attributes = _detail("attributes", _bound_attributes)
@@ -108,6 +109,17 @@ class Span(_native.Span, sdk._Span):
         self._bounded_attributes, self._values = attributes, values if isinstance(values, dict) else dict(values or {})
 
     @property
+    def _status(self) -> Status:
+        if (details := self._details) and "status" in vars(details):
+            return details.status
+        first = self._first_status
+        return Status(_ERROR if first[0] else _OK, first[1]) if first else _UNSET
+
+    @_status.setter
+    def _status(self, status: Status) -> None:
+        self._with_details().status = status
+
+    @property
     def _stock(self) -> Any:
         return super(_native.Span, self)
 
@@ -118,8 +130,15 @@ class Span(_native.Span, sdk._Span):
         return self._details or self._keep_details(Details())
 
     def set_status(self, status: Status | StatusCode, description: str | None = None) -> None:
-        # The stock HTTP instrumentations set this status on every span, and the SDK ignores it.
-        if type(status) is not Status or status._status_code is not UNSET._status_code:
+        code: object = status
+        if type(status) is Status and description is None:
+            code, message = status._status_code, status._description
+        else:
+            message = description
+        if code is _UNSET_CODE and not message:
+            return
+        is_usual = (code is _OK and message is None) or (code is _ERROR and (message is None or type(message) is str))
+        if not (is_usual and self._set_first_status(code is _ERROR, message)):
             super().set_status(status, description)
 
     def _add_link(self, link: Link) -> None:

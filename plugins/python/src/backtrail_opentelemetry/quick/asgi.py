@@ -65,8 +65,6 @@ def _is_usual(middleware: Any, scope: _Message) -> bool:
 
 
 def _describer(asgi: Any) -> Callable[[_Message, object], tuple[Context, str, dict[str, Any]] | None]:
-    secret = usual.secrets().search
-
     @functools.lru_cache(maxsize=256)
     def steady_attributes(mode: object, host: str, agent: str, *values: object) -> tuple[Any, tuple[bool, bool]]:
         scope = dict(zip(("scheme", "http_version", "method", "server"), values, strict=True))
@@ -80,10 +78,10 @@ def _describer(asgi: Any) -> Callable[[_Message, object], tuple[Context, str, di
             return None
         url, query = f"{get('scheme', 'http')}://{headers['host']}{path}", get("query_string") or b""
         parent = usual.extract(headers.get("traceparent"), headers.get("tracestate"))
-        address, port = get("client") or (None, 0)
+        address, port, *_ = get("client") or (None, 0)
         if parent is None or not (type(query) is bytes and query.isascii() and type(port) is int):
             return None
-        if "%" in (query := query.decode()) or secret(f"{url}?{query}"):
+        if "%" in (query := query.decode()) or usual.may_have_secret(f"{url}?{query}"):
             return parent, url, asgi.collect_request_attributes(scope, mode)
         steady = get("scheme"), get("http_version"), get("method", ""), tuple(get("server") or ())
         attributes, conventions = steady_attributes(mode, headers["host"], headers.get("user-agent", ""), *steady)
@@ -101,6 +99,8 @@ def _read_headers(scope: _Message) -> dict[str, str]:
     """It is empty if a header that is needed comes twice, or is not ASCII."""
     found = {}
     for name, value in headers if type(headers := scope.get("headers")) is list else ():
+        if type(name) is not bytes:
+            return {}
         if (name := name.lower()) in _READ_HEADERS:
             if (name := name.decode()) in found or not value.isascii():
                 return {}
@@ -117,24 +117,27 @@ async def _receive(tracer: _native.Tracer, name: str, receive: Callable[[], Awai
 
 def _sender(asgi: Any, middleware: Any, tracer: _native.Tracer, request: Span, name: str, send: Any) -> Any:
     mode, context = middleware._sem_conv_opt_in_mode, Context({api.span_key: request})
-    last, more = "http.response.body", "more_body"
+    conventions, last, more = usual.conventions(mode), "http.response.body", "more_body"
+
+    def set_status(span: Span, code: object) -> None:
+        if type(code) is int and 100 <= code < 500:
+            span.set_attributes(status_attributes(conventions, code))
+        elif code:
+            asgi.set_status_code(span, code, None, mode)
 
     async def traced_send(message: _Message) -> None:
         nonlocal last, more
-        kind, spans = message["type"], [request]
-        if not middleware.exclude_send_span:
-            spans.append(tracer.start_span(name, None, None, {"asgi.event.type": kind}))
+        kind = message["type"]
+        span = None if middleware.exclude_send_span else tracer.start_span(name, None, None, {"asgi.event.type": kind})
         if kind == "http.response.start":
-            # The stock middleware, too, waits for trailers only if it makes spans for messages.
-            if message.get("trailers") and not middleware.exclude_send_span:
-                last, more = "http.response.trailers", "more_trailers"
-            for span in spans:
-                if type(code := message["status"]) is int and 100 <= code < 500:
-                    span.set_attributes(status_attributes(usual.conventions(mode), code))
-                elif code:
-                    asgi.set_status_code(span, code, None, mode)
-        if spans[-1] is not request:
-            spans[-1].end()
+            set_status(request, message["status"])
+            if span:
+                set_status(span, message["status"])
+                # The stock middleware, too, waits for trailers only if it makes spans for messages.
+                if message.get("trailers"):
+                    last, more = "http.response.trailers", "more_trailers"
+        if span:
+            span.end()
         if propagator := asgi.get_global_response_propagator():
             propagator.inject(message, context=context, setter=asgi.asgi_setter)
         await send(message)

@@ -1,8 +1,7 @@
 """The attributes of an HTTP span that change from one request to the next."""
 
+import functools
 from typing import Any
-
-_CLIENT_KEYS = ("net.peer.ip", "net.peer.port"), ("client.address", "client.port")
 
 
 def add_target(attributes: dict[str, Any], conventions: tuple[bool, bool], target: str, path: str, query: str) -> None:
@@ -15,15 +14,19 @@ def add_target(attributes: dict[str, Any], conventions: tuple[bool, bool], targe
 
 
 def add_client(attributes: dict[str, Any], conventions: tuple[bool, bool], address: str | None, port: int) -> None:
-    for is_wanted, keys in zip(conventions, _CLIENT_KEYS, strict=True):
-        if is_wanted and address:
-            attributes[keys[0]] = address
-        if is_wanted and port:
-            attributes[keys[1]] = port
+    if conventions[0] and address:
+        attributes["net.peer.ip"] = address
+    if conventions[0] and port:
+        attributes["net.peer.port"] = port
+    if conventions[1] and address:
+        attributes["client.address"] = address
+    if conventions[1] and port:
+        attributes["client.port"] = port
 
 
+@functools.cache
 def status_attributes(conventions: tuple[bool, bool], code: int) -> dict[str, int]:
-    """For a status that is no error."""
+    """For a status that is no error. Do not change the result."""
     attributes = {"http.status_code": code} if conventions[0] else {}
     if conventions[1]:
         attributes["http.response.status_code"] = code

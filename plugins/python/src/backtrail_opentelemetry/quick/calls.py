@@ -33,7 +33,7 @@ def is_usual(settings: dict[str, Any], method: str, url: str) -> bool:
 
 
 def attributes_of(stock: Any, conventions: tuple[bool, bool], method: str, url: str) -> dict[str, Any]:
-    if usual.secrets().search(url):
+    if usual.may_have_secret(url):
         url = stock.redact_url(url)
     attributes = {"http.method": method, "http.url": url} if conventions[0] else {}
     return attributes | {"http.request.method": method, "url.full": url} if conventions[1] else attributes

@@ -75,12 +75,14 @@ class _Call:
     def note(self, response: Any) -> None:
         if not (isinstance(response, self._httpx.Response) and type(span := self._span) is Span):
             return
-        attributes: dict[str, Any] = status_attributes(self._conventions, code := response.status_code)
-        if not 100 <= code < 400:
+        if type(code := response.status_code) is int and 100 <= code < 400:
+            span.set_attributes(status_attributes(self._conventions, code))
+        else:
             self._stock._set_status(span, {}, code, str(code), False, self._mode)
         if self._conventions[1] and (version := response.http_version):
+            attributes: dict[str, str] = {}
             self._stock._set_http_network_protocol_version(attributes, version.replace("HTTP/", ""), self._mode)
-        span.set_attributes(attributes)
+            span.set_attributes(attributes)
         headers = {name.lower(): value for name, value in reversed(response.headers.raw)}
         trail = headers.get(_REPLY_HEADER, b"").decode("latin-1")
         span._place.replied(trail, not headers.keys().isdisjoint(_PROXY_HEADERS))

@@ -55,11 +55,16 @@ def conventions(mode: Any) -> tuple[bool, bool]:
 
 
 @functools.cache
-def secrets() -> "re.Pattern[str]":
-    """Finds whatever the stock instrumentation might redact in a URL or a query."""
+def _secret_parameters() -> "re.Pattern[str]":
     from opentelemetry.util.http import PARAMS_TO_REDACT
 
-    return re.compile(f"[@\t\r\n]|(?:^|[?&])(?:[^=&?%]*%|(?:{'|'.join(map(re.escape, PARAMS_TO_REDACT))})=)")
+    return re.compile(f"&(?:[^=&%]*%|(?:{'|'.join(map(re.escape, PARAMS_TO_REDACT))})=)")
+
+
+def may_have_secret(url: str) -> bool:
+    """Whether the stock instrumentation might redact any of it."""
+    query = url.partition("?")[2].replace("?", "&")
+    return "@" in url or not url.isprintable() or bool(query and _secret_parameters().search(f"&{query}"))
 
 
 def _has_usual_propagators() -> bool:

@@ -35,7 +35,8 @@ def patch(wsgi: Any) -> None:
     def collect(environ: Any, sem_conv_opt_in_mode: object = wsgi._StabilityMode.DEFAULT, **options: bool) -> Any:
         get = environ.get
         target, query, port = get("RAW_URI", get("REQUEST_URI")), get("QUERY_STRING", ""), str(get("REMOTE_PORT", 0))
-        is_plain = target and not secret(f"{target}?{query}") and port.isdecimal() and get("REMOTE_PORT") != "0"
+        is_plain = type(target) is type(query) is str and target and not usual.may_have_secret(f"{target}?{query}")
+        is_plain = is_plain and port.isdecimal() and get("REMOTE_PORT") != "0"
         is_plain = is_plain and not get("REMOTE_HOST") and type(get("HTTP_USER_AGENT", "")) is str
         if not is_plain or (any(options.values()) and captures_request_headers()):
             return stock_collect(environ, sem_conv_opt_in_mode, **options)
@@ -45,4 +46,4 @@ def patch(wsgi: Any) -> None:
         add_client(attributes, conventions, get("REMOTE_ADDR"), int(port))
         return attributes
 
-    secret, wsgi.collect_request_attributes = usual.secrets().search, collect
+    wsgi.collect_request_attributes = collect
