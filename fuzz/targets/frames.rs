@@ -34,6 +34,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let codec = &mut Codec::default();
         let (mut first, mut frames, mut second) = (Vec::<ToAgent>::new(), Vec::new(), Vec::<ToAgent>::new());
         let _ = codec.decode(input, |message| first.push(message));
+        for message in &first {
+            let ToAgent::RollCall(call) = message else { continue };
+            assert!(call.asked.iter().all(|batch| batch.to_vec().len() <= batch.len().min(8 * batch.size())));
+        }
         codec.encode(&first, true, &mut frames);
         assert_eq!(codec.decode(&frames, |message| second.push(message)).unwrap(), frames.len());
         assert_eq!(first, second);

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use backtrail_model::{Fingerprint, GapReason};
+use backtrail_model::GapReason;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 
@@ -95,8 +95,8 @@ impl Meter {
                     .iter()
                     .chain(&call.standing)
                     .chain(&call.held)
-                    .flat_map(|batch| Fingerprint::read_all(batch))
-                    .count() as u64;
+                    .map(|batch| batch.len() as u64)
+                    .sum::<u64>();
             }
         }
         self.codec.encode(messages, false, &mut self.frame);

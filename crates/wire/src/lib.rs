@@ -1,6 +1,7 @@
 //! The messages between Backtrail's nodes, and their framing. Nothing here does I/O.
 
 pub mod facts;
+pub mod fingerprints;
 pub mod frame;
 pub mod in_flight;
 pub mod link;

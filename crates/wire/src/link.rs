@@ -30,6 +30,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::fingerprints::Fingerprints;
+
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
 pub const MAX_PIECE_BYTES: usize = 64 << 10;
 /// An agent pings a link that has had no [`ToAgent::Pong`] for this long, even an idle one. Of the 2 s that a pin may take,
@@ -249,12 +251,12 @@ pub struct RollCall {
     pub round: u64,
     /// The host says which of these it has, and watches them all for one horizon. If no `Ask` follows a hit, or a
     /// watched trace arrives, it makes a `Late` offer. So an old round that is sent again needs nothing but its answer.
-    pub asked: [Bytes; Class::ALL.len()],
+    pub asked: [Fingerprints; Class::ALL.len()],
     /// An earlier round has asked about these, and the host's [notes](RollAnswer::notes) cannot answer for the time since. It
     /// says which it has, at the places after `asked`, and does not watch them a second time.
-    pub standing: [Bytes; Class::ALL.len()],
+    pub standing: [Fingerprints; Class::ALL.len()],
     /// These traces wait their turn at the coordinator. Their pins end after [`HOLD_MS`], unless they are renewed.
-    pub held: [Bytes; Rank::ALL.len()],
+    pub held: [Fingerprints; Rank::ALL.len()],
     /// Where the host stands in the sender's log once it has answered.
     pub cursor: Option<Cursor>,
     /// The round's watch has ended, so the host only says what it has, and does not watch it again.
@@ -281,7 +283,7 @@ pub struct RollAnswer {
     pub round: u64,
     /// The [`Fingerprint`]s that this coordinator had it watch, and for which a record has come since the link's last answer,
     /// while the link had no subscription. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
-    pub notes: Bytes,
+    pub notes: Fingerprints,
     /// The places, among all of [`RollCall::asked`] in order, of the traces that the host holds or remembers evicting.
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
     pub hits: Vec<u32>,

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_model::work::step;
-use backtrail_model::{Cause, Class, ClusterKey, HostId, Rank, TraceId};
+use backtrail_model::{Cause, Class, ClusterKey, Fingerprint, HostId, Rank, TraceId};
 use backtrail_wire::in_flight::{LostEntries, LostEntry};
 use bytes::Bytes;
 
@@ -232,7 +232,7 @@ impl Agent {
     /// The calls of the traces with these fingerprints.
     fn listed_calls(&mut self, fingerprints: &[u8]) -> Vec<Call> {
         let (pool, mut calls) = (&mut self.pool, Vec::new());
-        for (_, listed) in pool.sift(fingerprints) {
+        for (_, listed) in pool.sift(&Vec::from_iter(Fingerprint::read_all(fingerprints))) {
             let structural = pool.log.matches(listed).filter(|(_, extent)| extent.is_structural());
             for (number, hash) in BTreeMap::from_iter(structural.map(|(number, extent)| (number, extent.hash))) {
                 let came_ms = pool.log.extent_ms(number);

@@ -1,8 +1,8 @@
 //! Roll calls: pinning the traces that a batch of fingerprints names, and saying which the host has.
 
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
+use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator};
-use bytes::Bytes;
 
 use super::Agent;
 use super::pin::Hold;
@@ -16,8 +16,10 @@ impl Agent {
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
         let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
-        let is_watched = !call.is_last_look && self.has_room_to_watch(&call.asked);
-        let batches = [&call.asked, &call.standing].into_iter().flat_map(|batches| Class::ALL.into_iter().zip(batches));
+        let [asked, standing] =
+            [&call.asked, &call.standing].map(|batches| batches.each_ref().map(Fingerprints::to_vec));
+        let is_watched = !call.is_last_look && self.watch(link, &asked);
+        let batches = [&asked, &standing].into_iter().flat_map(|batches| Class::ALL.into_iter().zip(batches));
         for (class, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
                 if self.has_news(link, called, call.since_ms) {
@@ -30,13 +32,10 @@ impl Agent {
                     answer.stored.push(before + place);
                 }
             }
-            before += (batch.len() / Fingerprint::BYTES) as u32;
+            before += batch.len() as u32;
         }
-        call.asked.iter().filter(|_| is_watched).for_each(|batch| self.watch(link, batch));
         if call.round < RollCall::INHERITED {
-            let mut notes = Vec::new();
-            std::mem::take(&mut self.links[link].notes).into_iter().for_each(|note| note.append_to(&mut notes));
-            answer.notes = notes.into();
+            answer.notes = std::mem::take(&mut self.links[link].notes).into_iter().collect();
         }
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };
@@ -55,9 +54,9 @@ impl Agent {
     }
 
     /// Pins the traces that wait their turn at a coordinator, or renews their pins.
-    pub(super) fn hold(&mut self, link: usize, batches: &[Bytes; Rank::ALL.len()]) {
+    pub(super) fn hold(&mut self, link: usize, batches: &[Fingerprints; Rank::ALL.len()]) {
         for (rank, batch) in Rank::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
-            for (_, called) in self.pool.sift(batch) {
+            for (_, called) in self.pool.sift(&batch.to_vec()) {
                 let Some((trace, hash)) = self.find(called) else { continue };
                 if !self.pin(trace, hash, rank, 0) {
                     self.reports.pins_given_up += 1;

@@ -265,9 +265,9 @@ impl Agent {
         self.lost_waiting_ms = self.totals.waiting_since_ms;
         self.reports.keep_newest_refusals(self.totals.refusals_made.saturating_sub(self.totals.refusals_counted));
         let pool = &mut self.pool;
-        for hashes in [&mut pool.evicted, &mut pool.stored, &mut pool.called] {
-            hashes.recover(&pool.memory)?;
-        }
+        pool.evicted.recover(&pool.memory)?;
+        pool.stored.recover(&pool.memory)?;
+        pool.called.recover(&pool.memory)?;
         let (visits, sources) = (&mut self.visits, &mut self.sources);
         pool.log.recover(&mut pool.memory, key, committed, |header, kind, came_ms| {
             match kind {

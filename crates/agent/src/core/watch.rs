@@ -2,12 +2,12 @@
 
 use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
-use bytes::Bytes;
 
 use super::Agent;
 use super::links::Link;
 use super::pin::{Pin, Subscription};
 use super::triggers::LATER_RETRY_MS;
+use crate::pool::Pool;
 use crate::pool::chains::fingerprint;
 use crate::pool::log::Log;
 
@@ -87,10 +87,8 @@ const ENDINGS: [Ending; 5] = [
     Ending::Closed,
 ];
 const ENDING_BITS: u64 = 7;
-/// Below a watched fingerprint lie these bits of the ID of the coordinator that called the roll.
-const CALLER_BITS: u64 = (1 << 24) - 1;
-/// The buckets of this many fingerprints stay in the nearest cache.
-const WATCHED_TOGETHER: usize = 256;
+/// Below a watched fingerprint lies a byte that names the coordinator which called the roll.
+const CALLER_SHIFT: u32 = 16;
 /// As many as the pool has traces, at about 500 bytes each.
 const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 
@@ -119,16 +117,21 @@ impl Agent {
         }
     }
 
-    /// Revisions have stated the watches that the table holds, so none makes way for a new one. A round that finds no
-    /// room is not watched here, and its coordinator repeats it instead.
-    pub(super) fn has_room_to_watch(&mut self, batches: &[Bytes]) -> bool {
-        let count = batches.iter().map(|batch| batch.len() / Fingerprint::BYTES).sum();
+    /// Watches a round's fingerprints for the coordinator on this link, and returns whether it had room. Revisions have stated
+    /// the watches that the table holds, so none makes way for a new one. The coordinator repeats the round instead.
+    pub(super) fn watch(&mut self, link: usize, batches: &[Vec<Fingerprint>]) -> bool {
+        let Pool { memory, called, callers, .. } = &mut self.pool;
         let ended_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
-        let has_room = self.pool.called.make_room(&mut self.pool.memory, count, ended_ms);
-        if !has_room {
+        let has_room = called.make_room(memory, batches.iter().map(Vec::len).sum(), ended_ms);
+        let Some(caller) = callers.place(memory, self.links[link].id, ended_ms, self.now.ms).filter(|_| has_room)
+        else {
             self.need_last_looks();
+            return false;
+        };
+        for batch in batches {
+            called.extend(memory, batch.iter().map(|one| one.0 << 24 | u64::from(caller) << CALLER_SHIFT), self.now.ms);
         }
-        has_room
+        true
     }
 
     /// Whether every watch of the last horizon has been kept.
@@ -142,31 +145,22 @@ impl Agent {
         self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
     }
 
-    /// Watches a batch of fingerprints for the coordinator on this link.
-    pub(super) fn watch(&mut self, link: usize, batch: &[u8]) {
-        let caller = self.links[link].id.0 & CALLER_BITS;
-        for group in batch.chunks(WATCHED_TOGETHER * Fingerprint::BYTES) {
-            self.pool.called.warm(Fingerprint::read_all(group));
-            let hashes = Fingerprint::read_all(group).map(|fingerprint| fingerprint.0 << 24 | caller);
-            self.pool.called.extend(&mut self.pool.memory, hashes, self.now.ms);
-        }
-    }
-
     /// Fetches what [`Agent::pin_if_watched`] will look at for these records, which otherwise misses the cache several
     /// times in a row for each trace.
     pub(super) fn warm_watches(&self, mut records: &[u8]) {
-        let sets = [&self.pool.stored, &self.pool.called];
-        if sets.iter().all(|set| set.is_small()) {
+        let Pool { stored, called, .. } = &self.pool;
+        if stored.is_small() && called.is_small() {
             return;
         }
-        let (mut fingerprints, mut last) = (Vec::with_capacity(WATCHED_TOGETHER), TraceId::default());
+        let (mut fingerprints, mut last) = (Vec::with_capacity(256), TraceId::default());
         while let Ok((Record { header, .. }, len)) = Record::parse(records) {
             if std::mem::replace(&mut last, header.trace) != header.trace {
                 fingerprints.push(self.settings.key.fingerprint(header.trace));
             }
             records = &records[len..];
         }
-        sets.iter().filter(|set| !set.is_small()).for_each(|set| set.warm_matches(&self.pool.memory, &fingerprints));
+        stored.warm_matches(&fingerprints);
+        called.warm_matches(&fingerprints);
     }
 
     #[inline]
@@ -177,7 +171,7 @@ impl Agent {
     /// Whether a coordinator other than this link's has called the roll for the trace.
     pub(super) fn was_called_by_another(&self, hash: u64, link: usize) -> bool {
         let mut calls = self.pool.called.matches(&self.pool.memory, fingerprint(hash));
-        calls.any(|call| (self.links[link].id.0 ^ call) & CALLER_BITS != 0)
+        calls.any(|call| !is_caller(&self.pool, call, &self.links[link]))
     }
 
     /// The link to the coordinator that last called the roll for a trace, if it is fit to take an offer. It may be
@@ -185,7 +179,7 @@ impl Agent {
     pub(super) fn roll_caller(&self, hash: u64, trace: TraceId) -> Option<usize> {
         let newest = self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next()?;
         let is_fit = |link: &Link| link.is_live() && !link.draining && !self.links.has_lost(link, trace);
-        self.links.iter().position(|link| (link.id.0 ^ newest) & CALLER_BITS == 0 && is_fit(link))
+        self.links.iter().position(|link| is_caller(&self.pool, newest, link) && is_fit(link))
     }
 
     /// Has each coordinator that called the roll for the trace told of a new record: by a note, unless a piece will do
@@ -196,7 +190,7 @@ impl Agent {
         for call in self.pool.called.matches(&self.pool.memory, fingerprint(hash)) {
             was_called = true;
             let links = self.links.iter_mut().enumerate();
-            for (place, link) in links.filter(|(_, link)| link.up && (link.id.0 ^ call) & CALLER_BITS == 0) {
+            for (place, link) in links.filter(|(_, link)| link.up && is_caller(&self.pool, call, link)) {
                 if self.pins.get(hash).is_none_or(|pin| pin.subscription(place).is_none()) {
                     link.notes.insert(fingerprint(hash));
                 }
@@ -275,6 +269,11 @@ impl Agent {
             pool.called.expire(&mut pool.memory, long_ago);
         }
     }
+}
+
+/// Whether the link's coordinator asked for this watch.
+fn is_caller(pool: &Pool, watch: u64, link: &Link) -> bool {
+    pool.callers.has(&pool.memory, (watch >> CALLER_SHIFT) as u8, link.id)
 }
 
 fn earliest(one_ms: Option<u64>, other_ms: Option<u64>) -> Option<u64> {

@@ -1,4 +1,4 @@
-//! A bounded set of recent hashes, eight bytes of the pool each. When it is full it forgets its oldest segment.
+//! A bounded set of recent hashes, in the pool. When it is full it forgets its oldest segment.
 //!
 //! ```text
 //! control words:  head    tail    forgotten time    the latest time in each segment
@@ -13,29 +13,39 @@ use super::{Memory, Region, Unusable};
 
 const SEGMENTS: u64 = 32;
 const SMALL: usize = 2_048;
+/// The buckets of this many hashes are fetched before any of them is added.
+const ADDED_TOGETHER: usize = 128;
 const HEAD: usize = 0;
 const TAIL: usize = 8;
 const FORGOTTEN: usize = 16;
 const TIMES: usize = 24;
 pub const CONTROL_LEN: usize = TIMES + 8 * SEGMENTS as usize;
 
+/// It keeps the top `WIDTH` bytes of each hash.
 #[derive(Debug)]
-pub struct Hashes {
+pub struct Hashes<const WIDTH: usize = 8> {
     control: usize,
-    entries: Entries,
+    entries: Entries<WIDTH>,
     chains: Chains,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Entries {
+struct Entries<const WIDTH: usize> {
     at: usize,
     capacity: u64,
 }
 
-impl Entries {
+impl<const WIDTH: usize> Entries<WIDTH> {
     #[inline]
     fn place(self, number: u64) -> usize {
-        self.at + 8 * (number % self.capacity) as usize
+        self.at + WIDTH * (number % self.capacity) as usize
+    }
+
+    #[inline]
+    fn get(self, memory: &Memory, number: u64) -> u64 {
+        let mut hash = [0; 8];
+        hash[8 - WIDTH..].copy_from_slice(memory.read(self.place(number), WIDTH));
+        u64::from_le_bytes(hash)
     }
 
     fn per_segment(self) -> u64 {
@@ -43,10 +53,10 @@ impl Entries {
     }
 }
 
-impl Hashes {
+impl<const WIDTH: usize> Hashes<WIDTH> {
     pub fn new(control: usize, region: Region) -> Self {
-        let entries = Entries { at: region.at, capacity: region.len as u64 / 8 / SEGMENTS * SEGMENTS };
-        Self { control, entries, chains: Chains::default() }
+        let entries = Entries { at: region.at, capacity: (region.len / WIDTH) as u64 / SEGMENTS * SEGMENTS };
+        Self { control, entries, chains: Chains::starting_at(0, entries.capacity as usize) }
     }
 
     pub fn recover(&mut self, memory: &Memory) -> Result<(), Unusable> {
@@ -54,8 +64,8 @@ impl Hashes {
         if head < tail || head - tail > entries.capacity || head > u64::MAX / 2 {
             return Err(Unusable::Corrupt);
         }
-        self.chains = Chains::starting_at(tail);
-        let hash_of = |number| memory.load(entries.place(number));
+        self.chains = Chains::starting_at(tail, entries.capacity as usize);
+        let hash_of = |number| entries.get(memory, number);
         (tail..head).for_each(|number| self.chains.push(hash_of(number), hash_of));
         Ok(())
     }
@@ -70,10 +80,10 @@ impl Hashes {
 
     #[inline]
     pub fn get(&self, memory: &Memory, number: u64) -> u64 {
-        memory.load(self.entries.place(number))
+        self.entries.get(memory, number)
     }
 
-    /// Fetches what adding these will touch.
+    /// Fetches the buckets of these.
     pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
         fingerprints.for_each(|fingerprint| self.chains.fetch(fingerprint));
     }
@@ -83,11 +93,10 @@ impl Hashes {
         self.numbers().count() < SMALL
     }
 
-    /// Fetches the buckets of these, and then their first entries.
-    pub fn warm_matches(&self, memory: &Memory, wanted: &[Fingerprint]) {
-        self.warm(wanted.iter().copied());
-        for number in wanted.iter().filter_map(|&wanted| self.chains.fetch_newest(wanted)) {
-            branches::prefetch_read_data::<u8, 0>(memory.read(self.entries.place(number), 8).as_ptr());
+    /// Fetches what looking for these will touch.
+    pub fn warm_matches(&self, wanted: &[Fingerprint]) {
+        if !self.is_small() {
+            self.chains.fetch_chains(wanted);
         }
     }
 
@@ -129,24 +138,24 @@ impl Hashes {
 
     /// Adds hashes that all have one time.
     pub fn extend(&mut self, memory: &mut Memory, hashes: impl IntoIterator<Item = u64>, time_ms: u64) {
-        let entries = self.entries;
-        let (mut place, mut left_in_segment) = (0, 0);
-        for hash in hashes {
-            if left_in_segment == 0 {
-                let head = self.chains.end();
-                memory.store(self.control + HEAD, head);
-                (place, left_in_segment) = (entries.place(head), entries.per_segment() - head % entries.per_segment());
-                while head + left_in_segment - self.chains.first() > entries.capacity {
-                    self.forget_segment(memory);
-                }
-                // A time left from the segment's last use is older, so it never makes an entry seem newer for long.
-                memory.store(self.time_at(head), memory.load(self.time_at(head)).max(time_ms));
+        let (entries, mut hashes, mut group) = (self.entries, hashes.into_iter().peekable(), [0; ADDED_TOGETHER]);
+        while hashes.peek().is_some() {
+            let head = self.chains.end();
+            let left_in_segment = entries.per_segment() - head % entries.per_segment();
+            while head + left_in_segment - self.chains.first() > entries.capacity {
+                self.forget_segment(memory);
             }
-            memory.write(place, &hash.to_ne_bytes());
-            self.chains.push(hash, |number| memory.load(entries.place(number)));
-            (place, left_in_segment) = (place + 8, left_in_segment - 1);
+            // A time left from the segment's last use is older, so it never makes an entry seem newer for long.
+            memory.store(self.time_at(head), memory.load(self.time_at(head)).max(time_ms));
+            let (place, mut len) = (entries.place(head), 0);
+            for hash in hashes.by_ref().take(ADDED_TOGETHER.min(left_in_segment as usize)) {
+                self.chains.fetch(fingerprint(hash));
+                memory.write(place + len * WIDTH, &hash.to_le_bytes()[8 - WIDTH..]);
+                (group[len], len) = (hash, len + 1);
+            }
+            self.chains.extend(&group[..len], |number| entries.get(memory, number));
+            memory.store(self.control + HEAD, self.chains.end());
         }
-        memory.store(self.control + HEAD, self.chains.end());
     }
 
     fn forget_segment(&mut self, memory: &mut Memory) {
@@ -173,7 +182,7 @@ impl Hashes {
     /// The hashes with this fingerprint, newest first.
     #[inline]
     pub fn matches(&self, memory: &Memory, wanted: Fingerprint) -> impl Iterator<Item = u64> {
-        let hashes = self.chains.candidates(wanted).map(|number| memory.load(self.entries.place(number)));
+        let hashes = self.chains.candidates(wanted).map(|number| self.entries.get(memory, number));
         hashes.filter(move |&hash| fingerprint(hash) == wanted)
     }
 
@@ -185,7 +194,7 @@ impl Hashes {
 
     /// If the hash is here, a time no later than that of its oldest entry. It is zero where nothing is older.
     pub fn earliest_ms(&self, memory: &Memory, hash: u64) -> Option<u64> {
-        let is_match = |&number: &u64| memory.load(self.entries.place(number)) == hash;
+        let is_match = |&number: &u64| self.entries.get(memory, number) == hash;
         let oldest = self.chains.candidates(fingerprint(hash)).filter(is_match).last()?;
         let before = oldest.checked_sub(self.entries.per_segment()).filter(|&before| before >= self.chains.first());
         Some(memory.load(before.map_or(self.control + FORGOTTEN, |before| self.time_at(before))))

@@ -119,9 +119,11 @@ impl Index {
         self.chains.forget_before(first);
     }
 
-    /// Fetches the buckets of these.
-    pub fn warm(&self, fingerprints: impl Iterator<Item = Fingerprint>) {
-        fingerprints.for_each(|fingerprint| self.chains.fetch(fingerprint));
+    /// Fetches what looking for these will touch.
+    pub fn warm_matches(&self, wanted: &[Fingerprint]) {
+        self.chains.fetch_chains(wanted);
+        let newest = wanted.iter().filter_map(|&fingerprint| self.chains.candidates(fingerprint).next());
+        newest.for_each(|number| branches::prefetch_read_data::<Extent, 0>(self.extents.get(number)));
     }
 
     /// The extents with this fingerprint and their numbers, newest first.

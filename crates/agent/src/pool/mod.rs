@@ -10,6 +10,7 @@
 //! A pool outlasts an upgrade and a rollback. The journal and each cold block carry the [version](backtrail_model::version) that
 //! wrote them, which is never later than the cluster's. The header holds the parts' lengths, so a release may choose others.
 
+mod callers;
 pub mod chains;
 pub mod hashes;
 pub mod index;
@@ -18,9 +19,11 @@ pub mod log;
 mod memory;
 mod queue;
 mod sieve;
+mod table;
 
 use backtrail_model::version::TooNew;
 use backtrail_model::{Epoch, Fingerprint};
+use callers::Callers;
 use hashes::Hashes;
 use journal::Journal;
 use log::Log;
@@ -44,10 +47,11 @@ const CHECKSUM_AT: usize = PART_LENS_AT + 8 * PARTS;
 pub const JOURNAL_CONTROL_AT: usize = 120;
 const LOG_CONTROL_AT: usize = 128;
 const HASHES_CONTROL_AT: usize = 256;
-const HEADER_LEN: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
+const CALLERS_AT: usize = HASHES_CONTROL_AT + 3 * hashes::CONTROL_LEN;
+const HEADER_LEN: usize = CALLERS_AT + callers::LEN;
 
-/// The room for watches. In the default pool they hold a storm in which every trace has an open edge: 75,000 a second
-/// for a minute, at 8 bytes each, and the segment that is expiring. A pool of a few MiB needs its room for records.
+/// The room for watches. In the default pool they hold 80 s of a storm of 75,000 traces a second, at 6 bytes each.
+/// A pool of a few MiB needs its room for records.
 fn watch_bytes(pool_bytes: usize) -> usize {
     (pool_bytes.saturating_sub(8 << 20) / 7).min((36 << 20).max(pool_bytes / 12)).max(pool_bytes / 64).max(16 << 10)
 }
@@ -93,8 +97,9 @@ pub struct Pool {
     pub evicted: Hashes,
     /// The traces that were stored or closed lately.
     pub stored: Hashes,
-    /// The fingerprints that roll calls asked to have watched.
-    pub called: Hashes,
+    /// The fingerprints that roll calls asked to have watched, each with its coordinator's place in `callers`.
+    pub called: Hashes<6>,
+    pub callers: Callers,
     sieve: Sieve,
 }
 
@@ -159,12 +164,13 @@ impl Pool {
             region
         });
         let journal = Journal::new(JOURNAL_CONTROL_AT, journal);
-        let [evicted, stored, called] = [(0, evicted), (1, stored), (2, called)]
-            .map(|(place, region)| Hashes::new(HASHES_CONTROL_AT + place * hashes::CONTROL_LEN, region));
+        let control = |place: usize| HASHES_CONTROL_AT + place * hashes::CONTROL_LEN;
+        let (evicted, stored) = (Hashes::new(control(0), evicted), Hashes::new(control(1), stored));
+        let (called, callers) = (Hashes::new(control(2), called), Callers { at: CALLERS_AT });
         let cold_at = end.next_multiple_of(64);
         let log = Log::new(LOG_CONTROL_AT, hot, Region { at: cold_at, len: (size - cold_at) / 8 * 8 });
         let (epoch, created_ms) = (Epoch(memory.load(EPOCH_AT)), memory.load(CREATED_AT));
-        Self { memory, epoch, created_ms, journal, log, evicted, stored, called, sieve: Sieve::default() }
+        Self { memory, epoch, created_ms, journal, log, evicted, stored, called, callers, sieve: Sieve::default() }
     }
 
     /// Those of the wanted traces that it holds or remembers evicting, as a sorted batch.
@@ -181,17 +187,22 @@ impl Pool {
     }
 
     /// The fingerprints of a batch that the log or the evicted set may have, and their places in it.
-    pub fn sift(&mut self, batch: &[u8]) -> Vec<(u32, Fingerprint)> {
+    pub fn sift(&mut self, batch: &[Fingerprint]) -> Vec<(u32, Fingerprint)> {
         let (index, evicted, memory) = (self.log.index(), &self.evicted, &self.memory);
         let queues = [index.numbers(), evicted.numbers()];
-        if !self.sieve.is_worth_updating(&queues, batch.len() / Fingerprint::BYTES) {
-            index.warm(Fingerprint::read_all(batch));
-            evicted.warm(Fingerprint::read_all(batch));
-            return (0..).zip(Fingerprint::read_all(batch)).collect();
+        if !self.sieve.is_worth_updating(&queues, batch.len()) {
+            return self.warmed((0..).zip(batch.iter().copied()).collect());
         }
         let [extents, lost] = self.sieve.begin_update(queues);
         self.sieve.extend(extents.map(|number| index.get(number).hash));
         self.sieve.extend(lost.map(|number| evicted.get(memory, number)));
-        self.sieve.sift(Fingerprint::read_all(batch))
+        self.warmed(self.sieve.sift(batch))
+    }
+
+    fn warmed(&self, placed: Vec<(u32, Fingerprint)>) -> Vec<(u32, Fingerprint)> {
+        let wanted = Vec::from_iter(placed.iter().map(|&(_, fingerprint)| fingerprint));
+        self.log.index().warm_matches(&wanted);
+        self.evicted.warm_matches(&wanted);
+        placed
     }
 }

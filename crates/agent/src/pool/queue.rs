@@ -45,12 +45,22 @@ impl<T: Copy + Default> Queue<T> {
 
     #[inline]
     pub fn push(&mut self, entry: T) {
-        let page = self.page_of(self.numbers.end);
-        if page == self.pages.len() {
-            self.add_page();
+        self.extend([entry].into_iter());
+    }
+
+    #[inline]
+    pub fn extend(&mut self, mut entries: impl ExactSizeIterator<Item = T>) {
+        while entries.len() > 0 {
+            let page = self.page_of(self.numbers.end);
+            if page == self.pages.len() {
+                self.add_page();
+            }
+            let places = self.pages[page][self.numbers.end as usize % PAGE..].iter_mut();
+            self.numbers.end = places.zip(&mut entries).fold(self.numbers.end, |end, (place, entry)| {
+                *place = entry;
+                end + 1
+            });
         }
-        self.pages[page][self.numbers.end as usize % PAGE] = entry;
-        self.numbers.end += 1;
     }
 
     #[cold]

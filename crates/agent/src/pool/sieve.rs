@@ -9,17 +9,18 @@ use std::ops::Range;
 use backtrail_model::Fingerprint;
 
 use super::chains::fingerprint;
+use super::table::Table;
 
 /// With four bits set for each, about 1 miss in 50 passes a full sieve.
 const TRACES_A_WORD: usize = 6;
-/// Words are read this many at a time before any is looked at, so that their cache misses overlap.
+/// Words are fetched this many at a time before any is looked at, so that their cache misses overlap.
 const GROUP: usize = 64;
 /// A probe of the indexes themselves costs about as much as adding this many traces.
 const PROBE_COST: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Sieve {
-    words: Vec<u64>,
+    words: Table<8>,
     /// The traces that set a new bit.
     traces: usize,
     /// For each of the two queues that it covers, the number of the first entry that it lacks.
@@ -45,45 +46,50 @@ impl Sieve {
         if self.traces + count(&new) < self.words.len() * TRACES_A_WORD {
             queues = new;
         } else {
-            self.words.clear();
-            let len = (count(&queues) * 3 / 2 / TRACES_A_WORD).max(256);
-            self.words.reserve_exact(len);
-            self.words.resize(len, 0);
+            self.words = Table::zeroed((count(&queues) * 3 / 2 / TRACES_A_WORD).max(256).next_power_of_two());
             self.traces = 0;
         }
         queues
     }
 
-    /// A fingerprint's word, and its bits there.
-    #[inline]
-    fn locate(&self, fingerprint: Fingerprint) -> (usize, u64) {
-        let mixed = fingerprint.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let bits = [0, 6, 12, 18].into_iter().fold(0, |bits, shift| bits | 1 << (fingerprint.0 >> shift & 63));
-        ((((mixed >> 32) * self.words.len() as u64) >> 32) as usize, bits)
-    }
-
     pub fn extend(&mut self, hashes: impl Iterator<Item = u64>) {
-        for hash in hashes {
-            let (place, bits) = self.locate(fingerprint(hash));
-            self.traces += usize::from(self.words[place] & bits != bits);
-            self.words[place] |= bits;
+        let (words, mut all, mut group) = (&mut *self.words, hashes.map(fingerprint).peekable(), Vec::new());
+        while all.peek().is_some() {
+            group.extend(all.by_ref().take(GROUP).inspect(|&fingerprint| fetch(words, fingerprint)));
+            for fingerprint in group.drain(..) {
+                let (word, bits) = (&mut words[place(words, fingerprint)], bits(fingerprint));
+                self.traces += usize::from(bits & !u64::from_ne_bytes(*word) != 0);
+                *word = (u64::from_ne_bytes(*word) | bits).to_ne_bytes();
+            }
         }
     }
 
     /// Every fingerprint that was added, and a few that were not, with their places.
-    pub fn sift(&self, mut fingerprints: impl ExactSizeIterator<Item = Fingerprint>) -> Vec<(u32, Fingerprint)> {
-        let (mut passed, mut group) = (Vec::new(), [(Fingerprint(0), 0); GROUP]);
-        for first in (0..fingerprints.len() as u32).step_by(GROUP) {
-            let len = fingerprints.len().min(GROUP);
-            for (slot, fingerprint) in group.iter_mut().zip(&mut fingerprints) {
-                *slot = (fingerprint, self.words[self.locate(fingerprint).0]);
-            }
-            let is_set =
-                |&(_, &(fingerprint, word)): &(u32, &(Fingerprint, u64))| self.locate(fingerprint).1 & !word == 0;
-            passed.extend((first..).zip(&group[..len]).filter(is_set).map(|(place, slot)| (place, slot.0)));
+    pub fn sift(&self, batch: &[Fingerprint]) -> Vec<(u32, Fingerprint)> {
+        let (words, mut passed) = (&*self.words, Vec::new());
+        let is_set = |&(_, one): &(u32, Fingerprint)| bits(one) & !u64::from_ne_bytes(words[place(words, one)]) == 0;
+        for (first, group) in (0..).step_by(GROUP).zip(batch.chunks(GROUP)) {
+            group.iter().for_each(|&fingerprint| fetch(words, fingerprint));
+            passed.extend((first..).zip(group.iter().copied()).filter(is_set));
         }
         passed
     }
+}
+
+#[inline]
+fn place(words: &[[u8; 8]], fingerprint: Fingerprint) -> usize {
+    fingerprint.0 as usize & (words.len() - 1)
+}
+
+#[inline]
+fn bits(fingerprint: Fingerprint) -> u64 {
+    let mixed = fingerprint.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    [40, 46, 52, 58].into_iter().fold(0, |bits, shift| bits | 1 << (mixed >> shift & 63))
+}
+
+#[inline]
+fn fetch(words: &[[u8; 8]], fingerprint: Fingerprint) {
+    branches::prefetch_read_data::<_, 0>(words.as_ptr().wrapping_add(place(words, fingerprint)));
 }
 
 #[cfg(test)]
@@ -100,8 +106,10 @@ mod tests {
                 sieve.extend(numbers.inspect(|_| added += 1).map(hash_of));
             }
             let held: Vec<_> = (oldest..end).map(|number| fingerprint(hash_of(number))).collect();
-            assert!(sieve.sift(held.iter().copied()).into_iter().eq((0..).zip(held)));
-            assert!(sieve.sift((1_000_000..1_002_000_u32).map(|other| fingerprint(hash_of(other.into())))).len() < 70);
+            assert!(sieve.sift(&held).into_iter().eq((0..).zip(held)));
+            assert!(
+                sieve.sift(&Vec::from_iter((1_000_000..1_002_000).map(|other| fingerprint(hash_of(other))))).len() < 70
+            );
         }
         assert!(added < 500_000, "{added}");
     }

@@ -182,7 +182,7 @@ fn serve(
     loop {
         if called > 0 && epoch.is_some() {
             let count = ((started.elapsed().as_secs_f64() * called as f64) as u64).saturating_sub(round).max(1);
-            let fingerprints = rand::random_iter().take(count as usize * Fingerprint::BYTES).collect();
+            let fingerprints = rand::random_iter().take(count as usize).map(Fingerprint).collect();
             round += count;
             let asked = [fingerprints, <_>::default(), <_>::default()];
             replies.push(ToAgent::RollCall(Box::new(RollCall { round, asked, ..RollCall::default() })));

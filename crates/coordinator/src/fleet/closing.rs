@@ -48,7 +48,7 @@ impl Notes {
     pub(super) fn take(&mut self, answer: &RollAnswer, sent: SentRound, now: Time) {
         while self.notes.pop_front_if(|note| note.heard_at < sent.at - NOTES_KEPT).is_some() {}
         let note = |fingerprint| Note { fingerprint, after_round: self.answered, heard_at: now };
-        self.notes.extend(Fingerprint::read_all(&answer.notes).map(note));
+        self.notes.extend(answer.notes.to_vec().into_iter().map(note));
         self.answered = self.answered.max(answer.round);
     }
 

@@ -22,9 +22,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
+use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::store::{EXPIRE_MS, StoreRequest, Succession, Watched};
-use bytes::Bytes;
 use foldhash::HashMap;
 
 use super::absences::MOST_TRACES;
@@ -42,7 +42,7 @@ const SLOT: Time = millis(600_000);
 const OUTLIVED_BY: Time = 2 * DELIVERY;
 
 /// A call's fingerprints, by class.
-type Asked = [Bytes; Class::ALL.len()];
+type Asked = [Fingerprints; Class::ALL.len()];
 
 /// The traces of one process's round whose watch ends in the same second.
 #[derive(Debug)]
@@ -368,7 +368,7 @@ impl Inherited {
             !has_had && pool_made_at <= batch.watched_until
         };
         match fill(&self.batches, next, is_missed) {
-            (asked, _) if asked.iter().all(Bytes::is_empty) => host.replay = Replay::Done(host.info.epoch),
+            (asked, _) if asked.iter().all(Fingerprints::is_empty) => host.replay = Replay::Done(host.info.epoch),
             (asked, next) => self.replay(fleet, index, asked, next),
         }
     }
@@ -406,5 +406,5 @@ fn fill(batches: &[Batch], mut next: usize, is_wanted: impl Fn(&Batch) -> bool) 
             bytes += fingerprints.len();
         }
     }
-    (asked.map(Bytes::from), next)
+    (asked.map(|listed| Fingerprints::Listed(listed.into())), next)
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
 use backtrail_proof::{Answer, RollCall as Tally};
+use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
-use bytes::Bytes;
 
 use super::closing::{Note, Standing};
 use super::host::SentRound;
@@ -69,7 +69,7 @@ pub(crate) struct Round {
     /// In the same order, and then those that are only watched, for as long as the round is kept.
     pub(super) traces: Vec<Option<TraceId>>,
     /// The fingerprints of those that are only watched. A look asks about them too, before the rest.
-    pub(super) unasked: Bytes,
+    pub(super) unasked: Fingerprints,
     /// For each standing trace, the round that named it. Kept as long as the tickets.
     named_in: Vec<u64>,
     /// From the first of those rounds to the last.
@@ -84,24 +84,24 @@ pub(crate) struct Round {
 
 impl Round {
     pub(super) fn fingerprint_bytes(&self) -> usize {
-        self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Bytes::len).sum()
+        self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Fingerprints::size).sum()
     }
 
     /// In the order of the tickets. Each is sorted.
-    fn batches(&self) -> impl Iterator<Item = &Bytes> {
+    fn batches(&self) -> impl Iterator<Item = &Fingerprints> {
         self.call.asked.iter().chain(&self.call.standing)
     }
 
     fn standing_bytes(&self) -> usize {
-        self.call.standing.iter().map(Bytes::len).sum()
+        self.call.standing.iter().map(Fingerprints::size).sum()
     }
 
     /// The places of the standing traces for which a note is a hit.
     fn noted(&self, note: Note) -> impl Iterator<Item = u32> {
-        let (asked, mut before) = (self.call.asked.iter().map(Bytes::len).sum::<usize>() / Fingerprint::BYTES, 0);
+        let (asked, mut before) = (self.call.asked.iter().map(Fingerprints::len).sum::<usize>(), 0);
         let places = self.call.standing.iter().flat_map(move |batch| {
-            let (found, first) = (note.fingerprint.places_in(batch), before);
-            before += batch.len() / Fingerprint::BYTES;
+            let (found, first) = (batch.places_of(note.fingerprint), before);
+            before += batch.len();
             first + found.start..first + found.end
         });
         let is_news = move |&place: &usize| self.named_in.get(place).is_none_or(|&named| named <= note.after_round);
@@ -111,13 +111,13 @@ impl Round {
     /// Each trace whose watch the round keeps.
     pub(super) fn watched(&self) -> impl Iterator<Item = (Fingerprint, TraceId)> {
         let batches = self.batches().chain([&self.unasked]);
-        let all = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&self.traces);
+        let all = batches.flat_map(Fingerprints::to_vec).zip(&self.traces);
         all.filter_map(|(fingerprint, &trace)| Some((fingerprint, trace?)))
     }
 
     /// Turns a place in a first call, or in a look, into one among the tickets and traces.
     fn place(&self, place: u32, is_look: bool) -> usize {
-        let unasked = if is_look { self.unasked.len() / Fingerprint::BYTES } else { 0 };
+        let unasked = if is_look { self.unasked.len() } else { 0 };
         (place as usize).checked_sub(unasked).unwrap_or(self.traces.len() - unasked + place as usize)
     }
 
@@ -127,7 +127,7 @@ impl Round {
 }
 
 /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
-type Unasked = (Time, Vec<TraceId>, Vec<u8>);
+type Unasked = (Time, Vec<TraceId>, Vec<Fingerprint>);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rounds {
@@ -179,7 +179,7 @@ impl Rounds {
         let (since, traces, fingerprints) = self.unasked.get_or_insert((sealed_at, Vec::new(), Vec::new()));
         *since = sealed_at.min(*since);
         traces.push(trace);
-        fingerprint.append_to(fingerprints);
+        fingerprints.push(fingerprint);
     }
 
     /// `None` if it is still being filled, or has been forgotten.
@@ -215,15 +215,16 @@ impl Rounds {
 
     fn start(&mut self, fleet: &mut Fleet, now: Time) {
         let (number, mut tickets, mut traces) = (self.next_number(), Vec::new(), Vec::new());
-        let (mut asked, mut held): ([Vec<u8>; Class::ALL.len()], [Vec<u8>; Rank::ALL.len()]) = Default::default();
-        let (mut standing, mut named_in): ([Vec<u8>; Class::ALL.len()], Vec<u64>) = Default::default();
+        let (mut asked, mut held): ([Vec<_>; Class::ALL.len()], [Vec<_>; Rank::ALL.len()]) = Default::default();
+        let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
         self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
         for Entrant { fingerprint, rank, ticket, watched, standing: named } in self.filling.drain(..) {
-            fingerprint.append_to(match (ticket, named) {
+            let batch = match (ticket, named) {
                 (Some(_), None) => &mut asked[rank.class() as usize],
                 (Some(_), Some(_)) => &mut standing[rank.class() as usize],
                 (None, _) => &mut held[rank as usize],
-            });
+            };
+            batch.push(fingerprint);
             named_in.extend(ticket.and(named));
             tickets.extend(ticket);
             traces.extend(ticket.map(|_| watched));
@@ -235,9 +236,10 @@ impl Rounds {
         let tally = has_tally.then(|| Box::new(Tally::new(now, fleet.iter().map(|(_, host)| host.id))));
         let call = RollCall {
             round: number,
-            asked: asked.map(Bytes::from),
-            standing: standing.map(Bytes::from),
-            held: held.map(Bytes::from),
+            asked: asked.map(|batch| Fingerprints::packed(&batch)),
+            // These are seldom sent, and are searched for each note.
+            standing: standing.map(Fingerprints::from_iter),
+            held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
         };
         let round = Round {
@@ -246,7 +248,7 @@ impl Rounds {
             call,
             tickets,
             traces,
-            unasked: unasked.into(),
+            unasked: unasked.into_iter().collect(),
             stands_on: named_in.iter().min().zip(named_in.iter().max()).map(|(&first, &last)| first..=last),
             named_in,
             tally,
@@ -362,7 +364,7 @@ impl Rounds {
                 call.held = Default::default();
             }
             if look_since.is_some() && !round.unasked.is_empty() {
-                call.asked[0] = [&round.unasked[..], &call.asked[0]].concat().into();
+                call.asked[0] = [&round.unasked, &call.asked[0]].into_iter().flat_map(Fingerprints::to_vec).collect();
             }
             let standing = look_since.map_or_else(|| self.standing_for(host, number, now), |_| Standing::LeftOut);
             let mut bytes = ROUND_BYTES + round.fingerprint_bytes();
@@ -387,7 +389,7 @@ impl Rounds {
             let Round { call, tickets, tally: Some(tally), .. } = &mut *self.log[place as usize] else { continue };
             if let Some(goodbye) = departure.farewell.as_ref().filter(|goodbye| !goodbye.fingerprints.is_empty()) {
                 let batches = call.asked.iter().chain(&call.standing);
-                let asked = batches.flat_map(|batch| Fingerprint::read_all(batch)).zip(&*tickets);
+                let asked = batches.flat_map(Fingerprints::to_vec).zip(&*tickets);
                 let hits = asked.filter(|&(fingerprint, _)| goodbye.lists(fingerprint));
                 let epoch_tag = host.info.epoch.tag();
                 self.hits.extend(hits.map(|(_, &ticket)| Hit { host: index, epoch_tag, ticket, is_stored: false }));

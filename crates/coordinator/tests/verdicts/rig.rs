@@ -9,8 +9,8 @@ use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
 use backtrail_model::tier::Tier;
 use backtrail_model::{
-    Cause, Class, ClusterKey, Crumb, Epoch, Fingerprint, HostId, HostInfo, Rank, RefusalReason, RosterEntry, Seal,
-    Source, Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, ClusterKey, Crumb, Epoch, HostId, HostInfo, Rank, RefusalReason, RosterEntry, Seal, Source, Ticket,
+    TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::link::{
     Cursor, Goodbye, Hello, Losses, Offer, OfferReason, Outcome, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator,
@@ -538,14 +538,14 @@ impl Rig {
                 self.send_piece(index);
             }
             ToAgent::RollCall(call) => {
-                let mut asked = call.asked.iter().chain(&call.standing).flat_map(|batch| Fingerprint::read_all(batch));
+                let mut asked = call.asked.iter().chain(&call.standing).flat_map(|batch| batch.to_vec());
                 let ours = asked.position(|one| one == ClusterKey::default().fingerprint(self.trace));
                 host.rolls_heard += usize::from(ours.is_some());
                 host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
                 let is_inherited = ours.is_some() && call.round >= RollCall::INHERITED;
                 host.replays_heard += usize::from(is_inherited && !call.is_last_look);
                 host.last_looks_heard += usize::from(is_inherited && call.is_last_look);
-                let mut held = call.held.iter().flat_map(|batch| Fingerprint::read_all(batch));
+                let mut held = call.held.iter().flat_map(|batch| batch.to_vec());
                 host.holds_heard += usize::from(held.any(|one| one == ClusterKey::default().fingerprint(self.trace)));
                 let is_hit = match host.stream {
                     Some((_, _, sent)) => sent < host.records.len(),
@@ -561,17 +561,15 @@ impl Rig {
                 let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
                 let (is_short_of_pins, has_kept_watches) =
                     (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
-                let mut notes = Vec::new();
-                if call.round < RollCall::INHERITED && std::mem::take(&mut host.has_note) && !is_full {
-                    ClusterKey::default().fingerprint(self.trace).append_to(&mut notes);
-                }
+                let is_noted = call.round < RollCall::INHERITED && std::mem::take(&mut host.has_note) && !is_full;
+                let notes = is_noted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
                 let dropped_links_at_ms = host.dropped_links_ms;
                 let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
                 self.send(
                     index,
                     ToCoordinator::RollAnswer(RollAnswer {
                         round: call.round,
-                        notes: notes.into(),
+                        notes,
                         hits,
                         losses,
                         watch_ms: if is_full { 0 } else { 60_000 },

@@ -1,7 +1,8 @@
 //! Tells the story of one trace, for finding out why a seed fails.
 
 use backtrail_model::record::{Body, records};
-use backtrail_model::{Fingerprint, Ticket, TraceId};
+use backtrail_model::{Ticket, TraceId};
+use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{Piece, ToAgent, ToCoordinator};
 use backtrail_wire::store::{StoreReply, StoreRequest};
 
@@ -39,7 +40,7 @@ impl World<'_> {
             ToCoordinator::Withdrawn { trace } if *trace == follow.trace => "Withdrawn".into(),
             ToCoordinator::RollAnswer(answer)
                 if follow.rounds.contains(&(coordinator, answer.round))
-                    || !KEY.fingerprint(follow.trace).places_in(&answer.notes).is_empty() =>
+                    || answer.notes.to_vec().contains(&KEY.fingerprint(follow.trace)) =>
             {
                 format!("{answer:?}")
             }
@@ -63,10 +64,10 @@ impl World<'_> {
                 format!("Weights {:?}", tier.members.iter().map(|&(_, weight)| weight).collect::<Vec<_>>())
             }
             ToAgent::RollCall(call) => {
-                let has = |batch: &[u8]| Fingerprint::read_all(batch).any(|one| one == KEY.fingerprint(follow.trace));
-                if call.held.iter().any(|batch| has(batch)) {
+                let has = |batch: &Fingerprints| batch.to_vec().contains(&KEY.fingerprint(follow.trace));
+                if call.held.iter().any(has) {
                     "Hold".into()
-                } else if call.asked.iter().chain(&call.standing).any(|batch| has(batch)) {
+                } else if call.asked.iter().chain(&call.standing).any(has) {
                     follow.rounds.push((coordinator, call.round));
                     format!("RollCall {}", call.round)
                 } else {

@@ -110,12 +110,8 @@ fn ask(trace: u64, ticket: u64, class: Class) -> ToAgent {
 
 /// About slow traces.
 fn roll_call(asked: &[u64], held: &[u64]) -> ToAgent {
-    let batch = |traces: &[u64]| {
-        let mut batch = Vec::new();
-        traces.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut batch));
-        batch.into()
-    };
-    let none = bytes::Bytes::new;
+    let batch = |traces: &[u64]| traces.iter().map(|&trace| KEY.fingerprint(id(trace))).collect();
+    let none = Default::default;
     ToAgent::RollCall(Box::new(RollCall {
         round: 5,
         asked: [batch(asked), none(), none()],

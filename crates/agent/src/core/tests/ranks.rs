@@ -6,9 +6,8 @@ use backtrail_model::work::steps_of;
 use super::*;
 
 fn hold(trace: u64, rank: Rank) -> ToAgent {
-    let (mut call, mut batch) = (RollCall::default(), Vec::new());
-    KEY.fingerprint(id(trace)).append_to(&mut batch);
-    call.held[rank as usize] = batch.into();
+    let mut call = RollCall::default();
+    call.held[rank as usize] = [KEY.fingerprint(id(trace))].into_iter().collect();
     ToAgent::RollCall(Box::new(call))
 }
 

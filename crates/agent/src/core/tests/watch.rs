@@ -1,7 +1,5 @@
 //! Late work: how long it is watched for, and what keeps it when it cannot be stored at once.
 
-use backtrail_model::Fingerprint;
-
 use super::*;
 
 #[test]
@@ -33,7 +31,7 @@ fn a_record_of_a_watched_trace_is_noted_once_to_each_caller_that_has_no_subscrip
     [0, 1].into_iter().for_each(|link| _ = rig.call_roll(link, &[1, 2]));
     rig.ask(1, 1, Class::Error);
     rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
-    let notes = [0, 0, 1].map(|link| Vec::from_iter(Fingerprint::read_all(&rig.call_roll(link, &[]).notes)));
+    let notes = [0, 0, 1].map(|link| rig.call_roll(link, &[]).notes.to_vec());
     assert_eq!(notes, [vec![KEY.fingerprint(id(1))], vec![], vec![]]);
 }
 
@@ -43,7 +41,7 @@ fn a_record_that_finds_no_room_for_its_pin_is_noted_too() {
     rig.call_roll(0, &[1]);
     crowd_out(&mut rig);
     rig.record(&[span(1, 0, 50)]);
-    assert!(Fingerprint::read_all(&rig.call_roll(0, &[]).notes).eq([KEY.fingerprint(id(1))]));
+    assert_eq!(rig.call_roll(0, &[]).notes.to_vec(), [KEY.fingerprint(id(1))]);
 }
 
 #[test]
