@@ -12,14 +12,16 @@ use crate::reader::Opened;
 #[derive(Debug, Serialize)]
 pub(crate) struct Summary {
     trace_id: String,
-    revision: usize,
+    revision: Option<usize>,
+    /// It is a draft.
+    pub settling: bool,
     latest_revision: Option<usize>,
     /// Given in place of a latest revision that cannot be known.
     #[serde(skip_serializing_if = "Option::is_none")]
     readable_revisions: Option<usize>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     maybe_lost_revisions: bool,
-    stored_at: String,
+    stored_at: Option<String>,
     complete: bool,
     verdict: Verdict,
     doubt: Option<Proximity>,
@@ -118,14 +120,16 @@ pub(crate) fn span_id(span: u64) -> Option<String> {
 impl Summary {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline) = (&opened.evidence, &opened.outline);
+        let is_stored = !opened.is_draft();
         let wait = evidence.headline.longest_wait.clone();
         Self {
             trace_id: opened.trace.to_string(),
-            revision: opened.revision(),
+            revision: is_stored.then(|| opened.revision()),
+            settling: !is_stored,
             latest_revision: opened.latest_revision,
-            readable_revisions: opened.latest_revision.is_none().then_some(opened.readable_revisions),
+            readable_revisions: (is_stored && opened.latest_revision.is_none()).then_some(opened.readable_revisions),
             maybe_lost_revisions: opened.loss_warning().is_some(),
-            stored_at: time_us(opened.committed_unix_us()),
+            stored_at: is_stored.then(|| time_us(opened.committed_unix_us())),
             complete: outline.verdict == Verdict::Complete,
             verdict: outline.verdict,
             doubt: outline.doubt(),

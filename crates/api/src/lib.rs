@@ -4,6 +4,7 @@ mod bulk;
 mod compat;
 pub mod docket;
 mod doubt;
+mod drafts;
 mod error;
 mod fleet;
 mod forward;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::{HostId, Source, Text, TraceId};
+use backtrail_model::{HostId, Source, SpanGroup, Text, TraceId};
 pub(crate) use backtrail_node::blocking;
 use backtrail_node::joined;
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
@@ -77,7 +77,7 @@ pub(crate) struct Opened {
     pub may_have_reused_number: bool,
     pub evidence: Evidence,
     pub outline: Outline,
-    /// They end with this revision's seal, and its rulings up to this revision.
+    /// They end with this revision's seal, and its rulings up to this revision. A [draft](crate::drafts) has none.
     pub revisions: Vec<Revision>,
     /// A large seal is loaded again when its turn comes, so that an answer that waits for memory holds little.
     seal: Option<Content>,
@@ -265,6 +265,23 @@ impl Reader {
         Ok(opened)
     }
 
+    pub fn open_draft(&self, trace: TraceId, evidence: Evidence, spans: Vec<SpanGroup>) -> Opened {
+        let seal = Content { evidence: None, spans };
+        Opened {
+            trace,
+            latest_revision: None,
+            readable_revisions: 0,
+            may_have_lost_revisions: false,
+            may_have_reused_number: false,
+            outline: Outline::of(&evidence.headline, &evidence.triggers, &evidence.gaps),
+            evidence,
+            revisions: Vec::new(),
+            seal_bytes: held_bytes(&seal),
+            seal: Some(seal),
+            reader: self.clone(),
+        }
+    }
+
     pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
         let shard = trace.shard(self.store.shards());
         let is_shared = location.block.len <= SHARED_BLOCK_BYTES;
@@ -335,6 +352,10 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
 }
 
 impl Opened {
+    pub fn is_draft(&self) -> bool {
+        self.revisions.is_empty()
+    }
+
     pub fn revision(&self) -> usize {
         Revision::count(&self.revisions)
     }
@@ -360,7 +381,13 @@ impl Opened {
 
     /// The outline by which search finds and lists it.
     pub fn searched_outline(&self) -> Outline {
-        let (first, last) = (&self.revisions[0], &self.revisions[self.revisions.len() - 1]);
+        let Some((first, last)) = self.revisions.first().zip(self.revisions.last()) else {
+            return backtrail_query::drafts::as_searched(
+                self.outline,
+                &self.evidence.headline,
+                self.evidence.as_of_unix_us,
+            );
+        };
         self.outline.on_stores_clock(&self.evidence.headline).as_stored(first.committed_unix_us, last.committed_unix_us)
     }
 

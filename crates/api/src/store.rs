@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 pub use backtrail_model::Unavailable;
@@ -9,6 +10,7 @@ use backtrail_model::ruling::{Change, Filing};
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::{Docket, Entered};
@@ -271,6 +273,10 @@ pub trait Store: Send + Sync + 'static {
     /// Passes the question to [`crate::Api::answer`] on a node whose replica of the shard is current: this node if
     /// it can, and the next if one fails.
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable>;
+
+    /// Puts an encoded [`backtrail_query::drafts::DraftQuestion`] to each coordinator that is in touch, and gives the answers as they come.
+    /// `None` stands for one that has not answered within `patience`, or is known to be too slow to wait for.
+    fn ask_coordinators(&self, question: Bytes, patience: Duration) -> BoxStream<'static, Option<Bytes>>;
 
     /// The revisions that this node's replicas have deleted since its start, though forwarding had not passed them.
     fn abandoned_revisions(&self) -> u64;

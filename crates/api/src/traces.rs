@@ -48,7 +48,7 @@ impl Api {
         let pieces = spans::render_within(Some(reservation.clone()), opened, window, render);
         let body: Body = crate::send::body(client, reservation, pieces).await?;
         let verdict = [
-            ("backtrail-revision", opened.revision().to_string()),
+            ("backtrail-revision", if opened.is_draft() { "draft".into() } else { opened.revision().to_string() }),
             ("backtrail-latest-revision", opened.latest_revision.map_or("unknown".into(), |it| it.to_string())),
             ("backtrail-verdict", opened.outline.verdict.name().to_owned()),
         ];
@@ -58,17 +58,28 @@ impl Api {
 }
 
 pub(crate) fn wanted(params: &mut Params) -> Result<Wanted, Failure> {
+    Ok(named_revision(params)?.unwrap_or(Wanted::Number(1)))
+}
+
+fn named_revision(params: &mut Params) -> Result<Option<Wanted>, Failure> {
     let parse =
         |text: &str| if text == "latest" { Some(Wanted::Latest) } else { text.parse().ok().map(Wanted::Number) };
-    Ok(params.take("revision", "a number or latest", parse)?.unwrap_or(Wanted::Number(1)))
+    params.take("revision", "a number or latest", parse)
 }
 
 async fn open(api: &Api, id: &str, mut params: Params) -> Result<(Opened, Window), Failure> {
     let (offset, limit) = (params.number("offset")?.unwrap_or(0), params.number("limit")?);
     let window = Window { after_entries: 0, span: params.hex("span")?, offset, limit };
-    let wanted = wanted(&mut params)?;
+    let (wanted, wants_draft) = (named_revision(&mut params)?, crate::drafts::is_wanted(&mut params)?);
     params.finish()?;
-    Ok((api.reader().find(id.parse()?, wanted).await?, window))
+    // A numbered revision never changes, so no draft stands in for one.
+    if wants_draft
+        && !matches!(wanted, Some(Wanted::Number(_)))
+        && let Some(draft) = api.draft(id.parse()?).await?
+    {
+        return Ok((draft, window));
+    }
+    Ok((api.reader().find(id.parse()?, wanted.unwrap_or(Wanted::Number(1))).await?, window))
 }
 
 /// The revision's head, with the output of `inner` in the array `key`.

@@ -24,6 +24,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "details.js",
     "dom.js",
     "doubt.js",
+    "draft.js",
     "filters.js",
     "findings.js",
     "fleet.js",

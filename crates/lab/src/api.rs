@@ -257,6 +257,15 @@ impl Api {
         Ok(response.bytes().await?)
     }
 
+    /// The outline of a trace or of its draft, as the page reads it.
+    pub async fn draft<T: serde::de::DeserializeOwned>(&self, store: &str, trace: TraceId) -> Result<Option<T>> {
+        let response = self.get(format!("{store}/api/v1/traces/{trace}/outline?draft=true"), QUICK).await?;
+        match response.status() {
+            StatusCode::NOT_FOUND => Ok(None),
+            _ => Ok(response.error_for_status()?.json().await?),
+        }
+    }
+
     /// Fails unless the store gives the trace's latest revision, which takes a quorum.
     pub async fn latest(&self, store: &str, trace: TraceId) -> Result<()> {
         let url = format!("{store}/api/v1/traces/{trace}?revision=latest");

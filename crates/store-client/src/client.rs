@@ -1,5 +1,6 @@
 //! The client through which a coordinator writes to the store.
 
+mod drafts;
 mod priors;
 
 use std::sync::Arc;
@@ -369,36 +370,46 @@ impl Shared {
         batches.into_values().for_each(|(peer, batch)| self.tell(peer, Message::new(&Request::Answers(batch), [])));
     }
 
-    /// Keeps a call open to each live store node, through which it asks whether traces are being collected.
-    async fn listen(self: Arc<Self>, name: Text, zone: Option<Text>) {
-        let (client, heard) = (rand::random(), Arc::new(Mutex::new(HashSet::default())));
+    /// Keeps one conversation going with each live store node, and begins it again if it ends.
+    async fn with_each_node<F>(self: Arc<Self>, converse: impl Fn(Arc<Self>, Arc<Peer>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let heard = Arc::new(Mutex::new(HashSet::default()));
         loop {
             for (peer, status) in self.view.live() {
                 if heard.lock().insert(status.address.clone()) {
-                    let (shared, heard, name, zone) = (self.clone(), heard.clone(), name.clone(), zone.clone());
+                    let (conversation, heard) = (converse(self.clone(), peer), heard.clone());
                     self.spawn(async move {
-                        let request = || {
-                            let (weight, build) = (shared.weight.load(Relaxed), Build::THIS);
-                            Message::new(
-                                &Request::AwaitQueries {
-                                    client,
-                                    name: name.clone(),
-                                    zone: zone.clone(),
-                                    weight,
-                                    build,
-                                },
-                                [],
-                            )
-                        };
-                        while let Ok((queries, _)) = peer.control.call(request(), PATIENCE).await {
-                            shared.pass_on(&peer, queries);
-                        }
+                        conversation.await;
                         heard.lock().remove(&status.address);
                     });
                 }
             }
             beat::next(BEAT).await;
         }
+    }
+
+    /// Keeps a call open to each live store node, through which it asks whether traces are being collected.
+    async fn listen(self: Arc<Self>, name: Text, zone: Option<Text>) {
+        let client = rand::random();
+        let listen_to = |shared: Arc<Self>, peer: Arc<Peer>| {
+            let (name, zone) = (name.clone(), zone.clone());
+            let poll = move |weight| Request::AwaitQueries {
+                client,
+                name: name.clone(),
+                zone: zone.clone(),
+                weight,
+                build: Build::THIS,
+            };
+            async move {
+                let request = || Message::new(&poll(shared.weight.load(Relaxed)), []);
+                while let Ok((queries, _)) = peer.control.call(request(), PATIENCE).await {
+                    shared.pass_on(&peer, queries);
+                }
+            }
+        };
+        self.with_each_node(listen_to).await
     }
 
     fn pass_on(&self, asker: &Arc<Peer>, queries: Vec<(u64, TraceId)>) {

@@ -52,6 +52,10 @@ pub enum RequestOf<Inner> {
     Watched { shard: Group, live: Vec<u64>, during_unix_us: std::ops::Range<u64>, from: Option<u64> },
     /// Nothing, once the shard has committed it.
     Rule(Group, Box<Decree>),
+    /// The numbers of this node's next questions about the coordinator's drafts, with each question as a pack.
+    AwaitDraftQuestions { client: u64 },
+    /// With the answer as a pack, unless the coordinator was too busy: nothing.
+    DraftAnswer { client: u64, number: u64 },
 }
 
 /// What a caller says of the members with each poll.

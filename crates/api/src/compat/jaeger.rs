@@ -20,6 +20,7 @@ use super::warned::Warned;
 use crate::error::Failure;
 use crate::params::Params;
 use crate::reader::{Opened, Wanted};
+use crate::search::conditions::{add_attribute, checked};
 use crate::search::{Bounds, MAX_LIMIT, Terms};
 use crate::spans::{Framed, Window};
 use crate::traces::JSON;
@@ -94,7 +95,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
     take_attributes(params, "tags", &mut terms)?;
     for tag in params.all("tag") {
         let (key, value) = tag.split_once(':').ok_or_else(|| Failure::bad("tag must be key:value"))?;
-        terms.add_attribute(Comparison::of_tag(key, value))?;
+        add_attribute(&mut terms, Comparison::of_tag(key, value))?;
     }
     let (start_us, end_us) = (params.number("start")?.unwrap_or(0u64), params.number("end")?.unwrap_or(u64::MAX));
     let (shortest, longest) = (params.duration_ns("minDuration")?, params.duration_ns("maxDuration")?);
@@ -103,7 +104,7 @@ fn query(params: &mut Params) -> Result<Query, Failure> {
         duration_ns: durations(shortest, longest),
         ..Bounds::default()
     };
-    Ok(Query { bounds: bounds.checked()?, terms, limit: params.number("limit")? })
+    Ok(Query { bounds: checked(bounds)?, terms, limit: params.number("limit")? })
 }
 
 async fn search(api: State<Api>, mut params: Params) -> Result<Response, Error> {

@@ -16,6 +16,7 @@ use crate::error::Failure;
 use crate::otlp::{self, Dialect};
 use crate::params::Params;
 use crate::reader::{Opened, Wanted};
+use crate::search::conditions::checked;
 use crate::search::{Bounds, Terms};
 use crate::spans::{Framed, Window};
 use crate::traces::JSON;
@@ -78,7 +79,7 @@ fn query(mut params: Params) -> Result<Query, Failure> {
         ..Bounds::default()
     };
     Ok(Query {
-        bounds: bounds.checked()?,
+        bounds: checked(bounds)?,
         terms,
         limit: params.number("query.searchdepth")?.or(params.number("query.numtraces")?),
     })

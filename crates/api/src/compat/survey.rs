@@ -18,6 +18,7 @@ use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
 use crate::reader::{Opened, Reader, Wanted, ahead};
+use crate::search::conditions::add_attribute;
 use crate::search::{Bounds, MAX_LIMIT, Page, Terms};
 use crate::spans::{Render, Window};
 use crate::traces::JSON;
@@ -79,7 +80,7 @@ pub(super) fn take_attributes(params: &mut Params, name: &str, terms: &mut Terms
     for object in params.all(name) {
         let refuse = |_| Failure::bad(format!("{name} must be a JSON object of strings"));
         let object: BTreeMap<String, String> = serde_json::from_str(&object).map_err(refuse)?;
-        object.iter().try_for_each(|(key, value)| terms.add_attribute(Comparison::of_tag(key, value)))?;
+        object.iter().try_for_each(|(key, value)| add_attribute(terms, Comparison::of_tag(key, value)))?;
     }
     Ok(())
 }

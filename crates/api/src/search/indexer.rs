@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
 use backtrail_pack::{Block, Part};
+use backtrail_query::outline_hashes;
 use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
 use super::index::{COMMITS_AT_ONCE, View, failed};
 use super::outdated::Restated;
-use super::query::outline_hashes;
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};

@@ -10,10 +10,11 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use serde_json::{Value, json};
 
+use super::conditions::{take_bounds, take_terms};
 use super::shard::{self, Question};
 use super::tally::{Tallies, Tally};
 use super::timeline::Timeline;
-use super::{Bounds, READING_TIME, READS_AT_ONCE, Terms, Unreachable, limit};
+use super::{READING_TIME, READS_AT_ONCE, Unreachable, limit};
 use crate::Api;
 use crate::error::Failure;
 use crate::json::time_ns;
@@ -21,7 +22,7 @@ use crate::params::Params;
 use crate::reader::Reader;
 
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
-    let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
+    let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
     params.finish()?;
     let admission = api.scheduler.admit().await?;
     let shards = api.store.shards();

@@ -6,12 +6,13 @@
 //! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
 //! says which segments are worth scanning.
 
+pub(crate) mod conditions;
 mod distinct;
+mod drafts;
 mod index;
 mod indexer;
 mod kinds;
 mod outdated;
-mod query;
 mod ruled;
 mod run;
 mod scheduler;
@@ -20,7 +21,6 @@ mod shard;
 mod share;
 mod skip;
 mod tally;
-mod terms;
 mod timeline;
 
 use std::cmp::Reverse;
@@ -29,6 +29,8 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+pub(crate) use backtrail_query::{Bounds, Terms};
+use backtrail_query::{Judgement, Key};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -36,13 +38,10 @@ pub(crate) use index::Index;
 pub use index::SearchBytes;
 pub(crate) use indexer::Indexer;
 pub(crate) use kinds::kinds;
-pub(crate) use query::Bounds;
-use query::Judgement;
 pub(crate) use scheduler::{Scheduler, on_search_threads};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use shard::{Candidate, Candidates, Key, Question, Seek};
-pub(crate) use terms::Terms;
+use shard::{Candidate, Candidates, Question, Seek};
 use tokio::time::timeout_at;
 
 use crate::error::Failure;
@@ -59,7 +58,7 @@ const READING_TIME: Duration = Duration::from_millis(500);
 const CANDIDATES_PER_SHARD: [usize; 2] = [512, 16_384];
 const LOOKUPS_AT_ONCE: usize = 1024;
 const READS_AT_ONCE: usize = 64;
-const PAGE_VERSION: u8 = 2;
+const PAGE_VERSION: u8 = 3;
 
 /// Where a search goes on from.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +68,8 @@ pub(crate) struct Page {
     through: BTreeMap<u32, u64>,
     /// The time of the first page, from which every page's "duration ago" counts.
     now_unix_ns: u64,
+    /// Set once a page has been asked for with drafts.
+    drafts: Option<drafts::Listed>,
 }
 
 impl Page {
@@ -109,6 +110,8 @@ pub(crate) struct Results<T> {
     pub unreachable: Unreachable,
     /// The shards that may have lost traces which match.
     pub maybe_lost: BTreeSet<u32>,
+    /// As in [`Page`].
+    through: BTreeMap<u32, u64>,
 }
 
 fn limit(params: &mut Params) -> Result<usize, Failure> {
@@ -121,13 +124,19 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
     let page = params.take("page", "the next of an earlier answer", Page::parse)?;
     let page = page.unwrap_or(Page { now_unix_ns: params.now_unix_ns, ..Page::default() });
     params.now_unix_ns = page.now_unix_ns;
-    let (bounds, terms, limit) = (Bounds::take(&mut params)?, Terms::take(&mut params)?, limit(&mut params)?);
+    let (bounds, terms, limit) =
+        (conditions::take_bounds(&mut params)?, conditions::take_terms(&mut params)?, limit(&mut params)?);
+    let wants_drafts = crate::drafts::is_wanted(&mut params)?;
     params.finish()?;
-    let results = api.search(&bounds, &terms, page, limit, Summary::of).await?;
+    let (results, unsearched_drafts) = match wants_drafts || page.drafts.is_some() {
+        true => api.search_with_drafts(&bounds, &terms, page, limit, wants_drafts).await?,
+        false => (api.search(&bounds, &terms, page, limit, Summary::of).await?, false),
+    };
     let next = results.next.as_ref().map(Page::token);
     Ok(Json(json!({
         "traces": results.found, "next": next, "searched_back_to": results.searched_back_to_unix_ns.map(time_ns),
         "unreachable_shards": results.unreachable.to_json(), "maybe_lost_shards": results.maybe_lost,
+        "unsearched_drafts": unsearched_drafts,
     })))
 }
 
@@ -145,7 +154,14 @@ impl Api {
         let (deadline, reader, shards) = (admission.deadline, self.reader(), self.store.shards());
         let (first_below, mut is_first_round) = (page.below, true);
         let (mut found, mut unreachable, mut maybe_lost) = (Vec::new(), Unreachable::default(), BTreeSet::new());
-        let mut seek = Seek { bounds: bounds.clone(), hashes: terms.hashes(), below: None, through: None, limit: 0 };
+        let mut seek = Seek {
+            bounds: bounds.clone(),
+            hashes: terms.hashes(),
+            below: None,
+            through: None,
+            takes_later_traces: page.drafts.is_some(),
+            limit: 0,
+        };
         let more = 'rounds: loop {
             seek.limit = (seek.limit * 8).clamp(CANDIDATES_PER_SHARD[0], CANDIDATES_PER_SHARD[1]);
             let (candidates, floor, silent) =
@@ -204,7 +220,8 @@ impl Api {
         };
         let unreachable = if found.is_empty() { unreachable.unless_all(shards)? } else { unreachable };
         let searched_back_to_unix_ns = page.below.filter(|_| more && found.len() < limit).map(|below| below.unix_ns);
-        Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable, maybe_lost })
+        let through = page.through.clone();
+        Ok(Results { found, next: more.then_some(page), searched_back_to_unix_ns, unreachable, maybe_lost, through })
     }
 
     /// Every reachable shard's candidates below the page's key, greatest first, as far down as all shards have looked.
@@ -296,7 +313,11 @@ async fn examine(
         let number = Revision::count(&revisions[..number]);
         let opened = reader.open(trace, revisions, number).await?;
         let has_verdict = wanted.admit(&opened.outline);
-        Ok(if has_verdict && terms.are_met_by(&opened).await? { Examined::Matches(opened) } else { Examined::Differs })
+        Ok(if has_verdict && conditions::are_met_by(terms, &opened).await? {
+            Examined::Matches(opened)
+        } else {
+            Examined::Differs
+        })
     };
     match read.await {
         Err(_) if reader.revisions(&[trace]).await.remove(0).is_ok_and(|all| !has_it(&all)) => Ok(Examined::Lost),

@@ -21,11 +21,11 @@ use backtrail_model::open_calls::HostMask;
 use backtrail_model::ruling::{Cohort, HostSum};
 use backtrail_model::{Category, TraceId};
 use backtrail_pack::{FILTER_BLOCK, Outline, Verdict, salted};
+use backtrail_query::Hashes;
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::query::Hashes;
 use super::timeline::covering;
 
 const MAGIC: [u8; 4] = *b"BTS\x06";

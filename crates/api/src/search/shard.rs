@@ -8,31 +8,24 @@ use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
 use backtrail_pack::CLOCK_SLACK_NS;
+use backtrail_query::Key;
+use backtrail_query::Terms;
+use backtrail_query::{Bounds, Hashes, all_of};
 use backtrail_wire::tagged;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, View, failed};
-use super::query::{Bounds, Hashes, all_of};
 use super::ruled::Admitted;
 use super::scheduler::{Allowance, Scheduler};
 use super::segment::{Commits, Row, Segment};
 use super::skip::Skipper;
-use super::terms::Terms;
 use crate::reader::{Reader, blocking};
 use crate::{Store, Unavailable};
 
 /// How long a question waits for an index that is being rebuilt.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(2);
-
-/// A trace's place in the results, which come greatest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Key {
-    /// See [`backtrail_pack::Outline::listed_unix_ns`].
-    pub unix_ns: u64,
-    pub trace: TraceId,
-}
 
 /// A revision whose outline matches and whose filters may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +42,8 @@ pub(super) struct Seek {
     pub below: Option<Key>,
     /// Later commits are ignored.
     pub through: Option<u64>,
+    /// First revisions are not ignored, since their traces may have been drafts when the search began.
+    pub takes_later_traces: bool,
     pub limit: usize,
 }
 
@@ -155,8 +150,7 @@ impl Index {
 impl Row {
     #[inline]
     pub fn candidate(&self) -> Candidate {
-        let key = Key { unix_ns: self.outline.listed_unix_ns(), trace: self.trace };
-        Candidate { key, revision: self.revision, position: self.position }
+        Candidate { key: Key::of(self.trace, &self.outline), revision: self.revision, position: self.position }
     }
 }
 
@@ -177,7 +171,8 @@ impl Best<'_> {
             && self.dropped <= Some(candidate.key)
             && self.view.admits(&self.seek.bounds, &row) != Admitted::No
             && self.seek.below.is_none_or(|below| candidate.key < below)
-            && self.seek.through.is_none_or(|through| row.position <= through)
+            && (self.seek.through.is_none_or(|through| row.position <= through)
+                || self.seek.takes_later_traces && row.revision == 1)
             && !self.view.is_void(&row)
         {
             self.heap.push(Reverse(candidate));

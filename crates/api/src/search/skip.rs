@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::query::Hashes;
 use super::run::Run;
 use super::scheduler::Allowance;
 use super::segment::Segment;
+use backtrail_query::Hashes;
 
 /// The term index lists a segment under this hash if it lacks some of the segment's terms.
 pub(super) const ANY_TERM: u64 = 0x6c62_272e_07bb_0142;

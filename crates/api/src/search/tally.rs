@@ -4,13 +4,13 @@ use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use backtrail_pack::Verdict;
+use backtrail_query::{Judgement, all_of};
 use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::View;
-use super::query::{Judgement, all_of};
 use super::ruled::Admitted;
 use super::scheduler::Allowance;
 use super::segment::Row;

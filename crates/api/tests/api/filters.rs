@@ -17,9 +17,13 @@ fn id(nth: usize) -> u64 {
     (1..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0).nth(nth).unwrap()
 }
 
-/// Checks that a search and a count both find just these of the scene's traces.
+/// Checks that a search and a count both find just these of the scene's traces. Only a search takes drafts.
 async fn finds(node: &Node, query: &str, expected: &[usize]) {
     let expected: Vec<u64> = expected.iter().rev().map(|&nth| id(nth)).collect();
+    assert_eq!(all_pages(node, &format!("{query}&draft=true")).await, expected, "{query}");
+    if !node.store.state().drafts.is_empty() {
+        return;
+    }
     assert_eq!(all_pages(node, query).await, expected, "{query}");
     let kinds = node.ok(&format!("/api/v1/kinds?{query}")).await;
     assert_eq!((&kinds["total"], &kinds["unconfirmed"]), (&json!(expected.len()), &json!(0)), "{query}");
@@ -57,7 +61,7 @@ fn kept_for_each_reason() -> Vec<Seal> {
     seals
 }
 
-async fn check_reasons(node: &Node) {
+async fn check_filters_by_reason(node: &Node) {
     let cases: [(&str, &[usize]); 15] = [
         ("start=2027-01-15&end=2027-01-16&class=related", &[6]),
         ("end=2027-01-15", &[]),
@@ -78,6 +82,10 @@ async fn check_reasons(node: &Node) {
     for (query, expected) in cases {
         finds(node, query, expected).await;
     }
+}
+
+async fn check_reasons(node: &Node) {
+    check_filters_by_reason(node).await;
     let kinds = node.ok("/api/v1/kinds").await;
     let mut counts: Vec<_> =
         items(&kinds["kinds"]).map(|kind| format!("{} {}", kind["class"], kind["count"])).collect();
@@ -93,6 +101,7 @@ async fn a_trace_is_found_by_why_it_was_kept_and_by_the_hosts_that_it_ran_on() {
     let node = Node::start().await;
     node.put(&kept_for_each_reason());
     check_reasons(&node).await;
+    check_filters_by_reason(&drafting(kept_for_each_reason()).await).await;
 }
 
 #[tokio::test]
@@ -113,7 +122,26 @@ fn visit(host: &str, service: &str, version: &str, attributes: Vec<KeyValue>, ha
 
 /// `quote` calls `rates`. The third trace's visits are in chunks, and its `rates` has no version.
 async fn deploys() -> Node {
-    let (node, code) = (Node::start().await, |code| pair("code", IntValue(code)));
+    let (node, [first, second, third]) = (Node::start().await, deployed_visits());
+    node.put(&[seal(id(0), 0, first), seal(id(1), 0, second)]);
+    node.put_chunked(seal(id(2), 0, Vec::new()), third);
+    node
+}
+
+/// A node with nothing stored, whose coordinator has these drafts.
+async fn drafting(seals: impl IntoIterator<Item = Seal>) -> Node {
+    let node = Node::start().await;
+    node.store.state().drafts = vec![Some(seals.into_iter().collect())];
+    node
+}
+
+async fn stored_and_drafted_deploys() -> [Node; 2] {
+    let seals = deployed_visits().into_iter().enumerate().map(|(nth, visits)| seal(id(nth), 0, visits));
+    [deploys().await, drafting(seals).await]
+}
+
+fn deployed_visits() -> [Vec<SpanGroup>; 3] {
+    let code = |code| pair("code", IntValue(code));
     let parcel = |to: &str, kg| vec![code(200), text("parcel.to", to), pair("kg", DoubleValue(kg))];
     let first = vec![
         visit("a", "quote", "1.4.0", parcel("NO", 2.5), false),
@@ -123,18 +151,16 @@ async fn deploys() -> Node {
         visit("b", "quote", "1.5.0", parcel("NL", 30.0), true),
         visit("a", "rates", "1.4.0", vec![code(404)], false),
     ];
-    node.put(&[seal(id(0), 0, first), seal(id(1), 0, second)]);
-    let third = [
+    let third = vec![
         visit("a", "quote", "1.4.0", parcel("=SE*", -1.0), false),
         visit("c", "rates", "", vec![text("code", "503")], true),
     ];
-    node.put_chunked(seal(id(2), 0, Vec::new()), third);
-    node
+    [first, second, third]
 }
 
 #[tokio::test]
 async fn filters_beside_a_service_or_a_host_are_about_that_service_or_host() {
-    let node = deploys().await;
+    let nodes = stored_and_drafted_deploys().await;
     let cases: [(&str, &[usize]); 14] = [
         ("attribute=service.version=1.4.0", &[0, 1, 2]),
         ("service=rates&attribute=service.version=1.4.0", &[1]),
@@ -152,13 +178,15 @@ async fn filters_beside_a_service_or_a_host_are_about_that_service_or_host() {
         ("service=rates&attribute=service.version!=1.5.0", &[1]),
     ];
     for (query, expected) in cases {
-        finds(&node, query, expected).await;
+        for node in &nodes {
+            finds(node, query, expected).await;
+        }
     }
 }
 
 #[tokio::test]
 async fn attributes_are_compared_as_the_filter_says() {
-    let node = deploys().await;
+    let nodes = stored_and_drafted_deploys().await;
     let cases: [(&str, &[usize]); 15] = [
         ("parcel.to!=NO", &[1, 2]),
         ("parcel.to+!=+NO", &[1, 2]),
@@ -177,7 +205,9 @@ async fn attributes_are_compared_as_the_filter_says() {
         ("error!=true&service=rates", &[1]),
     ];
     for (filter, expected) in cases {
-        finds(&node, &format!("attribute={filter}"), expected).await;
+        for node in &nodes {
+            finds(node, &format!("attribute={filter}"), expected).await;
+        }
     }
     let bad = [
         "attribute=kg>heavy",
@@ -188,7 +218,7 @@ async fn attributes_are_compared_as_the_filter_says() {
         "attribute=to~=N",
     ];
     for query in bad.into_iter().chain(["service!=rates", "min_duration=2s&max_duration=1s"]) {
-        assert_eq!(node.get(&format!("/api/v1/traces?{query}")).await.0, 400, "{query}");
+        assert_eq!(nodes[0].get(&format!("/api/v1/traces?{query}")).await.0, 400, "{query}");
     }
 }
 

@@ -4,6 +4,7 @@ mod bounds;
 mod clocks;
 mod compat;
 mod doubt;
+mod drafts;
 mod filters;
 mod fleet;
 mod forward;

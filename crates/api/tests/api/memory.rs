@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use backtrail_api::{
     Absence, Api, Commit, Docket, Entered, Fleet, Glance, Replica, Revision, Store, Stored, Unavailable,
 };
 use backtrail_model::ruling::Decree;
-use backtrail_model::{Attempt, HostId, Text, TraceId};
+use backtrail_model::{Attempt, HostId, Seal, Text, TraceId};
 use backtrail_pack::{Directory, Effort, Extent, Item, Note, Packer, Part};
+use backtrail_query::drafts::{DraftQuestion, Drafts, pack_draft};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
 
 pub const SHARDS: u32 = 3;
 pub const DISK_BYTES: u64 = 1 << 40;
@@ -19,6 +22,8 @@ pub const DISK_BYTES: u64 = 1 << 40;
 pub struct State {
     pub api: Option<Api>,
     pub absences: HashMap<TraceId, Absence>,
+    /// Each coordinator's drafts, or `None` for one that is silent.
+    pub drafts: Vec<Option<Vec<Seal>>>,
     pub fleet: Fleet,
     pub triggered: Vec<TraceId>,
     pub down: BTreeSet<u32>,
@@ -252,6 +257,18 @@ impl Store for Memory {
         }
         let api = self.reach(shard)?.api.clone().unwrap();
         api.answer(shard, question).await
+    }
+
+    fn ask_coordinators(&self, question: Bytes, _: Duration) -> BoxStream<'static, Option<Bytes>> {
+        let answer = |seals: Vec<Seal>| match backtrail_wire::tagged::decode(&question).unwrap() {
+            DraftQuestion::Read(trace) => pack_draft(seals.iter().find(|it| it.trace == trace), &mut Packer::default()),
+            // It has no time, and so examines only the first few hundred.
+            DraftQuestion::Search(search) => {
+                Drafts::new(seals.into_iter().map(Arc::new).collect()).search(&search, Instant::now())
+            }
+        };
+        let answers: Vec<_> = self.state().drafts.iter().map(|seals| seals.clone().map(answer)).collect();
+        stream::iter(answers).boxed()
     }
 
     fn abandoned_revisions(&self) -> u64 {

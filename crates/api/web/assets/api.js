@@ -23,7 +23,8 @@ import { setNow } from "./now.js";
 /**
  * @typedef {object} Summary
  * @property {string} trace_id
- * @property {number} revision
+ * @property {number | null} revision null for a draft
+ * @property {boolean} settling
  * @property {string} verdict
  * @property {"near" | "remote" | null} doubt
  * @property {MayLack[]} may_lack
@@ -55,7 +56,7 @@ import { setNow } from "./now.js";
  */
 
 /** @typedef {{unreachable_shards: Unreachable[], maybe_lost_shards: number[]}} Shortfall */
-/** @typedef {Shortfall & {traces: Summary[], next: string | null}} Found */
+/** @typedef {Shortfall & {traces: Summary[], next: string | null, unsearched_drafts: boolean}} Found */
 
 /**
  * @typedef {{kind: string, class: string, service: string, operation: string, error: string, count: number,

@@ -2,6 +2,7 @@
 
 import { ask, traceLink } from "./api.js";
 import { h, note, warning } from "./dom.js";
+import { sameRevision } from "./draft.js";
 import { gapBadge } from "./findings.js";
 import { duration } from "./format.js";
 import { searchAround } from "./range.js";
@@ -17,7 +18,7 @@ import { searchAround } from "./range.js";
 /** @typedef {{key?: string, value?: Value}} Pair */
 /** @typedef {{attributes?: Pair[], name?: string}} Described */
 /**
- * @typedef {Described & {status?: {message?: string}, startTimeUnixNano?: string,
+ * @typedef {Described & {spanId?: string, status?: {message?: string}, startTimeUnixNano?: string,
  *   events?: (Described & {timeUnixNano?: string})[], links?: (Described & {traceId?: string, spanId?: string})[]}} Span
  */
 /** @typedef {{resourceSpans: {resource?: Described, scopeSpans: {scope?: Described, spans: Span[]}[]}[]}} Page */
@@ -81,7 +82,7 @@ export async function spanDetails(trace, tree, node) {
   const { service, host } = spans.sources[node];
   /** @type {Page} */
   const page = await ask(`traces/${trace.trace_id}`, {
-    revision: String(trace.revision),
+    ...sameRevision(trace),
     offset: String(node),
     limit: "1",
   });
@@ -94,6 +95,7 @@ export async function spanDetails(trace, tree, node) {
       },
     ],
   } = page.resourceSpans[0];
+  if (trace.settling && span.spanId !== spans.ids[node]) throw new Error("The draft has changed.");
   const events = (span.events ?? []).map((event) => {
     const after = Number(BigInt(event.timeUnixNano ?? 0) - BigInt(span.startTimeUnixNano ?? 0));
     return h("div", {}, h("h4", {}, event.name, h("small", {}, `after ${duration(after)}`)), attributes(trace, event));

@@ -82,6 +82,12 @@ export function verdictBadge({ verdict, doubt, may_lack: calls, span_count: span
   return badge("near", `may lack ${someOf([...new Set(calls.map(calleeOf))], 1) || "spans"}`);
 }
 
+/** @param {import("./api.js").Summary} trace */
+export function settlingBadge({ settling }) {
+  const title = "It is not stored yet: it waits a few seconds for spans that a stock SDK may still export.";
+  return settling && h("span", { class: "badge", "data-kind": "settling", title }, "settling");
+}
+
 /** @param {import("./api.js").MayLack} call */
 export function calleeOf({ callee, received }) {
   return `${received ? "more of " : ""}${callee ?? "a callee"}`;

@@ -37,14 +37,15 @@ export function whileInUse(region, status) {
 }
 
 /**
- * Tries `attempt` until it succeeds, a second apart. `onProblem` ends the tries by throwing.
+ * Tries `attempt` until it succeeds. `onProblem` ends the tries by throwing.
  * @template T
  * @param {() => Promise<T>} attempt
  * @param {(problem: unknown) => unknown} onProblem
+ * @param {() => number} pauseMs the time until the next try
  * @returns {Promise<T>}
  */
-export async function persist(attempt, onProblem) {
-  for (; ; await sleep(1000)) {
+export async function persist(attempt, onProblem, pauseMs = () => 1000) {
+  for (; ; await sleep(pauseMs())) {
     try {
       return await attempt();
     } catch (problem) {
@@ -57,6 +58,6 @@ export async function persist(attempt, onProblem) {
  * @param {number} ms
  * @returns {Promise<void>}
  */
-function sleep(ms) {
+export function sleep(ms) {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }

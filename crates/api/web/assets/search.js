@@ -2,7 +2,7 @@
 
 import { Invalid, ask, traceLink } from "./api.js";
 import { causeLink, causesPanel, countCauses, shardWarning } from "./causes.js";
-import { badge, button, fill, h, note, panel, table, verdictBadge, warning } from "./dom.js";
+import { badge, button, fill, h, note, panel, settlingBadge, table, verdictBadge, warning } from "./dom.js";
 import { address, filterForm } from "./filters.js";
 import { clock, duration } from "./format.js";
 import { keepFresh, whileInUse } from "./live.js";
@@ -89,7 +89,7 @@ async function panels(query, width, linkWith, paging) {
     causesPanel(kinds, to, linkWith),
   );
   const [found, causes, latency] = await Promise.all([
-    search(filters, { limit: String(NEWEST) }),
+    search(filters, { limit: String(NEWEST), draft: "true" }),
     counting.catch(warning),
     newsPanel(filters, from, to),
   ]);
@@ -101,7 +101,7 @@ async function panels(query, width, linkWith, paging) {
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
     const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
-    return [shardWarning(found), latency, panel("No traces", "", advice, syntax)];
+    return [shardWarning(found), latency, panel("No traces", "", advice, syntax, draftsNote(found))];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -195,7 +195,7 @@ async function listPanel(filters, found, firstRows, hold) {
   /** @param {number} rows */
   const show = async (rows) => {
     for (let pages = Math.ceil((rows - traces.length) / NEWEST); rows > ROWS && pages > 0 && next; pages--) {
-      const page = await search(filters, { limit: String(NEWEST), page: next });
+      const page = await search(filters, { limit: String(NEWEST), draft: "true", page: next });
       [traces, next, shards] = [traces.concat(page.traces), page.next, shards.concat(page.unreachable_shards)];
     }
     const older = button("Older", async () => {
@@ -208,6 +208,7 @@ async function listPanel(filters, found, firstRows, hold) {
     const headings = ["Time (UTC)", "Class", "Request", "Cause", "#Took", "#Spans", "#Hosts", "Verdict", "Trace"];
     fill(body, [
       shardWarning({ ...found, unreachable_shards: shards }),
+      draftsNote(found),
       table(headings, traces.slice(0, rows).map(row)),
       next && traces.length < rows && note("Time ran out before the search had looked at every trace."),
       (next || rows < traces.length) && older,
@@ -215,6 +216,13 @@ async function listPanel(filters, found, firstRows, hold) {
   };
   await show(firstRows);
   return panel("Newest traces", "", body);
+}
+
+/** @param {Found} found */
+function draftsNote(found) {
+  return (
+    found.unsearched_drafts && note("Some traces of the last few seconds are not stored yet, and were not searched.")
+  );
 }
 
 /** @param {Summary} trace */
@@ -238,7 +246,13 @@ function row(trace) {
     duration(trace.duration_ns),
     trace.span_count,
     trace.host_count,
-    h("span", {}, verdictBadge(trace), trace.revision > 1 && h("small", {}, `revision ${trace.revision}`)),
+    h(
+      "span",
+      {},
+      settlingBadge(trace),
+      verdictBadge(trace),
+      Number(trace.revision) > 1 && h("small", {}, `revision ${trace.revision}`),
+    ),
     h("a", { href, class: "quiet" }, h("code", {}, trace.trace_id)),
   ];
 }

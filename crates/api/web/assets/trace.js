@@ -3,8 +3,9 @@
 import { absencePanel } from "./absent.js";
 import { Absent, Invalid, ask, traceLink } from "./api.js";
 import { gapDetails, spanDetails } from "./details.js";
-import { button, fill, h, note, verdictBadge, warning } from "./dom.js";
+import { button, fill, h, note, settlingBadge, verdictBadge, warning } from "./dom.js";
 import { bystandersLine, withoutBystanders } from "./doubt.js";
+import { sameRevision, successor } from "./draft.js";
 import { causeNode, findings, namedByCard } from "./findings.js";
 import { clock, count, duration, number } from "./format.js";
 import { keepFresh, persist } from "./live.js";
@@ -15,6 +16,7 @@ import { Waterfall } from "./waterfall.js";
 /** @import { Absence, Outline } from "./api.js" */
 
 const FIRST_PAGE = 10_000;
+const PENDING_POLL_MS = 200;
 const NEAR_REVISIONS = 5;
 const LATER_PAGE = 250_000;
 /** More would exhaust a tab's memory. */
@@ -26,12 +28,36 @@ const MOST_SPANS = 4_000_000;
  * @param {URLSearchParams} query
  */
 export async function showTrace(main, id, query) {
-  const trace = await firstPage(main, id, query.get("revision") ?? "latest");
-  document.title = `${title(trace)} · Backtrail`;
-  const [progress, body] = [h("div"), h("div", { class: "trace" })];
-  main.classList.add("fixed");
-  fill(main, [heading(trace), bystandersLine(trace), progress, body]);
+  fill(main, [note("Loading…")]);
+  for (;;) {
+    const trace = await firstPage(main, id, query.get("revision") ?? "latest");
+    document.title = `${title(trace)} · Backtrail`;
+    const [top, progress, body] = [h("div"), h("div"), h("div", { class: "trace" })];
+    /** @param {Outline} shown */
+    const introduce = (shown) => fill(top, [heading(shown), bystandersLine(shown)]);
+    introduce(trace);
+    main.classList.add("fixed");
+    fill(main, [top, progress, body]);
+    await showSpans(trace, progress, body);
+    if (!trace.settling) return;
+    const next = await successor(trace, (problem) => fill(progress, [problem ? warning(problem) : null]));
+    // Redrawing would undo the reader's folds and zoom.
+    if (drawnParts(next) === drawnParts(trace)) return introduce(next);
+  }
+}
 
+/** @param {Outline} trace */
+function drawnParts(trace) {
+  const { span_count, gaps, may_lack, cause, trigger_count } = withoutBystanders(trace);
+  return JSON.stringify([span_count, gaps, may_lack, cause, trigger_count]);
+}
+
+/**
+ * @param {Outline} trace with its first page of spans
+ * @param {HTMLElement} progress
+ * @param {HTMLElement} body
+ */
+async function showSpans(trace, progress, body) {
   const spans = new Spans(trace);
   const wanted = Math.min(trace.span_count, MOST_SPANS);
   const shown = () => `${number(spans.ids.length)} of ${count(trace.span_count, "span")}`;
@@ -49,7 +75,7 @@ export async function showTrace(main, id, query) {
       fill(progress, [
         h("p", { class: "loading" }, h("progress", { value: spans.ids.length, max: wanted }), ` Loaded ${shown()}`),
       ]);
-      const next = { revision: String(trace.revision), offset: String(spans.ids.length), limit: String(LATER_PAGE) };
+      const next = { ...sameRevision(trace), offset: String(spans.ids.length), limit: String(LATER_PAGE) };
       page = await persist(
         () => ask(`traces/${trace.trace_id}/outline`, next),
         (problem) => fill(progress, [...retrying(problem), note(`Loaded ${shown()}.`)]),
@@ -80,7 +106,7 @@ function retrying(problem) {
  */
 function firstPage(main, id, revision) {
   const path = `traces/${encodeURIComponent(id)}/outline`;
-  let said = "";
+  let [said, isPending] = ["", false];
   /** Redrawing the same thing would undo a click or a selection. @param {unknown} news @param {() => Node} draw */
   const say = (news, draw) => {
     if (said !== JSON.stringify(news)) fill(main, [draw()]);
@@ -90,6 +116,7 @@ function firstPage(main, id, revision) {
   const sayAbsent = (absence) => say(absence, () => absencePanel(id, absence, () => sayAbsent({ state: "pending" })));
   /** @param {unknown} problem */
   const explain = async (problem) => {
+    isPending = problem instanceof Absent && problem.absence.state === "pending" && !problem.absence.awaited_hosts;
     if (problem instanceof Absent) return sayAbsent(problem.absence);
     const lines = retrying(problem);
     // Only a quorum knows which revision is the latest, but any replica serves those that it has.
@@ -108,8 +135,12 @@ function firstPage(main, id, revision) {
       h("section", { class: "panel absent" }, heading, h("code", {}, id), ...lines, offer),
     );
   };
-  fill(main, [note("Loading…")]);
-  return persist(() => ask(path, { revision, limit: String(FIRST_PAGE) }), explain);
+  const query = { revision, draft: "true", limit: String(FIRST_PAGE) };
+  return persist(
+    () => ask(path, query),
+    explain,
+    () => (isPending ? PENDING_POLL_MS : 1000),
+  );
 }
 
 /**
@@ -137,7 +168,9 @@ function title(trace) {
 }
 
 /** @param {Outline} trace */
-function heading(trace) {
+function revisionLinks(trace) {
+  const shown = trace.revision;
+  if (shown === null) return h("span", {}, "not stored yet");
   const revisions = h("span", { class: "revisions" });
   let latest = 0;
   keepFresh(async () => {
@@ -145,12 +178,18 @@ function heading(trace) {
     if (knownRevisions(now) <= latest) return;
     latest = knownRevisions(now);
     fill(revisions, [
-      `revision ${trace.revision} of ${latest}`,
-      trace.maybe_lost_revisions && " (the store may have lost others)",
-      ...otherRevisions(trace.revision, latest).map((other) => revisionLink(trace, other, String(other))),
-      trace.revision < latest && revisionLink(trace, latest, "open the newest, which has more"),
+      `revision ${shown} of ${latest}`,
+      trace.maybe_lost_revisions && " (the store may have lost later ones)",
+      ...otherRevisions(shown, latest).map((other) => revisionLink(trace, other, String(other))),
+      shown < latest && revisionLink(trace, latest, "open the newest, which has more"),
     ]);
   });
+  return revisions;
+}
+
+/** @param {Outline} trace */
+function heading(trace) {
+  const json = `/api/v1/traces/${trace.trace_id}?${new URLSearchParams(sameRevision(trace))}`;
   const spanCount = `${trace.span_count_is_approximate ? "about " : ""}${count(trace.span_count, "span")}`;
   const facts = [`${clock(trace.start)} UTC`, spanCount, count(trace.host_count, "host")];
   const response = trace.response_ns ?? Infinity;
@@ -165,6 +204,7 @@ function heading(trace) {
       {},
       h("span", { class: "name", title: title(trace) }, title(trace)),
       trace.duration_ns > 0 && h("span", { class: "took" }, duration(trace.duration_ns)),
+      settlingBadge(trace),
       verdictBadge(trace),
     ),
     h(
@@ -172,13 +212,9 @@ function heading(trace) {
       { class: "facts" },
       h("code", {}, trace.trace_id),
       ...facts.map((fact) => h("span", {}, fact)),
-      revisions,
+      revisionLinks(trace),
       h("a", { href: searchAround(trace, { kind: trace.kind }) }, "others like it"),
-      h(
-        "a",
-        { href: `/api/v1/traces/${trace.trace_id}?revision=${trace.revision}`, download: `${trace.trace_id}.json` },
-        "JSON",
-      ),
+      h("a", { href: json, download: `${trace.trace_id}.json` }, "JSON"),
     ),
   );
 }

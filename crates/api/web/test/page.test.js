@@ -5,7 +5,18 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 
-import { alterAnswers, alterOutline, named, page, quote, sendChain, shows, site, startCluster } from "./harness.js";
+import {
+  alterAnswers,
+  alterOutline,
+  named,
+  page,
+  quote,
+  sendChain,
+  shows,
+  site,
+  startCluster,
+  stored,
+} from "./harness.js";
 
 startCluster("--demo", "--coordinators", "2");
 
@@ -112,6 +123,7 @@ test("long names and deep spans leave the verdict and each name in view", async 
             new IntersectionObserver(([entry]) => resolve(entry.intersectionRect.width)).observe(element),
           ),
       );
+  await stored(id);
   for (const width of [1024, 375]) {
     await page.setViewportSize({ width, height: 900 });
     await page.goto(`${site}/trace/${id}?span=${"28".padStart(16, "0")}`);
@@ -131,6 +143,7 @@ test("a trace says why it is in doubt, until when it holds, and what counted as 
     const triggers = [{ ...trace.triggers[0], class: "slow", threshold_ns: 48e6 }];
     return { ...trace, ...times, gaps, triggers, verdict: "unverified", doubt: "near", may_lack: [] };
   });
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows("h1", "may lack spans");
   await shows(".facts", /as of 2020-01-01 08:00:01.*until 2020-01-01 08:05:01/);
@@ -164,6 +177,7 @@ test("a failed consumer and its producer open from each other's pages, as do tra
 
 test("links on an old trace search around its time", async () => {
   const id = await quote("atlantis");
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows(".details dt", "span ID");
   const links = await page.locator("main a[href^='/?']").evaluateAll((all) => all.slice(0, 3).map((link) => link.href));
@@ -292,6 +306,7 @@ test("a slowdown, and a rise that has become the usual, are told beside the char
 
 test("dead nodes are named, and with no quorum the revision that can be read is offered", async () => {
   const id = await quote("atlantis");
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows("h1", "gateway");
   process.kill(named("coordinator-1").pid, "SIGKILL");

@@ -113,6 +113,7 @@ test("every attribute that is a link finds its trace", async () => {
   };
   const attributes = Object.entries(values).map(([key, value]) => ({ key, value }));
   const id = await fail("attributes", "GET /", { otlp: { attributes } });
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows(".details dt", "binary");
   const list = page.locator(".details dl", { hasText: "binary" });

@@ -44,6 +44,7 @@ test("of two spans with one ID, the one that is meant is selected", async () => 
     { service: "shop", name: "healthy twin", otlp: twin },
     { service: "shop", name: "failed twin", error: "no", otlp: twin },
   ]);
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows(SELECTED, "failed twin");
   for (const name of ["healthy twin", "failed twin"]) {
@@ -63,6 +64,7 @@ test("the critical path starts at the request, though an orphan began earlier", 
     { service: "shop", name: "charge", error: "no" },
     { service: "shop", name: "stray", otlp: early },
   ]);
+  await stored(id);
   await page.goto(`${site}/trace/${id}`);
   await shows(".row", "stray");
   await page.getByLabel("Critical path only").check();
@@ -114,7 +116,8 @@ test("a gap for a pool that was lost after the request says when", async () => {
   const [{ epoch }, before] = [await host(), Date.now()];
   await restart("host-2", () => rmSync(named("host-2").data_dir, { recursive: true }));
   await until(async () => (await host()).epoch !== epoch);
-  await page.goto(`${site}/trace/${await trigger(id)}`);
+  await stored(await trigger(id));
+  await page.goto(`${site}/trace/${id}`);
   await page.locator(".bystanders summary").click();
   const text = await page.locator(".bystanders li", { hasText: "host-2" }).innerText();
   const lost = Date.parse(/lost its pool by (\S+Z)/.exec(text)?.[1]);

@@ -74,6 +74,10 @@ pub struct Args {
     #[arg(long, value_name = "NEXT", conflicts_with = "kinds", allow_hyphen_values = true)]
     page: Option<String>,
 
+    /// With --json, also list the traces that are settling and not yet stored. Text always lists them
+    #[arg(long, conflicts_with = "kinds")]
+    draft: bool,
+
     /// Count all matching traces by their cause, over time
     #[arg(long)]
     kinds: bool,
@@ -85,7 +89,8 @@ pub struct Args {
 #[derive(Deserialize)]
 pub struct Summary {
     pub trace_id: String,
-    pub revision: u32,
+    /// `None` for a draft.
+    pub revision: Option<u32>,
     pub verdict: String,
     doubt: Option<String>,
     #[serde(default)]
@@ -103,7 +108,16 @@ pub struct Summary {
     pub longest_wait: Option<Wait>,
 }
 
+pub fn draft() -> (&'static str, String) {
+    ("draft", "true".into())
+}
+
 impl Summary {
+    /// The parameter that reads its spans again. A draft's gives revision 1 once that is stored.
+    pub fn same_revision(&self) -> (&'static str, String) {
+        self.revision.map_or_else(draft, |revision| ("revision", revision.to_string()))
+    }
+
     /// What an `unverified` verdict means for this trace.
     pub fn describe_doubt(&self) -> String {
         doubt::headline(self.doubt.as_deref(), &self.may_lack)
@@ -182,6 +196,7 @@ struct Found {
     searched_back_to: Option<String>,
     unreachable_shards: Vec<Unreachable>,
     maybe_lost_shards: Vec<u32>,
+    unsearched_drafts: bool,
 }
 
 #[derive(Deserialize)]
@@ -210,7 +225,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("page", args.page),
     ];
     let filters = filters.into_iter().filter_map(|(name, value)| Some((name, value?)));
-    let query: Vec<_> = filters.chain(args.attribute.into_iter().map(|pair| ("attribute", pair))).collect();
+    let mut query: Vec<_> = filters.chain(args.attribute.into_iter().map(|pair| ("attribute", pair))).collect();
+    query.extend((args.draft || !(args.kinds || args.client.json)).then(draft));
     let path = if args.kinds { "kinds" } else { "traces" };
     if args.client.json {
         return print_json(client.get(path, &query).await?.error_for_status()?).await;
@@ -231,6 +247,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(time) = &found.searched_back_to {
         eprintln!("warning: time ran out, and traces from before {} may be missing", harmless(time));
+    }
+    if found.unsearched_drafts {
+        eprintln!("warning: some traces of the last few seconds are not stored yet, and were not searched");
     }
     if !found.maybe_lost_shards.is_empty() {
         eprintln!("warning: shards {:?} may have lost traces of this time", found.maybe_lost_shards);
@@ -257,7 +276,7 @@ impl Found {
                 text::duration(trace.duration_ns),
                 trace.class.clone(),
                 trace.verdict.clone() + &trace.doubt.as_ref().map(|doubt| format!(", {doubt}")).unwrap_or_default(),
-                trace.revision.to_string(),
+                trace.revision.map_or("settling".into(), |revision| revision.to_string()),
                 format!("{} {}", trace.service, trace.operation),
                 trace.cause.describe(),
             ]

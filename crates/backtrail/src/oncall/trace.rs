@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use backtrail_model::TraceId;
 use backtrail_node::parse;
 use reqwest::{Response, StatusCode};
@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use super::client::{Client, ClientArgs, Unavailable, decode, print_json};
 use super::doubt::{self, MayLack};
-use super::search::{Summary, Wait};
+use super::search::{Summary, Wait, draft};
 use super::text::{self, count, harmless};
 use super::waterfall::{Gap, Waterfall};
 
@@ -28,9 +28,13 @@ pub struct Args {
     /// The trace's ID, or a whole traceparent
     id: TraceId,
 
-    /// A revision's number, or `latest`. Revision 1 never changes; later ones add work that came late
-    #[arg(long, default_value = "1")]
-    revision: String,
+    /// A revision's number, or `latest`. Revision 1 never changes; later ones add work that came late [default: 1]
+    #[arg(long)]
+    revision: Option<String>,
+
+    /// Accept a draft, and do not wait until the trace is stored. Success is then no acknowledgement
+    #[arg(long)]
+    draft: bool,
 
     /// Wait this long for the trace to be stored. One that is being collected is always waited for
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse::duration)]
@@ -84,33 +88,51 @@ impl Trigger {
     }
 }
 
+/// Text shows a draft first, if there is one. Unless `--draft` is given, the command succeeds only once the trace is stored.
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
-    let mut query = vec![("revision", args.revision.clone())];
+    let revision = Vec::from_iter(args.revision.clone().map(|revision| ("revision", revision)));
+    let query = |takes_draft: bool| [revision.clone(), Vec::from_iter(takes_draft.then(draft))].concat();
     if args.client.json {
-        return print_json(fetch(&client, args.id, "", &query, args.wait, true).await?).await;
+        return print_json(fetch(&client, args.id, "", &query(args.draft), args.wait, true).await?).await;
     }
-    query.push(("limit", args.limit.to_string()));
-    let outline = fetch(&client, args.id, "/outline", &query, args.wait, false).await?.bytes().await?;
-    let (heading, waterfall): (Heading, Waterfall) =
-        (serde_json::from_slice(&outline)?, serde_json::from_slice(&outline)?);
+    let read = async |takes_draft, wait| {
+        let query = [query(takes_draft), vec![("limit", args.limit.to_string())]].concat();
+        let outline = fetch(&client, args.id, "/outline", &query, wait, false).await?.bytes().await?;
+        anyhow::Ok((serde_json::from_slice::<Heading>(&outline)?, serde_json::from_slice::<Waterfall>(&outline)?))
+    };
+    let (first, waterfall) = read(true, args.wait).await?;
+    let shown = show(&client, args.id, &first, &waterfall).await;
+    if first.summary.revision.is_some() || args.draft {
+        return shown;
+    }
+    // A draft may vanish with its coordinator while it is being shown.
+    let (stored, waterfall) = read(false, args.wait.max(COLLECTION_TIME)).await?;
+    writeln!(std::io::stdout())?;
+    if shown.is_err() || stored.summary.span_count != first.summary.span_count {
+        return show(&client, args.id, &stored, &waterfall).await;
+    }
+    let (title, gaps) = (title(&stored.summary, &waterfall.gaps), list_gaps(&stored.summary, &waterfall.gaps));
+    Ok(write!(std::io::stdout(), "{title}\nIt is stored with the spans above\n{gaps}")?)
+}
 
+async fn show(client: &Client, id: TraceId, heading: &Heading, waterfall: &Waterfall) -> anyhow::Result<()> {
     let mut out = std::io::stdout();
-    writeln!(out, "{}\n{}", introduce(&heading, waterfall.gaps.len()), waterfall.draw().trim_end())?;
+    writeln!(out, "{}\n{}", introduce(heading, &waterfall.gaps), waterfall.draw().trim_end())?;
     if waterfall.more_spans {
         let left = heading.summary.span_count.saturating_sub(waterfall.spans.len() as u64).max(1);
         writeln!(out, "  and {}: raise --limit, or open the web page", count(left, "more span"))?;
     }
-    let (failed, total) = find_failures(&client, args.id, &heading.summary, &waterfall).await?;
+    let (failed, total) = find_failures(client, id, &heading.summary, waterfall).await?;
     if total > 0 {
         writeln!(out, "\nFailed spans:")?;
     }
-    for Failed { place, site, .. } in &failed {
-        let query =
-            [("revision", heading.summary.revision.to_string()), ("offset", place.to_string()), ("limit", "1".into())];
-        let whole: Value = client.read(&format!("traces/{}", args.id), &query).await?;
-        let message = whole["resourceSpans"][0]["scopeSpans"][0]["spans"][0]["status"]["message"].as_str();
-        writeln!(out, "  {site}: {}", harmless(message.unwrap_or("no message")))?;
+    for Failed { place, span_id, site, .. } in &failed {
+        let query = [heading.summary.same_revision(), ("offset", place.to_string()), ("limit", "1".into())];
+        let whole: Value = client.read(&format!("traces/{id}"), &query).await?;
+        let span = &whole["resourceSpans"][0]["scopeSpans"][0]["spans"][0];
+        ensure!(heading.summary.revision.is_some() || span["spanId"] == **span_id, "the draft has changed: try again");
+        writeln!(out, "  {site}: {}", harmless(span["status"]["message"].as_str().unwrap_or("no message")))?;
     }
     if total > failed.len() {
         writeln!(out, "  and {} more", total - failed.len())?;
@@ -133,6 +155,7 @@ fn list_gaps(summary: &Summary, gaps: &[Gap]) -> String {
 /// A failed span, by its place in the revision and its name and host.
 struct Failed {
     place: usize,
+    span_id: String,
     site: String,
     is_cause: bool,
 }
@@ -152,15 +175,14 @@ async fn find_failures(
         shown.extend(places.into_iter().take(FAILURES_SHOWN).map(|place| {
             let span = &page.spans[place];
             let site = format!("{} on {}", page.title(span), page.host(span));
-            Failed { place: offset + place, site, is_cause: Some(&*span.id) == cause }
+            Failed { place: offset + place, span_id: span.id.clone(), site, is_cause: Some(&*span.id) == cause }
         }));
     };
     add(drawn, 0);
     // The summary's count of spans may be too low.
     let (mut offset, mut has_more) = (drawn.spans.len(), drawn.more_spans);
     while has_more {
-        let query = [("revision", summary.revision as usize), ("offset", offset), ("limit", PAGE_SPANS)];
-        let query = query.map(|(name, value)| (name, value.to_string()));
+        let query = [summary.same_revision(), ("offset", offset.to_string()), ("limit", PAGE_SPANS.to_string())];
         let page: Waterfall = client.read(&format!("traces/{id}/outline"), &query).await?;
         add(&page, offset);
         (offset, has_more) = (offset + page.spans.len(), page.more_spans);
@@ -236,16 +258,22 @@ fn explain(id: TraceId, absence: &Value) -> String {
     }
 }
 
-fn introduce(heading: &Heading, gaps: usize) -> String {
-    let Heading { summary, latest_revision, maybe_lost_revisions, triggers, .. } = heading;
+fn title(summary: &Summary, gaps: &[Gap]) -> String {
     let verdict = match &*summary.verdict {
         _ if summary.span_count == 0 => "NO SPANS".into(),
         "complete" => "complete".into(),
         "unverified" => summary.describe_doubt(),
-        _ => format!("PARTIAL, with {}", count(gaps as u64, "gap")),
+        _ => format!("PARTIAL, with {}", count(gaps.iter().filter(|gap| !gap.bystander).count() as u64, "gap")),
     };
+    let state =
+        summary.revision.map_or("settling and not yet stored".into(), |revision| format!("revision {revision}"));
+    format!("Trace {}, {state}: {verdict}", harmless(&summary.trace_id))
+}
+
+fn introduce(heading: &Heading, gaps: &[Gap]) -> String {
+    let Heading { summary, latest_revision, maybe_lost_revisions, triggers, .. } = heading;
     let mut lines = vec![
-        format!("Trace {}, revision {}: {verdict}", summary.trace_id, summary.revision),
+        title(summary, gaps),
         format!(
             "{} {} took {} at {} UTC: {} on {}",
             summary.service,
@@ -275,7 +303,8 @@ fn introduce(heading: &Heading, gaps: usize) -> String {
         lines.push(format!("Kept by {}{others}", first.describe()));
     }
     match latest_revision {
-        Some(latest) if *latest > summary.revision => {
+        _ if summary.revision.is_none() => {}
+        Some(latest) if Some(*latest) > summary.revision => {
             lines.push(format!("Revision {latest} has more: add --revision latest"))
         }
         Some(_) => {}

@@ -4,6 +4,7 @@ mod backup;
 mod deploying;
 mod disks;
 mod doors;
+mod drafts;
 mod inventory;
 mod known_issues;
 mod ledger;

@@ -25,7 +25,10 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
         lines[2..].sort();
         lines
     };
-    assert_eq!(failures(&up.ask(&["trace", &id, "--limit", "1"]).unwrap()), failures(&waterfall));
+    assert_eq!(
+        failures(&up.ask(&["trace", &id, "--limit", "1"]).unwrap()),
+        failures(&up.ask(&["trace", &id]).unwrap())
+    );
     let search =
         ["search", "--service", "customs", "--attribute", "parcel.to=atlantis", "--since", "5m", "--limit", "500"];
     assert_shows(&up.ask(&search).unwrap(), &[&id]);

@@ -2,6 +2,7 @@
 
 mod agents;
 mod delay;
+mod drafts;
 mod effects;
 mod names;
 mod report;
@@ -150,7 +151,7 @@ impl Coordinator {
         self.parts[part_of_trace(trace, self.parts.len())].part.as_ref()?.draft(trace)
     }
 
-    /// The same for each settling trace whose part is not lent.
+    /// The same for each trace whose part is not lent.
     pub fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
         self.parts.iter().flat_map(|berth| &berth.part).flat_map(|part| part.drafts())
     }

@@ -49,8 +49,12 @@ pub(crate) type Senders = Arc<[Option<Sender>]>;
 /// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
 const USUAL_BYTES: u64 = 20_000;
 
+pub(crate) type DraftSink = futures::channel::mpsc::UnboundedSender<Vec<Arc<Seal>>>;
+
 #[derive(Debug)]
 pub(crate) enum Errand {
+    /// A reader wants the drafts of these traces, or all.
+    Drafts(Option<Vec<TraceId>>, DraftSink),
     Hit(Hit),
     Revisit(TraceId, Revisit),
     Manual(Manual),
@@ -192,7 +196,7 @@ impl Part {
         self.table.draft(trace)
     }
 
-    /// The seals of the settling traces, newest first.
+    /// The same for every trace.
     pub(crate) fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
         self.table.drafts()
     }
@@ -283,6 +287,10 @@ impl Turn<'_> {
                     .for_each(|found| found.hit(host, epoch_tag, &mut self.shared));
             }
             Errand::Revisit(trace, revisit) => self.handle_revisit(trace, revisit),
+            Errand::Drafts(traces, sink) => drop(sink.unbounded_send(match traces {
+                Some(traces) => traces.into_iter().filter_map(|trace| self.table.draft(trace)).cloned().collect(),
+                None => self.table.drafts().cloned().collect(),
+            })),
             Errand::Manual(manual) => self.handle_manual(manual),
             Errand::Wake(ticket) => self.table.touch_live(ticket).into_iter().for_each(Collection::note_settled_round),
             Errand::Renumber { .. } => unreachable!("it is run before the turn's pieces"),

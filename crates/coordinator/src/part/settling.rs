@@ -28,12 +28,6 @@ impl Settling {
     pub(super) fn add_to_batch(&mut self, ticket: Ticket, trace: &Finished) {
         trace.batch().into_iter().for_each(|id| self.batches.entry(id).or_default().add(ticket, trace));
     }
-
-    /// Newest first. A trace that has been reopened may still be listed.
-    pub(super) fn tickets(&self) -> impl Iterator<Item = (Ticket, Option<BatchId>)> {
-        let closing = self.batches.iter().flat_map(|(&id, batch)| batch.tickets.iter().map(move |&it| (it, Some(id))));
-        closing.chain(self.waiting.iter().map(|&(_, ticket)| (ticket, None))).rev()
-    }
 }
 
 impl Turn<'_> {

@@ -44,6 +44,10 @@ enum Slot {
 }
 
 impl Slot {
+    fn draft(&self) -> Option<&Arc<Seal>> {
+        self.finished().map(Finished::seal).or_else(|| self.live()?.spool.draft())
+    }
+
     fn live(&self) -> Option<&Collection> {
         if let Self::Live(collection) = self { Some(collection) } else { None }
     }
@@ -219,15 +223,11 @@ impl Table {
 
     /// The seal of the trace's first revision, from when it is made until the store has it.
     pub(crate) fn draft(&self, trace: TraceId) -> Option<&Arc<Seal>> {
-        let slot = self.slot(self.ticket_of(trace)?)?;
-        let committing = || slot.live()?.spool.lent_to.as_ref().filter(|seal| seal.base == 0 && seal.chunks == 0);
-        slot.finished().map(Finished::seal).or_else(committing)
+        self.slot(self.ticket_of(trace)?)?.draft()
     }
 
-    /// The seals of the settling traces, newest first.
     pub(crate) fn drafts(&self) -> impl Iterator<Item = &Arc<Seal>> {
-        let listed = |(ticket, batch)| self.finished(ticket).filter(|trace| trace.batch() == batch);
-        self.settling.tickets().filter_map(listed).map(Finished::seal)
+        self.slots.iter().filter_map(|(_, slot)| slot.draft())
     }
 
     /// An earlier alarm stands, since looking too soon is harmless and cheaper than a second timer.

@@ -40,6 +40,8 @@ pub(crate) struct Sighting<'a> {
     pub spans: Option<&'a SpanBuffer>,
     pub open: &'a [Obligation],
     pub gaps: &'a [Gap],
+    /// A seal is made before it settles, so a stock SDK may still hold spans for most of this time.
+    pub export_delay: Time,
     /// Those of the revision that the seal builds on.
     pub earlier: Option<&'a OpenCalls>,
     /// The facts of that revision could not be read.
@@ -159,7 +161,7 @@ impl<'a> Survey<'a> {
         let Some(mut route) = learned.flatten() else { return };
         let named: SmallVec<[Site; 2]> = delivery.targets().flatten().map(|target| self.resolve(target)).collect();
         let is_nameless = named.iter().any(|site| site.service.is_empty());
-        let may_reach_any_host = is_short && (is_nameless || route.may_lead_anywhere());
+        let may_reach_any_host = is_short && (is_nameless || route.may_lead_anywhere(self.now));
         let services = named.iter().map(|site| &*site.service);
         route.receivers.raise_to(&Census::of(services.filter(|name| self.known.directory.has(name))));
 

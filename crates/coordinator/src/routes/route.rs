@@ -67,7 +67,8 @@ pub(super) struct Route {
     widest: u8,
     whole_traces: u8,
     first_whole_at: Time,
-    is_known: bool,
+    /// It is new until then.
+    known_from: Option<Time>,
     /// The hosts that were blind spots in all of those traces, so that the route may lead to them unseen.
     unheard: Box<[HostId]>,
 }
@@ -76,7 +77,7 @@ impl Route {
     pub fn learn(&mut self, received: &Census, trace: &Sighting<'_>, now: Time) {
         self.receivers.raise_to(received);
         self.widest = self.widest.max(received.0.len() as u8);
-        if self.is_known && self.unheard.is_empty() || !trace.is_whole() {
+        if self.known_from.is_some() && self.unheard.is_empty() || !trace.is_whole() {
             return;
         }
         let unheard = trace.blind_spots().filter(|host| self.whole_traces == 0 || self.unheard.contains(host));
@@ -87,13 +88,17 @@ impl Route {
             self.first_whole_at = now;
         }
         (self.unheard, self.whole_traces) = (unheard, self.whole_traces.saturating_add(1));
-        self.is_known |=
-            trace.gaps.is_empty() || self.whole_traces >= NEW_TRACES && now - self.first_whole_at >= NEW_FOR;
+        if self.whole_traces >= NEW_TRACES && now - self.first_whole_at >= NEW_FOR {
+            self.known_from = Some(now);
+        } else if trace.gaps.is_empty() {
+            self.known_from.get_or_insert(now + trace.export_delay * 5 / 6);
+        }
     }
 
     /// Whether it is new, or picks among services as a shared proxy does.
-    pub fn may_lead_anywhere(&self) -> bool {
-        !self.is_known || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
+    pub fn may_lead_anywhere(&self, now: Time) -> bool {
+        self.known_from.is_none_or(|from| now < from)
+            || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
     }
 
     pub fn unheard(&self) -> impl Iterator<Item = HostId> {

@@ -3,12 +3,14 @@
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
-use backtrail_model::TraceId;
 use backtrail_model::tier::Tier;
+use backtrail_model::{Seal, TraceId};
 use backtrail_node::Node;
 use backtrail_store_client::StoreClient;
 use backtrail_wire::store::StoreReply;
 use foldhash::HashSet;
+use futures::StreamExt;
+use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +19,7 @@ use super::metrics::CoreMetrics;
 use super::strain::Strain;
 use super::workers::Workers;
 use crate::intake::Inbound;
+use crate::part::DraftSink;
 use crate::{Coordinator, Done, LinkAction, LinkId, MAX_TICK_INTERVAL, Progress};
 
 /// A core that has not taken its input for this long is stuck, and its agents should turn to another coordinator.
@@ -32,6 +35,7 @@ pub(super) enum Event {
     Closed(LinkId),
     Store(Vec<StoreReply>),
     Done(std::thread::Result<Done>),
+    Drafts(Option<Vec<TraceId>>, DraftSink),
     Explain(TraceId, oneshot::Sender<Option<Progress>>),
 }
 
@@ -60,6 +64,13 @@ impl Inbox {
         if std::mem::take(&mut state.1) {
             self.arrival.notify_one();
         }
+    }
+
+    /// See [`Coordinator::send_drafts`].
+    pub(super) fn drafts(&self, traces: Option<Vec<TraceId>>) -> BoxFuture<'static, Vec<Arc<Seal>>> {
+        let (sink, drafts) = futures::channel::mpsc::unbounded();
+        self.push(Event::Drafts(traces, sink));
+        Box::pin(drafts.concat())
     }
 
     /// Whether the core is at work, however far behind.
@@ -162,6 +173,7 @@ impl Driver {
                 self.core.handle_link_closed(now, link);
             }
             Event::Done(done) => self.core.handle_done(done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
+            Event::Drafts(traces, sink) => self.core.send_drafts(traces.as_deref(), &sink),
             Event::Explain(trace, asker) => self.questions.push((trace, asker)),
             Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
         }

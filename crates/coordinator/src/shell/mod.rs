@@ -125,6 +125,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let (parts, lends_parts) = (config.worker_threads().min(MOST_PARTS), config.cores() > 1);
     let inbox = Arc::new(Inbox::new(parts));
     let mut too_old = std::pin::pin!(store.until_too_old());
+    let asked = Arc::clone(&inbox);
+    store.serve_drafts(Arc::new(move |traces| asked.drafts(traces)));
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));

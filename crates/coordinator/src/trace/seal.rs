@@ -315,6 +315,7 @@ impl Collection {
             spans: Some(&spans).filter(|_| self.spool.chunks == 0),
             open: &verdict.open,
             gaps: &gaps,
+            export_delay: common.settings.export_delay.as_micros() as Time,
             earlier: self.base.as_ref().map(|base| &base.headline.open_calls),
             lacks_facts: self.base.as_ref().is_some_and(|base| base.lacks_facts),
         };

@@ -21,6 +21,8 @@ pub(crate) struct Spool {
     visits: Vec<VisitId>,
     /// The seal in flight, which has the first groups until the store answers.
     pub lent_to: Option<Arc<Seal>>,
+    /// The seal of a trace that was reopened. Readers are shown it until the next one is made.
+    former_draft: Option<Arc<Seal>>,
     /// The memory of the spans that are lent.
     lent_memory: u64,
     /// The length as OTLP of `spans` and of the spans that are lent.
@@ -49,6 +51,11 @@ impl Spool {
     /// The length as OTLP of the chunks that the store has not acknowledged.
     pub(crate) fn on_its_way(&self) -> u64 {
         self.unacknowledged.iter().map(|chunk| chunk.size).sum()
+    }
+
+    /// A seal of the first revision that holds all of its own spans.
+    pub(crate) fn draft(&self) -> Option<&Arc<Seal>> {
+        self.lent_to.as_ref().filter(|seal| seal.base == 0 && seal.chunks == 0).or(self.former_draft.as_ref())
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -94,6 +101,7 @@ impl Spool {
 
     /// The buffered spans, for a seal that must then be put in `lent_to`.
     pub(crate) fn lend(&mut self, shared: &mut Shared) -> SpanBuffer {
+        self.former_draft.take_if(|_| self.chunks == 0);
         self.counted(shared, |spool| spool.spans.shrink_to_fit());
         self.lent_memory += self.spans.memory() as u64;
         std::mem::take(&mut self.spans)
@@ -112,9 +120,9 @@ impl Spool {
     /// Takes back the spans of a seal that never left. None can have come since.
     pub(crate) fn unlend(&mut self) {
         let seal = self.lent_to.take().expect("the spans are lent");
-        let later = std::mem::replace(&mut self.spans, Arc::unwrap_or_clone(seal).spans);
+        let later = std::mem::replace(&mut self.spans, self.former_draft.insert(seal).spans.clone());
         assert_eq!(later.memory(), 0, "a settling trace takes no piece");
-        // A copy, made because a reader shares the seal, can be smaller. The difference stays counted.
+        // The copy can be smaller. The difference stays counted.
         self.lent_memory -= self.spans.memory() as u64;
     }
 

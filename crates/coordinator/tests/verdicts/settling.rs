@@ -138,3 +138,21 @@ fn a_settling_trace_gives_up_its_wait_when_one_of_its_hosts_wants_its_pins_back(
     rig.run(1000);
     assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
 }
+
+#[test]
+fn a_trace_is_among_the_drafts_without_a_break_until_its_commit() {
+    let (mut rig, entry, trail) = settling();
+    rig.held_seals = Some(Vec::new());
+    rig.visit(5, entry, &trail);
+    rig.offer(5, OfferReason::Late);
+    let mut spans = Vec::new();
+    for _ in 0..1000 {
+        let (sink, mut drafts) = futures::channel::mpsc::unbounded();
+        rig.core.send_drafts(None, &sink);
+        rig.run(crate::rig::TICK_MS);
+        let seals = std::iter::from_fn(|| futures::FutureExt::now_or_never(futures::StreamExt::next(&mut drafts))?);
+        spans.push(seals.flatten().map(|seal| seal.headline.spans).sum::<u64>());
+    }
+    spans.dedup();
+    assert_eq!((spans, rig.held_seals.unwrap().len()), (vec![2, 3], 1));
+}

@@ -160,6 +160,16 @@ impl Evidence<'_> {
                 );
                 unless(latest_failed.is_empty() && *latest_answered > 0, detail)
             }
+            Expect::ShownWithin(most_ms) => {
+                let p99_ms = report.shown_p99_ms;
+                unless(p99_ms.is_some_and(|ms| ms <= most_ms), format!("the p99 is {p99_ms:?} ms"))
+            }
+            Expect::DraftsAcknowledgeNothing => {
+                self.audit.watched.shown.iter().find(|shown| shown.is_misleading()).map(|shown| format!("{shown:?}"))
+            }
+            Expect::LoadOnTime => {
+                unless(report.load.lag_max_ms <= 2000, format!("{} ms behind", report.load.lag_max_ms))
+            }
             // The store is asked about those, in `check_corrections`.
             Expect::WatchedDoubtedWithin(_) => None,
             Expect::CompleteShare(..)
@@ -220,6 +230,8 @@ fn is_about_speed(expect: &Expect) -> bool {
             | StoresShareOf(..)
             | ExtraCpuAtMost(..)
             | LatestReadsAnswered
+            | ShownWithin(_)
+            | LoadOnTime
     )
 }
 

@@ -40,6 +40,7 @@ pub async fn run(machine: &Machine, listener: TcpListener) -> Result<bool> {
     let subject = Arc::new(Subject {
         schedule: part.script.schedule(),
         clock: *clock,
+        takes_drafts: programme.scenario.takes_drafts(),
         store_api: credentials.api(Role::Store)?,
         stores: Stores::new(layout.nodes(Role::Store).map(|node| node.url())),
         agent_api: credentials.api(Role::Agent)?,

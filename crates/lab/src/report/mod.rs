@@ -177,6 +177,9 @@ pub struct Report {
     pub traces_per_s_per_coordinator_core: f64,
     pub pin_max_ms: Option<u32>,
     pub pin_missing_max_ms: Option<u32>,
+    /// From the first trigger until a reader who takes drafts has the trace.
+    pub shown_p50_ms: Option<u32>,
+    pub shown_p99_ms: Option<u32>,
     pub read_p99_ms: Option<f64>,
     pub search_p99_ms: Option<f64>,
     #[serde(flatten)]
@@ -376,6 +379,7 @@ impl Report {
         };
         let (reads, load) = (&audit.watched.reads, LoadReport::of(audit, &setting));
         let p99_ms = |mut us: Vec<u32>| percentile(&mut us, 0.99).map(|us| f64::from(us) / 1e3);
+        let mut shown_ms: Vec<u32> = audit.watched.shown.iter().map(|shown| shown.after_ms).collect();
         let pins: Vec<_> = deadlines::pins(audit, audited).collect();
         let flagged = audit.watched.flagged().count() as f64;
         let read = audited.outcomes.iter().filter(|outcome| outcome.is_read).count();
@@ -389,6 +393,8 @@ impl Report {
                 .round(),
             pin_max_ms: pins.iter().map(|pin| pin.at_most_ms).max(),
             pin_missing_max_ms: pins.iter().map(|pin| pin.at_least_ms).max(),
+            shown_p50_ms: percentile(&mut shown_ms, 0.5),
+            shown_p99_ms: percentile(&mut shown_ms, 0.99),
             read_p99_ms: p99_ms(reads.answered.iter().map(|read| read.took_us).collect()),
             search_p99_ms: p99_ms(reads.searches_us.clone()),
             cost: Cost::of(seconds),

@@ -89,6 +89,9 @@ impl Report {
         let (pin, read, search) = (or_dash(self.pin_max_ms), or_dash(self.read_p99_ms), or_dash(self.search_p99_ms));
         let missing = or_dash(self.pin_missing_max_ms);
         writeln!(f, "times     slowest pin {missing} to {pin} ms, read p99 {read} ms, search p99 {search} ms")?;
+        if let Some((p50, p99)) = self.shown_p50_ms.zip(self.shown_p99_ms) {
+            writeln!(f, "drafts    shown after p50 {p50}, p99 {p99} ms")?;
+        }
         for role in ROLES {
             let RoleCost { cores, peak_memory_bytes, largest_process_bytes, .. } = self.by_role[role];
             let (all, largest) = (peak_memory_bytes >> 20, largest_process_bytes >> 20);

@@ -278,6 +278,7 @@ impl Run<'_> {
         let subject = Arc::new(Subject {
             schedule: part.script.schedule(),
             clock,
+            takes_drafts: self.scenario.takes_drafts(),
             store_api: saboteur.api.clone(),
             stores: Stores::new(urls(Role::Store)),
             agent_api: saboteur.api.clone(),

@@ -106,7 +106,7 @@ pub const SCENARIOS: &[Scenario] = &[
             lively(size, &[("before", (0.0, 0.125), 1.0), ("churn", (0.125, 0.875), 1.0), ("after", (0.875, 1.0), 1.0)])
         },
         changes: Some(churn),
-        expects: &[CompleteShare("churn", 0.9), CompleteOrRemoteShare("churn", 0.99)],
+        expects: &[CompleteShare("churn", 0.9), CompleteOrRemoteShare("churn", 0.99), LoadOnTime],
         ..FLEET
     },
     Scenario {
@@ -116,7 +116,7 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: |size| [with_outside_calls(size), vec![behind_a_proxy(size)]].concat(),
         victims: |_| 1,
         changes: Some(|size| of_victim(size, |changes, host| changes.lose(host, 0.25 * size.seconds, None))),
-        expects: &[Gap(&["unverified"]), RemoteShare(0.9)],
+        expects: &[Gap(&["unverified"]), RemoteShare(0.9), LoadOnTime],
         ..FLEET
     },
     Scenario {
@@ -126,7 +126,7 @@ pub const SCENARIOS: &[Scenario] = &[
         streams: with_outside_calls,
         victims: |_| 1,
         steps: &[Step(-1.0, Export, Agents)],
-        expects: &[Gap(&["unverified"]), RemoteShare(0.9)],
+        expects: &[Gap(&["unverified"]), RemoteShare(0.9), LoadOnTime],
         ..FLEET
     },
     Scenario {

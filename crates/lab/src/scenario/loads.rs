@@ -70,6 +70,12 @@ pub const SCENARIOS: &[Scenario] = &[
     },
     Scenario { gate: Gate::Healthy, ..STORM },
     Scenario {
+        name: "storm-drafts",
+        about: "The storm, with readers who take drafts: a trace must be shown within a second of its trigger",
+        expects: &[ShownWithin(1000), DraftsAcknowledgeNothing, LoadOnTime],
+        ..STORM
+    },
+    Scenario {
         name: "storm-unthinned",
         about: "The storm amid all of a real host's unflagged requests, with pools that evict them",
         rps_per_host: REAL_RPS_PER_HOST,

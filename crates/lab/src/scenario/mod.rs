@@ -165,6 +165,12 @@ pub enum Expect {
     WatchedDoubtedWithin(u32),
     /// Every read of an acknowledged trace's latest revision is answered within 5 s.
     LatestReadsAnswered,
+    /// A reader who takes drafts is shown 99% of the traces within so many milliseconds of their first triggers.
+    ShownWithin(u32),
+    /// No draft has a revision or is called complete.
+    DraftsAcknowledgeNothing,
+    /// No request begins over two seconds late, so the cluster had the whole load.
+    LoadOnTime,
 }
 
 /// A scenario's size, from its defaults and the command line.
@@ -251,6 +257,10 @@ impl Scenario {
             flagged,
             victims: Topology::new(hosts).victims((self.victims)(hosts)),
         })
+    }
+
+    pub fn takes_drafts(&self) -> bool {
+        self.expects.iter().any(|expect| matches!(expect, Expect::ShownWithin(_)))
     }
 
     pub fn has_faults(&self) -> bool {

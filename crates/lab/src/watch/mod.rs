@@ -1,6 +1,7 @@
 //! Watching a cluster from outside while it is loaded: when traces become readable, when hosts pin them, and what
 //! on-call's reads return.
 
+mod drafts;
 mod pins;
 mod poller;
 mod readers;
@@ -30,6 +31,8 @@ pub struct Subject {
     pub schedule: Schedule,
     pub clock: Clock,
     pub store_api: Api,
+    /// Readers ask for drafts. Timing those takes hundreds of reads a second, which would distort other runs' costs.
+    pub takes_drafts: bool,
     pub stores: Stores,
     pub agent_api: Api,
     /// The URL of each host's agent.

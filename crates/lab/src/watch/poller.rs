@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::Subject;
+use super::drafts::{self, Shown};
 use super::pins::{self, PinProbe};
 use super::readers::{self, Reads};
 use super::tier::{self, Tier};
@@ -25,6 +26,7 @@ use crate::random::mix;
 use crate::truth::{Book, Facts, NEVER, TriggerFact};
 
 const TICK_MS: u32 = 20;
+const DRAFT_INTERVAL_MS: u32 = 30;
 const FINELY_POLLED_PER_S: f64 = 1000.0;
 const COARSE_AGES_MS: [u32; 5] = [2500, 7500, HARMED_DEADLINE_MS + 1, 9000, 9700];
 /// A request that plans to take this long is polled on, since its deadline counts from its end.
@@ -77,6 +79,7 @@ pub struct Watched {
     pub book: Book,
     sightings: Vec<Vec<Sighting>>,
     pub pins: Vec<PinProbe>,
+    pub shown: Vec<Shown>,
     pub reads: Reads,
     pub tier: Tier,
     pub polling: Polling,
@@ -132,10 +135,20 @@ impl Watcher {
             book.sort();
             book
         });
-        let (due, polls, probes) = Default::default();
+        let (due, polls, probes, drafts) = Default::default();
         let watched = Watched { sightings, ..Watched::default() };
-        let poller =
-            Poller { subject, watched, due, polls, probes, probes_left: [0; 2], last_event_ms: 0, acknowledged };
+        let poller = Poller {
+            subject,
+            watched,
+            due,
+            polls,
+            probes,
+            drafts,
+            next_draft_ms: 0,
+            probes_left: [0; 2],
+            last_event_ms: 0,
+            acknowledged,
+        };
         let task = tokio::spawn(async {
             let watched = poller.run(heard, finished).await;
             Ok(Watched { book: keeper.await?, reads: readers.await?, tier: tier.await?, ..watched })
@@ -178,6 +191,8 @@ struct Poller {
     due: BinaryHeap<Reverse<(u32, Key)>>,
     polls: JoinSet<Poll>,
     probes: JoinSet<Vec<PinProbe>>,
+    drafts: JoinSet<Shown>,
+    next_draft_ms: u32,
     /// In this tick: from the trigger on, and overdue.
     probes_left: [usize; 2],
     /// The latest trigger or end of a visit.
@@ -206,6 +221,7 @@ impl Poller {
             }
         }
         self.watched.pins.extend(self.probes.join_all().await.into_iter().flatten());
+        self.watched.shown = self.drafts.join_all().await;
         self.watched
     }
 
@@ -226,6 +242,10 @@ impl Poller {
             if is_first {
                 self.schedule(trigger.key, trigger.at_ms());
                 self.probe(trigger.key, false);
+                if self.subject.takes_drafts && trigger.at_ms() >= self.next_draft_ms {
+                    self.next_draft_ms = trigger.at_ms() + DRAFT_INTERVAL_MS;
+                    self.drafts.spawn(drafts::probe(self.subject.clone(), trigger.key, trigger.at_ms()));
+                }
             }
         }
     }

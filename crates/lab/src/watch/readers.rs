@@ -90,7 +90,8 @@ async fn search(subject: &Subject, reads: &mut Reads) {
     subject.clock.reach(0.0).await;
     for query in SEARCHES.iter().cycle() {
         tokio::time::sleep(SEARCH_INTERVAL).await;
-        let start = Instant::now();
+        let (start, query) =
+            (Instant::now(), &format!("{query}{}", if subject.takes_drafts { "&draft=true" } else { "" }));
         match subject.stores.ask(|store| async move { subject.store_api.search(&store, query).await }).await {
             Ok(()) => reads.searches_us.push(start.elapsed().as_micros() as u32),
             Err(_) => reads.unavailable += 1,

@@ -79,6 +79,14 @@ impl Context {
                 self.notes.take_answers(answers);
                 plain(())
             }
+            Request::AwaitDraftQuestions { client } => {
+                let (numbers, questions): (Vec<u64>, Vec<Bytes>) = self.drafts.poll(client).await.into_iter().unzip();
+                Ok(Message::answer(numbers, questions))
+            }
+            Request::DraftAnswer { client, number } => {
+                self.drafts.take_answer(client, number, packs.into_iter().next());
+                plain(())
+            }
             Request::Relay(group) => {
                 let (request, packs) = Message::from_parts(packs)?.open()?;
                 let may_ask = is_store

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::WallClock;
 use super::clock::TimeMemory;
+use super::drafts::DraftLines;
 use super::members::Members;
 use super::metrics::Metrics;
 use super::notes::Notes;
@@ -78,6 +79,7 @@ pub struct Context {
     pub dispatcher: Mutex<Dispatcher>,
     pub syncs: Gathering<(), ()>,
     pub notes: Notes,
+    pub drafts: DraftLines,
     pub reads: Reads,
     pub api: Mutex<Option<Api>>,
     /// The API's routes, for the requests that slow nodes pass on.
@@ -120,6 +122,7 @@ impl Context {
             dispatcher: <_>::default(),
             syncs: <_>::default(),
             notes: <_>::default(),
+            drafts: <_>::default(),
             reads: <_>::default(),
             api: <_>::default(),
             router: <_>::default(),

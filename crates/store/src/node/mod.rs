@@ -4,6 +4,7 @@ mod absence;
 mod answer;
 mod clock;
 mod context;
+mod drafts;
 mod folder;
 mod members;
 mod metrics;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::TryFutureExt;
 use futures::future::join_all;
+use futures::stream::BoxStream;
 use openraft::LogIdOptionExt;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -313,6 +314,10 @@ impl Store for Context {
             }
             answer => answer,
         }
+    }
+
+    fn ask_coordinators(&self, question: Bytes, patience: Duration) -> BoxStream<'static, Option<Bytes>> {
+        self.drafts.ask(&question, patience)
     }
 
     fn abandoned_revisions(&self) -> u64 {

@@ -8,12 +8,9 @@ use backtrail_pack::{Outline, Verdict};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::error::Failure;
-use crate::params::Params;
-
 /// The conditions that an outline decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bounds {
+pub struct Bounds {
     /// A trace matches if any time from its start to its latest work or trigger is in this range.
     pub active_unix_ns: RangeInclusive<u64>,
     pub duration_ns: RangeInclusive<u64>,
@@ -26,7 +23,7 @@ pub(crate) struct Bounds {
 
 /// The bounds that a ruling can bring a trace into, or take it out of.
 #[derive(Clone, Copy)]
-pub(super) struct Judgement(Option<Verdict>, Option<Proximity>);
+pub struct Judgement(Option<Verdict>, Option<Proximity>);
 
 impl Judgement {
     pub fn is_any(self) -> bool {
@@ -53,44 +50,24 @@ impl Default for Bounds {
 }
 
 impl Bounds {
-    pub fn take(params: &mut Params) -> Result<Self, Failure> {
-        let (start, end) = (params.time_ns("start")?, params.time_ns("end")?);
-        let (shortest, longest) = (params.duration_ns("min_duration")?, params.duration_ns("max_duration")?);
-        Self {
-            active_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
-            duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
-            class: params.variant("class", "error, slow, manual, sampled or related")?,
-            verdict: params.variant("verdict", "complete, unverified or partial")?,
-            doubt: params.variant("doubt", "near or remote")?,
-            kind: params.hex("kind")?,
-        }
-        .checked()
-    }
-
-    /// Refuses ranges that nothing can lie in.
-    pub fn checked(self) -> Result<Self, Failure> {
-        if *self.active_unix_ns.start() > self.active_unix_ns.end().saturating_add(1) {
-            return Err(Failure::bad("start is after end"));
-        } else if self.duration_ns.is_empty() {
-            return Err(Failure::bad("the least duration is over the greatest"));
-        }
-        Ok(self)
-    }
-
     /// Conditions that the [`outline_hashes`] of every admitted outline meet.
-    pub(super) fn hashes(&self) -> Hashes {
+    pub fn hashes(&self) -> Hashes {
         let shortest = self.duration_ns.start().checked_ilog2().map(Facet::Lasting);
         let facets =
             [self.kind.map(Facet::Kind), shortest, self.class.map(Facet::Class), self.verdict.map(Facet::Verdict)];
         facets.into_iter().flatten().map(|facet| vec![facet.hash()]).collect()
     }
 
-    pub(super) fn judgement(&self) -> Judgement {
+    pub fn admit(&self, outline: &Outline) -> bool {
+        self.admit_unjudged(outline) && self.judgement().admit(outline)
+    }
+
+    pub fn judgement(&self) -> Judgement {
         Judgement(self.verdict, self.doubt)
     }
 
     #[inline]
-    pub(super) fn admit_unjudged(&self, outline: &Outline) -> bool {
+    pub fn admit_unjudged(&self, outline: &Outline) -> bool {
         outline.start_unix_ns <= *self.active_unix_ns.end()
             && outline.last_unix_ns() >= *self.active_unix_ns.start()
             && self.duration_ns.contains(&outline.duration_ns)
@@ -122,7 +99,7 @@ impl Facet {
     }
 }
 
-pub(super) fn outline_hashes(outline: &Outline) -> impl Iterator<Item = u64> {
+pub fn outline_hashes(outline: &Outline) -> impl Iterator<Item = u64> {
     let lasting = (0..u64::BITS - outline.duration_ns.leading_zeros()).map(Facet::Lasting);
     let facets = [Facet::Kind(outline.kind), Facet::Class(outline.class), Facet::Verdict(outline.verdict)];
     let manual = outline.is_manual.then_some(Facet::Class(Category::Manual));
@@ -130,9 +107,9 @@ pub(super) fn outline_hashes(outline: &Outline) -> impl Iterator<Item = u64> {
 }
 
 /// For each condition, the hashes of the terms that meet it.
-pub(crate) type Hashes = Vec<Vec<u64>>;
+pub type Hashes = Vec<Vec<u64>>;
 
 /// A bit for each of so many conditions.
-pub(super) fn all_of(conditions: usize) -> u32 {
+pub fn all_of(conditions: usize) -> u32 {
     (1 << conditions) - 1
 }

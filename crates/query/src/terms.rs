@@ -5,23 +5,16 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Source, SpanGroup, TraceId};
+use backtrail_model::{GroupHead, Source, SpanBuffer, SpanGroup, TraceId};
 use backtrail_pack::term::{self, Term};
-use backtrail_pack::{BadComparison, Comparison, Content, Evidence, Outline};
+use backtrail_pack::{Comparison, Content, Evidence, Outline};
 use foldhash::HashMap;
-use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 
-use super::query::{Hashes, all_of};
-use crate::Unavailable;
-use crate::error::Failure;
-use crate::params::Params;
-use crate::reader::{Opened, offload, unpacked_bytes};
-
-const MAX_ATTRIBUTES: usize = 16;
+use crate::{Hashes, all_of};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub struct Terms {
     pub service: Option<String>,
     pub operation: Option<String>,
     pub host: Option<String>,
@@ -32,7 +25,7 @@ pub(crate) struct Terms {
 
 /// What a revision has shown so far. Each number has a bit for each attribute of the search.
 #[derive(Clone, Copy, Default)]
-struct Seen {
+pub struct Seen {
     /// The service, host and operation were found together.
     has_place: bool,
     met: u32,
@@ -43,22 +36,6 @@ struct Seen {
 }
 
 impl Terms {
-    pub fn take(params: &mut Params) -> Result<Self, Failure> {
-        let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
-        let (rule, related) = (params.text("rule")?, params.take("related", "a trace ID", |id| id.parse().ok())?);
-        let mut terms = Self { service, operation, host, rule, related, attributes: Vec::new() };
-        params.all("attribute").iter().try_for_each(|filter| terms.add_attribute(filter.parse()))?;
-        Ok(terms)
-    }
-
-    pub fn add_attribute(&mut self, comparison: Result<Comparison, BadComparison>) -> Result<(), Failure> {
-        if self.attributes.len() == MAX_ATTRIBUTES {
-            return Err(Failure::bad(format!("give at most {MAX_ATTRIBUTES} attributes")));
-        }
-        self.attributes.push(comparison.map_err(Failure::bad)?);
-        Ok(())
-    }
-
     pub fn is_empty(&self) -> bool {
         self.attributes.is_empty() && self.named().next().is_none()
     }
@@ -96,29 +73,39 @@ impl Terms {
         service.flat_map(|service| term::echoes(service.as_bytes())).map(|term| vec![term.hash()]).collect()
     }
 
-    /// Reads only the entries that may help, and only until every condition is met.
-    pub async fn are_met_by(&self, opened: &Opened) -> Result<bool, Unavailable> {
-        let (evidence, all) = (&opened.evidence, all_of(self.attributes.len()));
+    /// Tests a coordinator's spans. Making OTLP of them is most of its cost, so it is made only where needed.
+    pub fn are_met_by_draft(&self, evidence: &Evidence, spans: &SpanBuffer) -> bool {
+        let Some(seen) = self.examine_evidence(evidence) else { return false };
+        let is_at_place = |head: &GroupHead| self.wants_source(head.origin.source());
+        let may_have_place = seen.has_place || spans.groups().any(|(head, _)| is_at_place(head));
+        if !may_have_place || self.attributes.is_empty() && (seen.has_place || self.operation.is_none()) {
+            return may_have_place;
+        }
+        let needed = spans.groups().filter(|(head, _)| !self.attributes.is_empty() || is_at_place(head));
+        let spans = needed.map(|(head, bytes)| head.to_otlp(bytes)).collect();
+        self.conclude(self.examine(&Content { evidence: None, spans }, seen))
+    }
+
+    /// `None` if the triggers already rule the revision out.
+    pub fn examine_evidence(&self, evidence: &Evidence) -> Option<Seen> {
         let causes = || evidence.triggers.iter().map(|trigger| &trigger.cause);
-        let lacks_rule = self.rule.as_ref().is_some_and(|rule| causes().all(|cause| cause.rule != rule));
-        if lacks_rule || self.related.is_some_and(|trace| causes().all(|cause| !cause.related.contains(&trace))) {
-            return Ok(false);
-        }
-        let mut seen = Seen { has_place: self.has_place_in(evidence), ..Seen::default() };
-        // Any entry of the service may show that the service has a key.
-        let service = self.service.iter().filter(|_| all != 0).map(|name| Term::Service(name.as_bytes()).hash());
-        let mut contents = match self.is_indexed() {
-            true => opened.contents_with_any(self.hashes().into_iter().flatten().chain(service).collect()),
-            false => opened.contents(),
-        };
-        while !(seen.has_place && seen.met == all) {
-            let Some(content) = contents.try_next().await? else {
-                return Ok(seen.has_place && seen.met | seen.met_elsewhere & !seen.has_key == all);
-            };
-            let (terms, bytes) = (self.clone(), unpacked_bytes(&content));
-            seen = offload(bytes, move || terms.examine(&content, seen)).await;
-        }
-        Ok(true)
+        let has_rule = self.rule.as_ref().is_none_or(|rule| causes().any(|cause| cause.rule == rule));
+        let has_related = self.related.is_none_or(|trace| causes().any(|cause| cause.related.contains(&trace)));
+        (has_rule && has_related).then(|| Seen { has_place: self.has_place_in(evidence), ..Seen::default() })
+    }
+
+    /// Whether a revision matches, whatever the rest of it holds.
+    pub fn are_surely_met(&self, seen: Seen) -> bool {
+        seen.has_place && seen.met == all_of(self.attributes.len())
+    }
+
+    /// Whether a revision matches, once all of it has been examined.
+    pub fn conclude(&self, seen: Seen) -> bool {
+        seen.has_place && seen.met | seen.met_elsewhere & !seen.has_key == all_of(self.attributes.len())
+    }
+
+    fn wants_source(&self, source: &Source) -> bool {
+        self.wants_service(&source.service) && is_wanted(&self.host, &source.host)
     }
 
     /// Whether the request, its cause or a gap is at the place, which may then have no span.
@@ -152,7 +139,7 @@ impl Terms {
         }
     }
 
-    fn examine(&self, content: &Content, mut seen: Seen) -> Seen {
+    pub fn examine(&self, content: &Content, mut seen: Seen) -> Seen {
         // A lone `service.name` stands for `service`. Beside another name, it asks for a further service of the trace.
         let names = self.with_key("service.name");
         let scoping = if self.service.is_none() && names.count_ones() == 1 { names } else { 0 };
@@ -161,9 +148,7 @@ impl Terms {
             let is_in_scope = *is_in_scope.entry(Arc::as_ptr(source)).or_insert_with(|| {
                 let mut own = Seen::default();
                 term::of_source(source, &mut |term| self.judge(term, &mut own));
-                let is_in_scope = self.wants_service(&source.service)
-                    && is_wanted(&self.host, &source.host)
-                    && own.met & scoping == scoping;
+                let is_in_scope = self.wants_source(source) && own.met & scoping == scoping;
                 seen.met |= own.met & if is_in_scope { u32::MAX } else { names & !scoping };
                 seen.has_key |= if is_in_scope { own.has_key } else { 0 };
                 is_in_scope

@@ -1,0 +1,72 @@
+//! A search's conditions: taking them from a request, and testing a stored revision against them.
+
+use backtrail_pack::term::Term;
+use backtrail_pack::{BadComparison, Comparison};
+use backtrail_query::{Bounds, Terms};
+use futures::TryStreamExt;
+
+use crate::Unavailable;
+use crate::error::Failure;
+use crate::params::Params;
+use crate::reader::{Opened, offload, unpacked_bytes};
+
+const MAX_ATTRIBUTES: usize = 16;
+
+pub(crate) fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
+    let (start, end) = (params.time_ns("start")?, params.time_ns("end")?);
+    let (shortest, longest) = (params.duration_ns("min_duration")?, params.duration_ns("max_duration")?);
+    checked(Bounds {
+        active_unix_ns: start.unwrap_or(0)..=end.map_or(u64::MAX, |end| end.saturating_sub(1)),
+        duration_ns: shortest.unwrap_or(0)..=longest.unwrap_or(u64::MAX),
+        class: params.variant("class", "error, slow, manual, sampled or related")?,
+        verdict: params.variant("verdict", "complete, unverified or partial")?,
+        doubt: params.variant("doubt", "near or remote")?,
+        kind: params.hex("kind")?,
+    })
+}
+
+/// Refuses ranges that nothing can lie in.
+pub(crate) fn checked(bounds: Bounds) -> Result<Bounds, Failure> {
+    if *bounds.active_unix_ns.start() > bounds.active_unix_ns.end().saturating_add(1) {
+        return Err(Failure::bad("start is after end"));
+    } else if bounds.duration_ns.is_empty() {
+        return Err(Failure::bad("the least duration is over the greatest"));
+    }
+    Ok(bounds)
+}
+
+pub(crate) fn take_terms(params: &mut Params) -> Result<Terms, Failure> {
+    let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
+    let (rule, related) = (params.text("rule")?, params.take("related", "a trace ID", |id| id.parse().ok())?);
+    let mut terms = Terms { service, operation, host, rule, related, attributes: Vec::new() };
+    params.all("attribute").iter().try_for_each(|filter| add_attribute(&mut terms, filter.parse()))?;
+    Ok(terms)
+}
+
+pub(crate) fn add_attribute(terms: &mut Terms, comparison: Result<Comparison, BadComparison>) -> Result<(), Failure> {
+    if terms.attributes.len() == MAX_ATTRIBUTES {
+        return Err(Failure::bad(format!("give at most {MAX_ATTRIBUTES} attributes")));
+    }
+    terms.attributes.push(comparison.map_err(Failure::bad)?);
+    Ok(())
+}
+
+/// Reads only the entries that may help, and only until every condition is met.
+pub(crate) async fn are_met_by(terms: &Terms, opened: &Opened) -> Result<bool, Unavailable> {
+    let Some(mut seen) = terms.examine_evidence(&opened.evidence) else { return Ok(false) };
+    // Any entry of the service may show that the service has a key.
+    let service =
+        terms.service.iter().filter(|_| !terms.attributes.is_empty()).map(|name| Term::Service(name.as_bytes()).hash());
+    let mut contents = match terms.is_indexed() {
+        true => opened.contents_with_any(terms.hashes().into_iter().flatten().chain(service).collect()),
+        false => opened.contents(),
+    };
+    while !terms.are_surely_met(seen) {
+        let Some(content) = contents.try_next().await? else {
+            return Ok(terms.conclude(seen));
+        };
+        let (terms, bytes) = (terms.clone(), unpacked_bytes(&content));
+        seen = offload(bytes, move || terms.examine(&content, seen)).await;
+    }
+    Ok(true)
+}

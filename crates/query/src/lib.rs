@@ -1,0 +1,25 @@
+//! What a search means. Store nodes test stored traces with this crate, and coordinators their [`drafts`].
+
+mod bounds;
+pub mod drafts;
+mod terms;
+
+use backtrail_model::TraceId;
+pub use bounds::{Bounds, Hashes, Judgement, all_of, outline_hashes};
+use serde::{Deserialize, Serialize};
+pub use terms::{Seen, Terms};
+
+/// A trace's place in the results, which come greatest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    /// See [`backtrail_pack::Outline::listed_unix_ns`].
+    pub unix_ns: u64,
+    pub trace: TraceId,
+}
+
+impl Key {
+    #[inline]
+    pub fn of(trace: TraceId, outline: &backtrail_pack::Outline) -> Self {
+        Self { unix_ns: outline.listed_unix_ns(), trace }
+    }
+}
