@@ -25,7 +25,7 @@ use crate::{Absence, BlindSpots, Revision, Store, Stored, Stretch, Unavailable};
 /// Work on more bytes than this leaves the threads that the store's replication shares.
 const INLINE_BYTES: usize = 128 << 10;
 /// Blocks up to this size hold several traces, and so are worth keeping for the rest of a request.
-const SHARED_BLOCK_BYTES: u32 = 128 << 10;
+const SHARED_BLOCK_BYTES: u32 = 176 << 10;
 /// A block or seal that is larger than this once decompressed is not kept, however well it was compressed.
 const MOST_KEPT_BYTES: usize = 1 << 20;
 /// The cache of one request starts again when it holds this many decompressed bytes.

@@ -93,6 +93,11 @@ impl SpanBuffer {
         self.size
     }
 
+    /// The length of the spans in the form in which they are held.
+    pub fn held_len(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// The bytes that the buffer has allocated. Origins are shared between traces, and do not count.
     pub fn memory(&self) -> usize {
         self.bytes.capacity() + self.groups.capacity() * size_of::<(GroupHead, usize)>()

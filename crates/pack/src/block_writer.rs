@@ -7,16 +7,10 @@ use backtrail_span::group::{self, Fixed};
 use crate::block::OtlpParts;
 use crate::compress::Compressor;
 use crate::listing::Lister;
+use crate::origin::Upcoming;
 use crate::rows::RowWriter;
 use crate::spans::Splitter;
 use crate::{Effort, Extent, Item, LinkOrigin, section, words};
-
-/// How a block stores spans that came as templates' values.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SpanForm {
-    AsTheyCame,
-    Otlp,
-}
 
 /// Writes one block after another, reusing its buffers.
 #[derive(Default)]
@@ -41,13 +35,14 @@ impl BlockWriter {
     }
 
     /// Adds an entry, and returns the hashes of its spans' terms. `None` if some values do not fit their template.
-    pub fn add(&mut self, item: Item<'_>, form: SpanForm) -> Option<&mut Vec<u64>> {
+    /// Without `templates`, values are stored as OTLP.
+    pub fn add(&mut self, item: Item<'_>, mut templates: Option<&mut Upcoming<'_>>) -> Option<&mut Vec<u64>> {
         self.lister.begin_entry(item);
         self.splitter.begin_entry();
         self.rows.begin_entry();
         for (head, bytes) in item.spans().groups() {
-            let rows = match LinkOrigin::of(head).filter(|_| form == SpanForm::AsTheyCame) {
-                Some(origin) => self.add_values(origin, bytes)?,
+            let rows = match LinkOrigin::of(head).zip(templates.as_deref_mut()) {
+                Some((origin, templates)) => self.add_values(origin, bytes, templates)?,
                 None => {
                     self.add_otlp(&head.origin.source().service, |out| head.origin.append_otlp(bytes, out));
                     1
@@ -59,16 +54,17 @@ impl BlockWriter {
     }
 
     /// Adds a row for each span of a link's group, and returns their number.
-    fn add_values(&mut self, origin: &LinkOrigin, group: &[u8]) -> Option<usize> {
+    fn add_values(&mut self, origin: &LinkOrigin, group: &[u8], templates: &mut Upcoming<'_>) -> Option<usize> {
+        origin.listed.fetch_parts();
         let (mut last, mut count) = (Fixed::default(), 0);
         for span in group::spans(group) {
             count += 1;
-            let Some(number) = span.template else {
+            if span.template.is_none() {
                 self.add_otlp(origin.service(), |out| write_field(out, 2, Value::Bytes(span.body)));
                 continue;
-            };
+            }
             let values = span.unfold(last)?;
-            self.rows.add((origin.templates.get(number)?, origin), values, self.splitter.terms())?;
+            self.rows.add((templates.take()?, origin), values, self.splitter.terms())?;
             last = values.0;
         }
         Some(count)

@@ -10,10 +10,12 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::listing::ListedSource;
+use crate::templates::Prepared;
 use crate::{Item, Templates};
 
-/// Prefetching more groups or spans than this would push the first ones out of the cache.
-const MOST_FETCHED: usize = 1024;
+const USUAL_SPANS: usize = 48;
+/// Packing so many spans takes longer than a load from memory.
+const SPANS_AHEAD: usize = 4;
 
 /// The origin of [groups](group) of templates' values.
 #[derive(Debug)]
@@ -61,19 +63,36 @@ impl Origin for LinkOrigin {
     }
 }
 
-/// Prefetches the spans, origins and templates of a block's items. A fleet has far more templates than a cache holds, and
-/// five pointers lead to each. Every loop here follows one of them for all spans, so that the misses overlap.
-pub fn fetch_for(items: &[Item<'_>]) {
-    let groups = || items.iter().flat_map(|item| item.spans().groups()).take(MOST_FETCHED);
-    groups().for_each(|(head, _)| fetch(&*head.origin));
-    items.iter().for_each(|item| item.spans().fetch_bytes());
-    let mut numbers = Vec::with_capacity(MOST_FETCHED);
-    for (origin, bytes) in groups().filter_map(|(head, bytes)| Some((LinkOrigin::of(head)?, bytes))) {
-        origin.listed.fetch_parts();
-        let spans = group::spans(bytes).take(MOST_FETCHED - numbers.len());
-        numbers.extend(spans.filter_map(|span| Some((&*origin.templates, span.template?))));
+/// The templates of a block's spans, in order. A fleet has far more templates than a cache holds, and five pointers lead
+/// to each. So they are looked up together, where the misses overlap, and each is prefetched shortly before its turn.
+pub struct Upcoming<'a> {
+    /// `None` for a number that its link has not defined.
+    templates: Vec<Option<&'a Prepared>>,
+    next: usize,
+}
+
+impl<'a> Upcoming<'a> {
+    pub fn of(items: &[Item<'a>]) -> Self {
+        let groups = || items.iter().flat_map(|item| item.spans().groups());
+        groups().for_each(|(head, _)| fetch(&*head.origin));
+        items.iter().for_each(|item| item.spans().fetch_bytes());
+        let mut numbers = Vec::with_capacity(USUAL_SPANS * items.len());
+        for (origin, bytes) in groups().filter_map(|(head, bytes)| Some((LinkOrigin::of(head)?, bytes))) {
+            numbers.extend(group::spans(bytes).filter_map(|span| Some((&*origin.templates, span.template?))));
+        }
+        let templates = Vec::from_iter(numbers.iter().map(|&(templates, number)| templates.get(number)));
+        templates.iter().take(2 * SPANS_AHEAD).flatten().for_each(|&template| fetch(template));
+        Self { templates, next: 0 }
     }
-    let templates = numbers.iter().filter_map(|&(templates, number)| templates.get(number));
-    let templates = Vec::from_iter(templates.inspect(|&template| fetch(template)));
-    templates.iter().for_each(|template| template.fetch_parts());
+
+    /// The template of the next span that names one.
+    #[inline(always)]
+    pub fn take(&mut self) -> Option<&'a Prepared> {
+        let at = |place: usize| self.templates.get(self.next + place).copied().flatten();
+        at(2 * SPANS_AHEAD).inspect(|&template| fetch(template));
+        at(SPANS_AHEAD).inspect(|template| template.fetch_parts());
+        let template = at(0);
+        self.next += 1;
+        template
+    }
 }

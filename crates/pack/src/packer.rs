@@ -4,12 +4,13 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::version::Version;
 use backtrail_model::{Chunk, Seal, SpanBuffer, TraceId};
 
-use crate::block_writer::{BlockWriter, SpanForm};
+use crate::block_writer::BlockWriter;
 use crate::note::NoteWriter;
-use crate::{Effort, Entry, Location, Part, directory, origin};
+use crate::origin::Upcoming;
+use crate::{Effort, Entry, Location, Part, directory};
 
-/// A block is closed once it has this many span bytes.
-const BLOCK_BYTES: usize = 320 << 10;
+/// A block is closed once its items [weigh](Item::weight) this much: 22 usual traces, or 15 that have no templates.
+const BLOCK_BYTES: usize = 496 << 10;
 
 /// Something to pack.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +30,11 @@ impl<'a> Item<'a> {
     /// About the bytes that the item takes as OTLP.
     pub fn size(self) -> usize {
         self.spans().size() + self.seal().map_or(0, |seal| 256 + seal.skeleton.len() + 64 * seal.gaps.len())
+    }
+
+    /// What the item adds to the time that its block takes to open. Bytes that are in no template cost more.
+    fn weight(self) -> usize {
+        self.size() + self.spans().held_len() / 2
     }
 
     pub(crate) fn trace(self) -> TraceId {
@@ -90,11 +96,10 @@ impl Packer {
         while entries.len() < items.len() {
             let (rest, before) = (&items[entries.len()..], (entries.len(), self.notes.len()));
             let items = &rest[..next_block(rest)];
-            origin::fetch_for(items);
-            if self.add_block(items, SpanForm::AsTheyCame, effort, &mut entries).is_none() {
+            if self.add_block(items, Some(Upcoming::of(items)), effort, &mut entries).is_none() {
                 entries.truncate(before.0);
                 self.notes.truncate(before.1);
-                self.add_block(items, SpanForm::Otlp, effort, &mut entries).expect("any bytes can be stored as OTLP");
+                self.add_block(items, None, effort, &mut entries).expect("any bytes can be stored as OTLP");
             }
         }
         let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
@@ -106,7 +111,7 @@ impl Packer {
     fn add_block(
         &mut self,
         items: &[Item<'_>],
-        form: SpanForm,
+        mut templates: Option<Upcoming<'_>>,
         effort: Effort,
         entries: &mut Vec<Entry>,
     ) -> Option<()> {
@@ -114,7 +119,7 @@ impl Packer {
         self.block_writer.begin(items.len());
         for (&item, slot) in items.iter().zip(0..) {
             items.get(slot as usize + 1).inspect(|next| next.fetch_parts());
-            let note = self.note_writer.write(item, self.block_writer.add(item, form)?, &mut self.notes);
+            let note = self.note_writer.write(item, self.block_writer.add(item, templates.as_mut())?, &mut self.notes);
             entries.push(item.entry(Location { note, slot, ..Location::default() }));
         }
         let block = self.block_writer.finish(effort, &mut self.blocks);
@@ -131,7 +136,7 @@ fn next_block(items: &[Item<'_>]) -> usize {
         // Each of these needs the one before it to have come.
         items.get(place + 8).and_then(|item| item.seal()).inspect(|&seal| fetch(seal));
         items.get(place + 4).inspect(|item| item.spans().fetch_heads());
-        let size = item.size();
+        let size = item.weight();
         if filled >= BLOCK_BYTES || (place > 0 && size >= BLOCK_BYTES) {
             return place;
         }

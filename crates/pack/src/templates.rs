@@ -32,10 +32,15 @@ fn intern<T>(all: &Interned<T>, hash: u64, is_it: impl Fn(&T) -> bool, make: imp
     new
 }
 
+/// A layout, and the content of its constant fields.
+type Form = (Arc<Layout>, Box<[u8]>);
+
 /// A template, with all that packing its spans would otherwise work out for each of them.
 #[derive(Debug)]
 pub struct Prepared {
     pub layout: Arc<Layout>,
+    /// Templates that differ only in how their values begin share it, and are one template in a block.
+    form: Arc<Form>,
     /// The hashes of its constants' terms, but for endpoints, which depend on the service.
     pub terms: SmallVec<[u64; 4]>,
     /// The xxh3 of each constant name. Only a malformed span has several.
@@ -74,9 +79,11 @@ impl Prepared {
         let prefixed = layout.variables.iter().filter(|field| backtrail_span::tag::has_length(field.tag));
         let prefixes = prefixed.map(|field| field.place).fold(Vec::new(), append);
         let constants_at = prefixes.len() as u32;
-        let texts = layout.constants.iter().map(|field| field.place).fold(prefixes, append).into();
+        let texts = layout.constants.iter().map(|field| field.place).fold(prefixes, append).into_boxed_slice();
+        let form = Self::form_of(&layout, &texts[constants_at as usize..]);
         Self {
             layout,
+            form,
             terms,
             names,
             texts,
@@ -93,6 +100,19 @@ impl Prepared {
         let is_it = |known: &Layout| known.template.as_bytes() == bytes && *known.varies == varies;
         let make = || Layout::parse(&bytes, &varies).expect("a template is as sound without its constants");
         intern(&ALL, xxh3_64_with_seed(&varies, xxh3_64(&bytes)), is_it, make)
+    }
+
+    fn form_of(layout: &Arc<Layout>, constants: &[u8]) -> Arc<Form> {
+        static ALL: Interned<Form> = LazyLock::new(Mutex::default);
+        let is_it = |known: &Form| Arc::ptr_eq(&known.0, layout) && *known.1 == *constants;
+        let hash = xxh3_64_with_seed(constants, Arc::as_ptr(layout).addr() as u64);
+        intern(&ALL, hash, is_it, || (Arc::clone(layout), constants.into()))
+    }
+
+    /// While both live, two templates have the same identity only if they have the same layout and constant fields.
+    #[inline(always)]
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.form).addr()
     }
 
     /// The start of each variable field that has a length, each after its length.

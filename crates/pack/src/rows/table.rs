@@ -7,7 +7,7 @@ use backtrail_rules::has_failed;
 use backtrail_span::Text;
 use bytes::Bytes;
 
-use super::layout::{Field, Kind, Layout};
+use super::layout::{Field, Layout};
 use crate::term;
 
 #[derive(Debug, Default)]
@@ -67,8 +67,9 @@ pub(super) struct Cell {
 
 /// Remembers the templates whose constants have given their terms.
 #[derive(Default)]
-pub struct TermsGiven {
-    by_template: Vec<bool>,
+pub struct TermsGiven<'a> {
+    /// The service for which each template last gave them.
+    by_template: Vec<Option<&'a str>>,
     scratch: Vec<u8>,
 }
 
@@ -140,9 +141,15 @@ impl Table {
     }
 
     /// Passes on the hashes of the terms in rows of one service, but for those that `given` knows to have been passed on.
-    pub fn terms(&self, rows: Range<usize>, service: &str, given: &mut TermsGiven, each: &mut impl FnMut(u64)) {
+    pub fn terms<'a>(
+        &self,
+        rows: Range<usize>,
+        service: &'a str,
+        given: &mut TermsGiven<'a>,
+        each: &mut impl FnMut(u64),
+    ) {
         let TermsGiven { by_template, scratch } = given;
-        by_template.resize(self.templates.len(), false);
+        by_template.resize(self.templates.len(), None);
         for row in &self.rows[rows] {
             let span = match row.content {
                 RowContent::Span(span) => span,
@@ -163,9 +170,9 @@ impl Table {
                 layout.terms(field, content, service, each);
             };
             // A name's terms depend on the service too.
-            let is_new = !std::mem::replace(&mut by_template[span.template as usize], true);
-            let constants = layout.constants.iter().zip(&self.cells[definition.first_cell as usize..]);
-            constants.filter(|(field, _)| is_new || field.kind == Kind::Name).for_each(&mut give);
+            if by_template[span.template as usize].replace(service) != Some(service) {
+                layout.constants.iter().zip(&self.cells[definition.first_cell as usize..]).for_each(&mut give);
+            }
             layout.variables.iter().zip(&self.cells[span.first_cell as usize..]).for_each(give);
             if layout.may_fail {
                 scratch.clear();

@@ -29,7 +29,7 @@ pub struct RowWriter {
     strings: Strings,
     ids: Ids,
     last_start: u64,
-    /// By a template's address: its number, and the last entry that was given its terms.
+    /// By a template's identity: its number, and the last entry that was given its terms.
     templates: HashMap<usize, (u32, u32)>,
     /// By a layout's address, its number.
     layouts: HashMap<usize, u32>,
@@ -137,7 +137,7 @@ impl RowWriter {
     #[inline(always)]
     fn template(&mut self, template: &Prepared, terms: &mut Vec<u64>) {
         let count = self.templates.len() as u32;
-        let (number, entry) = self.templates.entry(std::ptr::from_ref(template).addr()).or_insert((count, 0));
+        let (number, entry) = self.templates.entry(template.identity()).or_insert((count, 0));
         if std::mem::replace(entry, self.entry) != self.entry {
             terms.extend_from_slice(&template.terms);
         }
