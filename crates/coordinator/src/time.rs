@@ -1,41 +1,40 @@
 //! The coordinator's clock, and every delay in a collection.
 
-/// Microseconds on a monotonic clock. It is signed because hosts report moments from before the clock began.
-pub(crate) type Time = i64;
+pub(crate) use backtrail_model::time::{Earliest, Instant, Latest, Micros};
 
-pub(crate) const NEVER: Time = Time::MAX / 2;
-pub(crate) const LONG_AGO: Time = Time::MIN / 2;
+pub(crate) const NEVER: Instant = Instant(i64::MAX / 2);
+pub(crate) const LONG_AGO: Instant = Instant(i64::MIN / 2);
 
-pub(crate) const fn millis(ms: u64) -> Time {
+pub(crate) const fn millis(ms: u64) -> Micros {
     const YEARS_OF_MS: u64 = 1 << 42;
-    (if ms < YEARS_OF_MS { ms } else { YEARS_OF_MS }) as Time * 1000
+    Micros(if ms < YEARS_OF_MS { ms } else { YEARS_OF_MS } as i64 * 1000)
 }
 
 /// The first multiple of `period` after `now`. Coordinators' clocks agree on these, so an agent wakes once for them all.
-pub(crate) const fn next_beat(now: Time, period: Time) -> Time {
-    now - now.rem_euclid(period) + period
+pub(crate) fn next_beat(now: Instant, period: Micros) -> Instant {
+    now - Micros(now.0.rem_euclid(period.0)) + period
 }
 
 /// `longest`, halved for as long as it stays above `least`, so that a longer period's beats are a shorter one's too.
-pub(crate) fn halved_to(longest: Time, least: Time) -> Time {
-    longest >> (longest / least.max(1)).max(1).ilog2()
+pub(crate) fn halved_to(longest: Micros, least: Micros) -> Micros {
+    longest / (1 << (longest / least.max(Micros(1))).max(1).ilog2())
 }
 
 /// A host that owes an answer for this long is silent. Agents rest up to 100 ms between turns, and TCP takes 200 to
 /// 600 ms to repair a loss. It grows when most hosts are slow, since the cause is then here: see `Fleet::patience`.
-pub(crate) const SILENCE: Time = millis(1000);
+pub(crate) const SILENCE: Micros = millis(1000);
 /// A link that is open can stall for this long, so a revision with time to spare lists no host for less.
-pub(crate) const STALL: Time = millis(2000);
+pub(crate) const STALL: Micros = millis(2000);
 /// A trace that is not sealed this long after its trigger is put to every host, which pins it. With a round's interval
 /// (200 ms), a flush (100 ms) and an agent's rest (100 ms), that keeps promise 2 with 0.9 s to spare.
-pub(crate) const WALK_LIMIT: Time = millis(700);
+pub(crate) const WALK_LIMIT: Micros = millis(700);
 /// The seal's one deadline, from the trigger. Of the promised 10 s, it leaves 3 for a commit across a store's election.
-pub(crate) const DEADLINE: Time = millis(7000);
+pub(crate) const DEADLINE: Micros = millis(7000);
 /// Nothing that has yet to happen is waited for after this, so that the last roll call ends by the deadline.
-pub(crate) const LAST_CALL: Time = DEADLINE - SILENCE - LONGEST_ROUND_INTERVAL;
+pub(crate) const LAST_CALL: Micros = DEADLINE.minus(SILENCE).minus(LONGEST_ROUND_INTERVAL);
 /// The longest that a trace waits for the next round of roll calls to begin.
-pub(crate) const LONGEST_ROUND_INTERVAL: Time = millis(200);
+pub(crate) const LONGEST_ROUND_INTERVAL: Micros = millis(200);
 /// Promised: how soon a flagged trace is readable.
-pub(crate) const DELIVERY: Time = millis(10_000);
+pub(crate) const DELIVERY: Micros = millis(10_000);
 /// The history that hosts keep by default, and so how long later work is watched for.
-pub(crate) const HORIZON: Time = millis(60_000);
+pub(crate) const HORIZON: Micros = millis(60_000);

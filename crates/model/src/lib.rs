@@ -22,6 +22,7 @@ pub mod service;
 mod span_buffer;
 mod threshold;
 pub mod tier;
+pub mod time;
 pub mod trail;
 mod trigger;
 mod trigger_count;

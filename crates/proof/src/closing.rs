@@ -5,6 +5,7 @@
 
 use backtrail_model::{Doubt, HostId};
 
+use crate::Instant;
 use crate::roll_call::{RollCall, Since};
 
 /// Two roll calls of one coordinator, between which it learnt nothing that a verdict on the trace needed.
@@ -25,7 +26,7 @@ impl Closing<'_> {
             let mut since = since;
             if earlier.is_some_and(|earlier| earlier.vanished_at.is_none()) {
                 since.lost = since.lost.max(named.asked_at());
-                since.forgot = since.forgot.max(if answer.has_nothing_new { i64::MAX } else { named.asked_at() });
+                since.forgot = since.forgot.max(if answer.has_nothing_new { Instant::MAX } else { named.asked_at() });
             }
             let has_rejoined =
                 earlier.is_some_and(|it| it.has_said_goodbye && answer.former_epoch_tags.last() == Some(&it.epoch_tag));

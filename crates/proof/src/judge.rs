@@ -9,7 +9,7 @@ use crate::obligation::Obligation;
 use crate::roll_call::{RollCall, Since};
 use crate::search::{MOST_LISTED, Search};
 use crate::shape::{Edge, Shape};
-use crate::{Closing, Moment};
+use crate::{Closing, Instant};
 
 /// Everything that a verdict depends on.
 #[derive(Clone, Copy)]
@@ -17,14 +17,14 @@ pub struct Case<'a> {
     /// Tidy.
     pub facts: &'a Facts,
     /// When the latest of them became known.
-    pub changed_at: Moment,
+    pub changed_at: Instant,
     /// No later than the oldest record among them was written.
-    pub born_at: Moment,
+    pub born_at: Instant,
     /// When the request is known to have begun by. It is compared only with the making of a pool, which takes far longer
     /// than the error of either date.
-    pub began_by: Moment,
+    pub began_by: Instant,
     /// Takes that moment's place where nothing dates the request, if it is earlier.
-    pub newcomers_since: Moment,
+    pub newcomers_since: Instant,
     /// How long before that record a loss counts where the request has no root here. The shorter look at what hosts have
     /// forgotten serves only where a parent from outside is all that is missing. If a part inside the fleet is missing
     /// too, nothing dates the request, and the search goes back for ever.
@@ -167,7 +167,7 @@ impl Case<'_> {
         // What came before the records that are here may have been in a pool that no coordinator knew, on any host.
         if lists_all && (lacks_caller || is_stored_empty) {
             let is_unlisted = |host: &HostId| search.doubts.binary_search_by_key(host, |doubt| doubt.0).is_err();
-            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(Moment::MIN));
+            let first_pools = self.roll.into_iter().flat_map(|roll| roll.first_pools_since(Instant::MIN));
             let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
             open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
         }
@@ -184,7 +184,7 @@ impl Case<'_> {
     fn search(&self, since: Since, lacks_a_part: bool) -> Search {
         let mut search = match self.earlier {
             Some(earlier) if earlier.reaches_back_to(since) => earlier.clone().narrowed_to(since),
-            Some(earlier) => Search { since, until: Moment::MIN, ..earlier.clone() },
+            Some(earlier) => Search { since, until: Instant::MIN, ..earlier.clone() },
             None => Search::new(since),
         };
         if let Some(closing) = self.closing().filter(|_| search.until < self.changed_at) {

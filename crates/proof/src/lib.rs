@@ -27,6 +27,7 @@ mod roll_call;
 mod search;
 mod shape;
 
+pub use backtrail_model::time::Instant;
 pub use closing::Closing;
 pub use facts::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Target, Visit, VisitId};
 pub use judge::{Case, Verdict};
@@ -34,6 +35,3 @@ pub use lead::Lead;
 pub use obligation::Obligation;
 pub use roll_call::{Answer, RollCall, Since};
 pub use search::{MOST_LISTED, Search};
-
-/// A point on one coordinator's timeline. The proof only ever compares two of them.
-pub type Moment = i64;

@@ -8,7 +8,7 @@ use backtrail_model::{Crumb, Doubt, HostId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Moment;
+use crate::Instant;
 
 /// A host's word that it holds no record which it has not sent or claimed, given after it had read all its sources. Each
 /// moment is the latest at which that loss can have happened.
@@ -17,17 +17,17 @@ pub struct Answer {
     pub epoch_tag: u32,
     /// Of the pools that the host had before.
     pub former_epoch_tags: SmallVec<[u32; 2]>,
-    pub pool_lost_at: Option<Moment>,
+    pub pool_lost_at: Option<Instant>,
     /// When its pool was made, if no earlier one is known. There may have been one that never reached a coordinator.
-    pub first_pool_at: Option<Moment>,
+    pub first_pool_at: Option<Instant>,
     /// When it last dropped a record without knowing whose.
-    pub dropped_at: Option<Moment>,
+    pub dropped_at: Option<Instant>,
     /// When the newest record that it has evicted and forgotten was written.
-    pub forgot_at: Option<Moment>,
+    pub forgot_at: Option<Instant>,
     /// When it left the roster without saying what it held. The coordinator answers in its place.
-    pub vanished_at: Option<Moment>,
+    pub vanished_at: Option<Instant>,
     /// Roll calls from before then may have left the host out, since it had only just joined.
-    pub joined_at: Option<Moment>,
+    pub joined_at: Option<Instant>,
     /// A stock SDK on the host may hold a visit that its agent knows nothing of.
     pub has_stock_sdk: bool,
     /// It has watched each trace that only stands in this roll call, and no record has come for any. So it has forgotten none.
@@ -40,16 +40,16 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Since {
     /// For a lost pool or dropped records.
-    pub lost: Moment,
+    pub lost: Instant,
     /// For evictions that a host has forgotten, as every busy host does all the time.
-    pub forgot: Moment,
+    pub forgot: Instant,
 }
 
 impl Since {
     /// Every loss counts.
-    pub const EVER: Self = Self { lost: Moment::MIN, forgot: Moment::MIN };
+    pub const EVER: Self = Self { lost: Instant::MIN, forgot: Instant::MIN };
 
-    pub fn at(moment: Moment) -> Self {
+    pub fn at(moment: Instant) -> Self {
         Self { lost: moment, forgot: moment }
     }
 }
@@ -62,7 +62,7 @@ impl Answer {
 
     /// Each such loss, since either a lost pool or lost records may be what took a visit.
     pub fn losses(&self, since: Since) -> impl Iterator<Item = Doubt> + use<> {
-        let counts = |at: Option<Moment>, since| at.is_some_and(|at| at >= since);
+        let counts = |at: Option<Instant>, since| at.is_some_and(|at| at >= since);
         let crashed = counts(self.pool_lost_at, since.lost);
         let evicted = counts(self.dropped_at, since.lost) || counts(self.forgot_at, since.forgot);
         let vanished = counts(self.vanished_at, since.lost) && !crashed && !evicted;
@@ -83,21 +83,21 @@ impl Answer {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RollCall {
-    asked_at: Moment,
+    asked_at: Instant,
     awaited: BTreeSet<HostId>,
     answers: BTreeMap<HostId, Answer>,
     /// The hosts that have answered, by their latest loss of each sort.
-    lost: BTreeSet<(Moment, HostId)>,
-    forgot: BTreeSet<(Moment, HostId)>,
+    lost: BTreeSet<(Instant, HostId)>,
+    forgot: BTreeSet<(Instant, HostId)>,
     /// Likewise, by when they joined.
-    joined: BTreeSet<(Moment, HostId)>,
-    first_pools: BTreeSet<(Moment, HostId)>,
+    joined: BTreeSet<(Instant, HostId)>,
+    first_pools: BTreeSet<(Instant, HostId)>,
     stock_hosts: BTreeSet<HostId>,
 }
 
 impl RollCall {
     /// No host may be sent the question before `asked_at`.
-    pub fn new(asked_at: Moment, roster: impl IntoIterator<Item = HostId>) -> Self {
+    pub fn new(asked_at: Instant, roster: impl IntoIterator<Item = HostId>) -> Self {
         Self { asked_at, awaited: roster.into_iter().collect(), ..Self::default() }
     }
 
@@ -114,7 +114,7 @@ impl RollCall {
         self.answers.insert(host, answer);
     }
 
-    pub fn asked_at(&self) -> Moment {
+    pub fn asked_at(&self) -> Instant {
         self.asked_at
     }
 
@@ -136,12 +136,12 @@ impl RollCall {
     }
 
     /// The hosts whose first known pool was made then or later.
-    pub(crate) fn first_pools_since(&self, moment: Moment) -> impl Iterator<Item = HostId> + '_ {
+    pub(crate) fn first_pools_since(&self, moment: Instant) -> impl Iterator<Item = HostId> + '_ {
         self.first_pools.range((moment, HostId(0))..).map(|&(_, host)| host)
     }
 
     /// The hosts that have lost anything then or later, or may have joined since. One may come more than once.
-    pub(crate) fn changed_since(&self, moment: Moment) -> impl Iterator<Item = HostId> + '_ {
+    pub(crate) fn changed_since(&self, moment: Instant) -> impl Iterator<Item = HostId> + '_ {
         let lists = [&self.lost, &self.forgot, &self.joined].into_iter();
         lists.flat_map(move |list| list.range((moment, HostId(0))..)).map(|&(_, host)| host)
     }
@@ -154,7 +154,7 @@ impl RollCall {
     /// The hosts that are silent or have lost records. One may come twice.
     ///
     /// An earlier roll call has vouched for the time before `vouched_until`, but not for a host that joined after it.
-    pub(crate) fn unable(&self, since: Since, vouched_until: Moment) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
+    pub(crate) fn unable(&self, since: Since, vouched_until: Instant) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
         let from = |moment| (moment, HostId(0))..;
         let lately = Since { lost: since.lost.max(vouched_until), forgot: since.forgot.max(vouched_until) };
         let lossy = self.lost.range(from(lately.lost)).chain(self.forgot.range(from(lately.forgot)));

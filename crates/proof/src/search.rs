@@ -4,7 +4,7 @@ use backtrail_model::{Doubt, HostId};
 use serde::{Deserialize, Serialize};
 
 use crate::roll_call::{RollCall, Since};
-use crate::{Closing, Moment};
+use crate::{Closing, Instant};
 
 /// More hosts with a stock SDK than this are not listed one by one: in a fleet of them that would dwarf every trace.
 pub const MOST_LISTED: usize = 64;
@@ -16,7 +16,7 @@ pub const MOST_LISTED: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Search {
     pub since: Since,
-    pub until: Moment,
+    pub until: Instant,
     /// Sorted. An answer can clear only [`Doubt::Unreachable`], and routes only [`Doubt::NoCounts`].
     pub doubts: Vec<(HostId, Doubt)>,
     /// Over [`MOST_LISTED`] hosts have a stock SDK that could have served the request.
@@ -28,7 +28,7 @@ pub struct Search {
 impl Search {
     /// A search that has covered nothing yet.
     pub(crate) fn new(since: Since) -> Self {
-        Self { since, until: Moment::MIN, doubts: Vec::new(), has_many_stock_sdks: false, evicting: Vec::new() }
+        Self { since, until: Instant::MIN, doubts: Vec::new(), has_many_stock_sdks: false, evicting: Vec::new() }
     }
 
     pub(crate) fn reaches_back_to(&self, since: Since) -> bool {
@@ -105,8 +105,8 @@ impl Search {
 fn only_an_answer_that_covers_the_whole_search_clears_a_silent_host() {
     for (asked_at, is_cleared) in [(4, false), (5, true)] {
         let doubts = vec![(HostId(1), Doubt::Unreachable)];
-        let mut search = Search { until: 5, doubts, ..Search::new(Since::at(0)) };
-        let mut roll = RollCall::new(asked_at, [HostId(1)]);
+        let mut search = Search { until: Instant(5), doubts, ..Search::new(Since::at(Instant(0))) };
+        let mut roll = RollCall::new(Instant(asked_at), [HostId(1)]);
         roll.hear(HostId(1), crate::Answer::default());
         search.clear_silent(&roll);
         assert_eq!(search.doubts.is_empty(), is_cleared);
@@ -116,9 +116,12 @@ fn only_an_answer_that_covers_the_whole_search_clears_a_silent_host() {
 #[test]
 fn a_host_that_joined_after_the_last_roll_call_answers_for_the_whole_search() {
     for (joined_at, doubts) in [(4, vec![]), (6, vec![(HostId(1), Doubt::Evicted)])] {
-        let mut search = Search { until: 5, ..Search::new(Since::at(0)) };
-        let mut roll = RollCall::new(9, [HostId(1)]);
-        roll.hear(HostId(1), crate::Answer { dropped_at: Some(2), joined_at: Some(joined_at), ..Default::default() });
+        let mut search = Search { until: Instant(5), ..Search::new(Since::at(Instant(0))) };
+        let mut roll = RollCall::new(Instant(9), [HostId(1)]);
+        roll.hear(
+            HostId(1),
+            crate::Answer { dropped_at: Some(Instant(2)), joined_at: Some(Instant(joined_at)), ..Default::default() },
+        );
         search.extend(&roll);
         assert_eq!(search.doubts, doubts);
     }

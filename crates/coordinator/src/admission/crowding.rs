@@ -3,21 +3,26 @@
 use backtrail_wire::link::ToAgent;
 
 use super::HOLD_AFTER;
-use crate::time::{SILENCE, Time};
+use crate::time::{Instant, Micros, SILENCE};
 
 /// An overloaded coordinator's queue can run empty for a moment, which must not draw its peers' queues to it.
-const STAYS_FULL: Time = 3 * SILENCE;
+const STAYS_FULL: Micros = SILENCE.times(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct Crowding {
-    busy_until: Option<Time>,
-    full_until: Option<Time>,
-    backlog_since: Option<Time>,
+    busy_until: Option<Instant>,
+    full_until: Option<Instant>,
+    backlog_since: Option<Instant>,
 }
 
 impl Crowding {
     /// Returns what agents must be told. They pass a busy coordinator long before the store could cut its weight.
-    pub(crate) fn end_period(&mut self, are_hosts_delayed: bool, has_backlog: bool, now: Time) -> [Option<ToAgent>; 2] {
+    pub(crate) fn end_period(
+        &mut self,
+        are_hosts_delayed: bool,
+        has_backlog: bool,
+        now: Instant,
+    ) -> [Option<ToAgent>; 2] {
         self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
         let is_busy = are_hosts_delayed || self.busy_until.is_some() && has_backlog;
         let is_full = self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER);
@@ -34,7 +39,7 @@ impl Crowding {
 }
 
 /// Renews a state or lets it lapse. Returns whether it holds, if that has changed.
-fn extend(until: &mut Option<Time>, renewed: Option<Time>, now: Time) -> Option<bool> {
+fn extend(until: &mut Option<Instant>, renewed: Option<Instant>, now: Instant) -> Option<bool> {
     let held = until.is_some();
     *until = renewed.or(until.filter(|&until| now < until));
     (until.is_some() != held).then_some(!held)

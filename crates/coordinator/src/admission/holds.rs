@@ -7,13 +7,13 @@ use backtrail_model::{Class, Fingerprint, Rank};
 use backtrail_wire::link::HOLD_MS;
 
 use super::Place;
-use crate::time::{Time, WALK_LIMIT, millis};
+use crate::time::{Instant, Micros, WALK_LIMIT, millis};
 
 /// The bytes of one pass over a full queue. Renewing its pins then takes about a tenth of a storm's bandwidth.
 const MOST_BYTES: usize = 200_000_000;
 /// A trace that waits is first held after this long. Most waits are shorter, and cost no fingerprints.
-pub(crate) const HOLD_AFTER: Time = WALK_LIMIT / 2;
-pub(crate) const RENEW_HOLDS_EVERY: Time = millis(HOLD_MS) / 3;
+pub(crate) const HOLD_AFTER: Micros = WALK_LIMIT.over(2);
+pub(crate) const RENEW_HOLDS_EVERY: Micros = millis(HOLD_MS).over(3);
 
 /// The traces that may wait in a coordinator.
 pub(crate) fn most_held(hosts: usize) -> usize {
@@ -23,13 +23,13 @@ pub(crate) fn most_held(hosts: usize) -> usize {
 /// A leaky bucket that lets a whole queue be held at once, and another in each period of renewal.
 #[derive(Debug, Default)]
 pub(crate) struct Holds {
-    empty_at: Time,
+    empty_at: Instant,
 }
 
 impl Holds {
     /// Whether one more trace may begin to be held. Slow traces leave half of the bucket to the others, and related ones
     /// three quarters.
-    pub(crate) fn take(&mut self, place: Place, most_held: usize, now: Time) -> bool {
+    pub(crate) fn take(&mut self, place: Place, most_held: usize, now: Instant) -> bool {
         let depth = match place.rank() {
             Rank::Related => RENEW_HOLDS_EVERY / 4,
             Rank::Slow => RENEW_HOLDS_EVERY / 2,
@@ -37,7 +37,7 @@ impl Holds {
         };
         let has_room = self.empty_at - now < depth || place.class == Class::Manual;
         if has_room {
-            self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held as Time;
+            self.empty_at = self.empty_at.max(now) + RENEW_HOLDS_EVERY / most_held as i64;
         }
         has_room
     }
@@ -49,9 +49,15 @@ fn a_burst_is_held_and_a_flood_is_paced_with_errors_first() {
     let mut taken = |class, now| {
         (0..100_000).filter(|_| holds.take(Place { class, kind: 0, since: now }, most_held(2_000) / 4, now)).count()
     };
-    assert_eq!([taken(Class::Slow, 0), taken(Class::Error, 0), taken(Class::Slow, 0)], [2_500, 2_500, 0]);
-    assert_eq!([taken(Class::Slow, millis(3_000)), taken(Class::Error, millis(3_000))], [0, 1_000]);
-    assert_eq!(taken(Class::Slow, millis(60_000)), 2_500);
+    assert_eq!(
+        [taken(Class::Slow, Instant::START), taken(Class::Error, Instant::START), taken(Class::Slow, Instant::START)],
+        [2_500, 2_500, 0]
+    );
+    assert_eq!(
+        [taken(Class::Slow, Instant::START + millis(3_000)), taken(Class::Error, Instant::START + millis(3_000))],
+        [0, 1_000]
+    );
+    assert_eq!(taken(Class::Slow, Instant::START + millis(60_000)), 2_500);
 }
 
 #[test]
@@ -60,7 +66,13 @@ fn related_traces_leave_holds_for_slow_ones() {
     let mut holds = Holds::default();
     let mut taken = |kind| {
         (0..100_000)
-            .filter(|_| holds.take(Place { class: Class::Slow, kind, since: 0 }, most_held(2_000) / 4, 0))
+            .filter(|_| {
+                holds.take(
+                    Place { class: Class::Slow, kind, since: Instant::START },
+                    most_held(2_000) / 4,
+                    Instant::START,
+                )
+            })
             .count()
     };
     assert_eq!([taken(Trigger::RELATED), taken(0), taken(Trigger::RELATED)], [1_250, 1_250, 0]);

@@ -3,13 +3,13 @@
 //! Whatever is short (this machine's CPU, its link, the hosts' CPU or the store) shows as delay, so no cause needs a
 //! rule of its own. The delays are quantiles, so one slow host or shard holds up only its own traces.
 
-use crate::time::{Time, millis};
+use crate::time::{Micros, millis};
 
 /// The queueing allowed in a round trip to a host. A walk takes about four, and one that is not done in a second is put
 /// to the whole fleet. That must stay rare at the limit, or it would add to the load just when there is none to spare.
-const ROUND_TRIP_TARGET: Time = millis(150);
+const ROUND_TRIP_TARGET: Micros = millis(150);
 /// The queueing allowed in a commit: twice the longest that the store's client gathers a pack.
-const COMMIT_TARGET: Time = millis(500);
+const COMMIT_TARGET: Micros = millis(500);
 /// About 200 traces, which no machine that is worth running takes long over.
 const LEAST_BYTES: u64 = 4 << 20;
 /// The factors for the time that a change takes to show, which is the time that a trace takes. Were they for a fixed
@@ -19,21 +19,21 @@ const SHRINK: (f64, f64) = (0.25, 0.7);
 const GROW: f64 = 2.0;
 const GROW_NEAR_TARGET: f64 = 1.1;
 /// The limit is reviewed this often. A change takes from three to ten periods to show.
-pub(crate) const PERIOD: Time = millis(100);
+pub(crate) const PERIOD: Micros = millis(100);
 /// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
-const WALK_ROUND_TRIPS: Time = 4;
+const WALK_ROUND_TRIPS: i64 = 4;
 
 /// The time that a trace takes once it has started.
-pub(crate) fn trace_time(round_trip: Time, commit: Time) -> Time {
+pub(crate) fn trace_time(round_trip: Micros, commit: Micros) -> Micros {
     WALK_ROUND_TRIPS * round_trip + commit
 }
 
 /// What one period showed.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Load {
-    pub round_trip: Option<Time>,
+    pub round_trip: Option<Micros>,
     /// `None` if nothing was committed.
-    pub commit: Option<Time>,
+    pub commit: Option<Micros>,
     pub in_hand_bytes: u64,
     /// Some trace waited for the limit.
     pub is_blocked: bool,
@@ -42,16 +42,16 @@ pub(crate) struct Load {
 /// A delay, and the part of it that is not queueing.
 #[derive(Clone, Copy, Debug, Default)]
 struct Delay {
-    latest: Time,
-    least: Option<Time>,
+    latest: Micros,
+    least: Option<Micros>,
     /// In the last period, and in the one before.
-    queueing: [Time; 2],
+    queueing: [Micros; 2],
 }
 
 impl Delay {
     /// A delay that remains with almost nothing in hand is not this coordinator's to shorten.
-    fn note(&mut self, sample: Option<Time>, is_unloaded: bool) {
-        self.queueing = [0, self.queueing[0]];
+    fn note(&mut self, sample: Option<Micros>, is_unloaded: bool) {
+        self.queueing = [Micros::ZERO, self.queueing[0]];
         let Some(sample) = sample else { return };
         let least = self.least.filter(|_| !is_unloaded).map_or(sample, |least| least.min(sample));
         (self.latest, self.least, self.queueing[0]) = (sample, Some(least), sample - least);
@@ -82,17 +82,17 @@ impl Limit {
         self.bytes
     }
 
-    pub(crate) fn round_trip(&self) -> Time {
+    pub(crate) fn round_trip(&self) -> Micros {
         self.round_trip.latest
     }
 
-    pub(crate) fn commit(&self) -> Time {
+    pub(crate) fn commit(&self) -> Micros {
         self.commit.latest
     }
 
     /// The greater of the two queueing delays, as a share of its target.
     fn pressure(&self) -> f64 {
-        let share = |delay: Delay, target: Time| delay.queueing[0] as f64 / target as f64;
+        let share = |delay: Delay, target: Micros| delay.queueing[0].0 as f64 / target.0 as f64;
         share(self.round_trip, ROUND_TRIP_TARGET).max(share(self.commit, COMMIT_TARGET))
     }
 
@@ -111,8 +111,8 @@ impl Limit {
         let is_unloaded = self.bytes == least && load.in_hand_bytes <= 2 * least;
         self.round_trip.note(load.round_trip, is_unloaded);
         self.commit.note(load.commit, is_unloaded);
-        let periods = trace_time(self.round_trip.latest, self.commit.latest).clamp(3 * PERIOD, 10 * PERIOD) as f64
-            / PERIOD as f64;
+        let periods = trace_time(self.round_trip.latest, self.commit.latest).clamp(3 * PERIOD, 10 * PERIOD).0 as f64
+            / PERIOD.0 as f64;
         let scaled = |factor: f64| (self.bytes as f64 * factor.powf(1.0 / periods)) as u64;
         self.bytes = if self.pressure() > 1.0 {
             // A limit that is far above the work in hand halves, since it has no effect until it is reached.
@@ -136,15 +136,20 @@ mod tests {
 
     /// A bottleneck of so many bytes a second behind a fixed delay, with endless demand. The delay is seen two periods
     /// late. Returns the share of the bottleneck that is used, and the longest round trip, once it has settled.
-    fn saturate(limit: &mut Limit, bytes_per_s: f64, fixed: Time) -> (f64, Time) {
-        let (mut seen, mut used, mut longest) = (VecDeque::from([fixed; 2]), 0.0, 0);
+    fn saturate(limit: &mut Limit, bytes_per_s: f64, fixed: Micros) -> (f64, Micros) {
+        let (mut seen, mut used, mut longest) = (VecDeque::from([fixed; 2]), 0.0, Micros::ZERO);
         for period in 0..300 {
             let in_hand_bytes = limit.bytes();
             let queued = in_hand_bytes as f64 / bytes_per_s * 1e6;
-            seen.push_back(fixed.max(queued as Time));
-            limit.end_period(Load { round_trip: seen.pop_front(), commit: Some(0), in_hand_bytes, is_blocked: true });
+            seen.push_back(fixed.max(Micros(queued as i64)));
+            limit.end_period(Load {
+                round_trip: seen.pop_front(),
+                commit: Some(Micros::ZERO),
+                in_hand_bytes,
+                is_blocked: true,
+            });
             if period >= 100 {
-                (used, longest) = (used + (queued / fixed as f64).min(1.0) / 200.0, longest.max(seen[1]));
+                (used, longest) = (used + (queued / fixed.0 as f64).min(1.0) / 200.0, longest.max(seen[1]));
             }
         }
         (used, longest)
@@ -155,7 +160,7 @@ mod tests {
         let mut limit = Limit::new(2 << 30);
         for bytes_per_s in [50e6, 900e6, 25e6, 300e6] {
             let (used, longest) = saturate(&mut limit, bytes_per_s, millis(50));
-            assert!(used > 0.99 && longest < millis(450), "{bytes_per_s}: {used} {longest}");
+            assert!(used > 0.99 && longest < millis(450), "{bytes_per_s}: {used} {longest:?}");
         }
     }
 

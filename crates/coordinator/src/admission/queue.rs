@@ -11,10 +11,10 @@ use std::ops::Bound;
 
 use backtrail_model::{Class, Rank, TraceId, Trigger};
 
-use crate::time::{DEADLINE, LAST_CALL, LONG_AGO, NEVER, Time, WALK_LIMIT};
+use crate::time::{DEADLINE, Instant, LAST_CALL, LONG_AGO, Micros, NEVER, WALK_LIMIT};
 
 /// A trace that has waited no longer than this still ends its walk by the last call.
-const LONGEST_IN_ORDER: Time = LAST_CALL - WALK_LIMIT;
+const LONGEST_IN_ORDER: Micros = LAST_CALL.minus(WALK_LIMIT);
 /// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
 /// nothing, and few are of traces that hosts have already pinned.
 const RATIONED_SHARE: usize = 10;
@@ -24,7 +24,7 @@ const RATIONED_SHARE: usize = 10;
 pub(crate) struct Place {
     pub class: Class,
     pub kind: u32,
-    pub since: Time,
+    pub since: Instant,
 }
 
 /// A waiting trace's number in its backlog.
@@ -46,7 +46,7 @@ pub(crate) enum Admission {
 
 #[derive(Debug, Default)]
 struct Kinds {
-    queues: BTreeMap<u32, BTreeSet<(Time, Seat)>>,
+    queues: BTreeMap<u32, BTreeSet<(Instant, Seat)>>,
     len: usize,
     /// The kinds that were last served, and last displaced from.
     served: u32,
@@ -54,14 +54,15 @@ struct Kinds {
 }
 
 impl Kinds {
-    fn in_turn_after(&self, kind: u32) -> impl Iterator<Item = (u32, &BTreeSet<(Time, Seat)>)> {
+    fn in_turn_after(&self, kind: u32) -> impl Iterator<Item = (u32, &BTreeSet<(Instant, Seat)>)> {
         let later = self.queues.range((Bound::Excluded(kind), Bound::Unbounded));
         later.chain(self.queues.range(..=kind)).map(|(&kind, queue)| (kind, queue))
     }
 
     /// A trace of the next kind that has one from after `time`: the oldest if that came after `in_order_from`, or else the newest.
-    fn next_newer_than(&mut self, time: Time, in_order_from: Time) -> Option<Seat> {
-        let has_one = |(_, queue): &(u32, &BTreeSet<(Time, Seat)>)| queue.last().is_some_and(|newest| newest.0 > time);
+    fn next_newer_than(&mut self, time: Instant, in_order_from: Instant) -> Option<Seat> {
+        let has_one =
+            |(_, queue): &(u32, &BTreeSet<(Instant, Seat)>)| queue.last().is_some_and(|newest| newest.0 > time);
         let (kind, queue) = self.in_turn_after(self.served).find(has_one)?;
         let &(_, seat) = queue.first().filter(|oldest| oldest.0 > in_order_from).or(queue.last())?;
         self.served = kind;
@@ -100,7 +101,7 @@ impl Queue {
     }
 
     /// The trace whose turn it is, unless its rank is under `lowest`. The caller removes it.
-    pub(crate) fn next(&mut self, lowest: Rank, now: Time) -> Option<Seat> {
+    pub(crate) fn next(&mut self, lowest: Rank, now: Instant) -> Option<Seat> {
         let is_urgent = self.len_from(Rank::Error) > 0;
         let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
         let in_order_from = if is_urgent { now - LONGEST_IN_ORDER } else { NEVER };
@@ -148,7 +149,7 @@ mod tests {
     fn run(demand: &[(Class, u32, u64)]) -> Vec<(u64, u64)> {
         let (mut queue, mut places, mut counts) =
             (Queue::default(), Vec::<(Place, usize)>::new(), vec![(0, 0); demand.len()]);
-        for since in (0..2000).map(|step| step * crate::admission::PERIOD) {
+        for since in (0..2000).map(|step| Instant::START + step * crate::admission::PERIOD) {
             for (source, &(class, kind, count)) in demand.iter().enumerate() {
                 for _ in 0..count {
                     let (place, seat) = (Place { class, kind, since }, places.len());
@@ -197,10 +198,10 @@ mod tests {
 
     #[test]
     fn an_error_goes_before_a_slow_trace_however_long_it_has_waited() {
-        for now in [DEADLINE - 1, DEADLINE, 3 * DEADLINE] {
+        for now in [DEADLINE - Micros(1), DEADLINE, 3 * DEADLINE].map(|age| Instant::START + age) {
             let mut queue = Queue::default();
-            queue.push(Place { class: Class::Error, kind: 1, since: 0 }, 0);
-            queue.push(Place { class: Class::Slow, kind: 1, since: DEADLINE / 2 }, 1);
+            queue.push(Place { class: Class::Error, kind: 1, since: Instant::START }, 0);
+            queue.push(Place { class: Class::Slow, kind: 1, since: Instant::START + DEADLINE / 2 }, 1);
             assert_eq!(queue.next(Rank::Related, now), Some(0));
             assert_eq!(queue.next(Rank::Error, now), Some(0));
         }
@@ -209,9 +210,9 @@ mod tests {
     #[test]
     fn a_burst_of_errors_that_can_all_be_in_time_is_not_overtaken_by_later_ones() {
         let mut queue = Queue::default();
-        (0..3).for_each(|seat| queue.push(Place { class: Class::Error, kind: 1, since: seat as Time }, seat));
-        assert_eq!(queue.next(Rank::Related, LONGEST_IN_ORDER - 1), Some(0));
-        assert_eq!(queue.next(Rank::Related, LONGEST_IN_ORDER), Some(2));
+        (0..3).for_each(|seat| queue.push(Place { class: Class::Error, kind: 1, since: Instant(seat as i64) }, seat));
+        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_ORDER - Micros(1)), Some(0));
+        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_ORDER), Some(2));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! shorten the delay that this causes. An unbounded queue therefore lowers the rate at which it drains, until it no longer
 //! does. So the queue holds only what can be stored soon. See journal/an-overload-that-ends.md.
 
-use crate::time::{DELIVERY, LONG_AGO, SILENCE, Time};
+use crate::time::{DELIVERY, Instant, LONG_AGO, SILENCE};
 
 /// A queue of this many costs little on any tier. It is all that a fleet of 2,000 hosts can keep pinned.
 const LEAST_TRACES: usize = 20_000;
@@ -17,7 +17,7 @@ const GAIN: f64 = 1.0 / 30.0;
 pub(crate) struct Room {
     traces: usize,
     stored_per_s: f64,
-    committed_at: Time,
+    committed_at: Instant,
 }
 
 /// What one period showed of the queue.
@@ -42,7 +42,7 @@ impl Room {
 
     /// The queue may hold what is stored in [`DELIVERY`]. It grows past that only while the store is out and the hosts
     /// show no strain. Afterwards the room shrinks as the queue does, so a queue that drains refuses nothing.
-    pub(crate) fn end_period(&mut self, drain: Drain, now: Time) {
+    pub(crate) fn end_period(&mut self, drain: Drain, now: Instant) {
         if drain.has_committed {
             self.committed_at = now;
         }
@@ -53,7 +53,7 @@ impl Room {
         if !is_store_out {
             self.stored_per_s += GAIN * (f64::from(drain.stored_per_s) - self.stored_per_s);
         }
-        let stored_in_time = self.stored_per_s.round() as usize * (DELIVERY / 1_000_000) as usize;
+        let stored_in_time = self.stored_per_s.round() as usize * (DELIVERY.0 / 1_000_000) as usize;
         self.traces = LEAST_TRACES.max(stored_in_time).max(for_backlog);
     }
 }
@@ -68,7 +68,7 @@ mod tests {
     struct Rig {
         room: Room,
         backlog: usize,
-        now: Time,
+        now: Instant,
     }
 
     impl Rig {

@@ -2,13 +2,13 @@
 
 use crate::admission::{Load, trace_time};
 use crate::stats::Stats;
-use crate::time::{DELIVERY, SILENCE, Time, millis};
+use crate::time::{DELIVERY, Instant, Micros, SILENCE, millis};
 
 /// The rate is averaged over about this long: two of the longest waits for a pack, since traces end a pack at a time.
-const AVERAGED_OVER: f64 = millis(500) as f64;
+const AVERAGED_OVER: f64 = millis(500).0 as f64;
 /// Waiting slow traces count for at most this. In an overload every queue is full of them, and their length says nothing of
 /// which coordinator is slow: weights that followed it swung all the time.
-const LONGEST_SLOW_WAIT: Time = 2 * SILENCE;
+const LONGEST_SLOW_WAIT: Micros = SILENCE.times(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Delay {
@@ -19,29 +19,29 @@ pub(super) struct Delay {
     rate: f64,
     backlog: u64,
     urgent_backlog: u64,
-    noted_at: Time,
+    noted_at: Instant,
 }
 
 /// A measurement and its time. An old one counts as zero, or a coordinator that owns nothing would stay slow for ever.
 #[derive(Clone, Copy, Debug, Default)]
-struct Sample(Time, Time);
+struct Sample(Micros, Instant);
 
 impl Sample {
-    fn note(&mut self, delay: Option<Time>, now: Time) {
+    fn note(&mut self, delay: Option<Micros>, now: Instant) {
         match delay {
             Some(delay) => *self = Self(delay, now),
-            None if now - self.1 > SILENCE => self.0 = 0,
+            None if now - self.1 > SILENCE => self.0 = Micros::ZERO,
             None => {}
         }
     }
 }
 
 impl Delay {
-    pub(super) fn note(&mut self, load: &Load, stats: &Stats, now: Time) {
+    pub(super) fn note(&mut self, load: &Load, stats: &Stats, now: Instant) {
         self.round_trip.note(load.round_trip, now);
         self.commit.note(load.commit, now);
         let ended = stats.revisions();
-        let elapsed = (now - self.noted_at).max(1) as f64;
+        let elapsed = (now - self.noted_at).0.max(1) as f64;
         let kept = (-elapsed / AVERAGED_OVER).exp();
         self.rate = self.rate * kept + (1.0 - kept) * ended.saturating_sub(self.ended) as f64 / elapsed;
         (self.ended, self.backlog, self.noted_at) = (ended, stats.backlog, now);
@@ -52,8 +52,9 @@ impl Delay {
         (self.rate * 1e6) as u32
     }
 
-    pub(super) fn expected(&self) -> Time {
-        let wait_behind = |traces: u64| (traces as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY as f64) as Time;
+    pub(super) fn expected(&self) -> Micros {
+        let wait_behind =
+            |traces: u64| Micros((traces as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY.0 as f64) as i64);
         let wait = wait_behind(self.backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog));
         trace_time(self.round_trip.0, self.commit.0) + wait
     }
@@ -65,12 +66,12 @@ fn the_delay_counts_the_backlog_and_passes_once_there_is_no_work() {
     for period in 1..=50 {
         stats.complete += 100;
         delay.note(
-            &Load { round_trip: Some(100_000), commit: Some(300_000), ..Load::default() },
+            &Load { round_trip: Some(millis(100)), commit: Some(millis(300)), ..Load::default() },
             &stats,
-            period * 100_000,
+            Instant(period * 100_000),
         );
     }
-    assert!((2_500_000..2_800_000).contains(&delay.expected()), "{}", delay.expected());
-    delay.note(&Load::default(), &Stats { backlog: 0, ..stats }, 7_000_000);
-    assert_eq!(delay.expected(), 0);
+    assert!((2_500_000..2_800_000).contains(&delay.expected().0), "{:?}", delay.expected());
+    delay.note(&Load::default(), &Stats { backlog: 0, ..stats }, Instant(7_000_000));
+    assert_eq!(delay.expected(), Micros::ZERO);
 }

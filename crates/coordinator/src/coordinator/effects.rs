@@ -6,13 +6,13 @@ use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
 use crate::part::{Errand, Part};
 use crate::rulings::Silent;
-use crate::time::Time;
+use crate::time::Instant;
 use crate::trace::{Common, Effect};
 
 /// The time of a part's turn, and the round that was then being filled.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Assumed {
-    now: Time,
+    now: Instant,
     round: u64,
 }
 
@@ -22,7 +22,7 @@ impl Assumed {
     }
 
     /// Whether a host has lost work or left since then, when the turn's watches were not yet in the log.
-    fn has_missed_a_loss(self, fleet: &Fleet, now: Time) -> bool {
+    fn has_missed_a_loss(self, fleet: &Fleet, now: Instant) -> bool {
         let left_at = |host: &Host| host.departure.as_ref().map(|departure| departure.at).filter(|&at| at <= now);
         let lost_at = |host: &Host| if host.departure.is_some() { left_at(host) } else { host.lost_at(now) };
         self.now < now && fleet.iter().any(|(_, host)| lost_at(host) >= Some(self.now))

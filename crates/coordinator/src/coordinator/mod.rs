@@ -29,7 +29,7 @@ use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
 use crate::settings::Settings;
 use crate::stats::Stats;
-use crate::time::{LONG_AGO, SILENCE, Time};
+use crate::time::{Instant, LONG_AGO, Micros, SILENCE};
 use crate::trace::{Common, Progress};
 
 /// The longest that a caller may leave between ticks. A much longer pause is taken as a stall of this process.
@@ -41,7 +41,7 @@ pub struct Coordinator {
     common: Common,
     parts: Vec<Berth>,
     jobs: Vec<Job>,
-    lend_at: Time,
+    lend_at: Instant,
     /// Some trace has waited for the limit in this period.
     was_blocked: bool,
     links: Links,
@@ -49,7 +49,7 @@ pub struct Coordinator {
     room: Room,
     shedding: Shedding,
     /// How long this period's commits have taken.
-    commits: Vec<Time>,
+    commits: Vec<Micros>,
     delay: Delay,
     tier: Arc<Tier>,
     /// Its own, in that table.
@@ -66,10 +66,10 @@ pub struct Coordinator {
     to_store: Vec<StoreRequest>,
     /// With the parts' figures as they were after their last turn.
     stats: Stats,
-    refused_at: Time,
-    ticked_at: Time,
-    chores_at: Time,
-    swept_at: Time,
+    refused_at: Instant,
+    ticked_at: Instant,
+    chores_at: Instant,
+    swept_at: Instant,
     is_draining: bool,
 }
 
@@ -84,7 +84,7 @@ impl Coordinator {
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             jobs: Vec::new(),
-            lend_at: 0,
+            lend_at: Instant::START,
             was_blocked: false,
             links: Links::default(),
             room: Room::default(),
@@ -102,9 +102,9 @@ impl Coordinator {
             to_store: Vec::new(),
             stats: Stats::default(),
             refused_at: LONG_AGO,
-            ticked_at: 0,
-            chores_at: 0,
-            swept_at: 0,
+            ticked_at: Instant::START,
+            chores_at: Instant::START,
+            swept_at: Instant::START,
             is_draining: false,
         }
     }
@@ -115,9 +115,9 @@ impl Coordinator {
             hosts: self.common.fleet.len() as u64,
             limit_bytes: self.limit.bytes(),
             is_shedding: self.common.now - self.refused_at < SILENCE || self.shedding.shed_from().is_some(),
-            round_trip_us: self.limit.round_trip() as u64,
-            commit_us: self.limit.commit() as u64,
-            delay_us: self.delay.expected() as u64,
+            round_trip_us: self.limit.round_trip().0 as u64,
+            commit_us: self.limit.commit().0 as u64,
+            delay_us: self.delay.expected().0 as u64,
             weight: self.weight.into(),
             rulings: self.common.rounds.rulings.sent(),
             ..self.stats
@@ -126,7 +126,7 @@ impl Coordinator {
 
     /// Ticks that are closer than this gain little. Their best times are its multiples.
     pub fn step(&self) -> Duration {
-        Duration::from_micros(self.links.step() as u64)
+        Duration::from_micros(self.links.step().0 as u64)
     }
 
     /// The newest table of coordinators that it has.
@@ -244,7 +244,7 @@ impl Coordinator {
     }
 
     fn set_time(&mut self, now: Duration) {
-        let now = now.as_micros() as Time;
+        let now = Instant::START + Micros::from(now);
         assert!(now >= self.common.now, "time does not go back");
         if now - self.common.now > SILENCE / 2 {
             let fleet = &mut self.common.fleet;

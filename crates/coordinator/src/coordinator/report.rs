@@ -10,10 +10,10 @@ use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Syn
 
 use super::delay::Delay;
 use crate::fleet::Fleet;
-use crate::time::{Time, millis};
+use crate::time::{Instant, Micros, millis};
 use crate::trace::Common;
 
-const SYNC_EVERY: Time = millis(200);
+const SYNC_EVERY: Micros = millis(200);
 /// A sync takes statuses until they list this many triggers, about 5 MB, and leaves the rest to the next.
 const MOST_LISTED: usize = 200_000;
 
@@ -33,7 +33,7 @@ pub(crate) struct Report {
     /// The API triggers that the store has handed over and still shows as pending.
     manual_taken: BTreeSet<TriggerId>,
     is_in_flight: bool,
-    next_at: Time,
+    next_at: Instant,
 }
 
 impl Report {
@@ -61,7 +61,7 @@ impl Report {
     }
 
     /// When the last sync was sent.
-    pub(crate) fn sent_at(&self) -> Time {
+    pub(crate) fn sent_at(&self) -> Instant {
         self.next_at - SYNC_EVERY
     }
 
@@ -111,7 +111,7 @@ impl Report {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
-            delay_ms: (delay.expected() / 1000) as u32,
+            delay_ms: (delay.expected().0 / 1000) as u32,
             traces_per_s: delay.traces_per_s(),
             goodbyes: std::mem::take(&mut self.goodbyes),
             tier: tier.clone(),

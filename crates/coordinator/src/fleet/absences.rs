@@ -12,7 +12,7 @@ use backtrail_wire::store::Watched;
 
 use super::inherited::watch_began_by;
 use super::{Fleet, Host, RemoteClock};
-use crate::time::{DEADLINE, DELIVERY, HORIZON, SILENCE, Time};
+use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, Micros, SILENCE};
 
 /// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
 pub(super) const MOST_TRACES: usize = 4_000_000;
@@ -21,9 +21,9 @@ const MOST_RUNNING: usize = 4096;
 /// The hosts that have left whose traces are remembered. Most never return.
 const MOST_DEPARTED: usize = 1024;
 /// A revisit that could not be made is tried again after this long.
-const RETRY: Time = 2 * SILENCE;
+const RETRY: Micros = SILENCE.times(2);
 /// After this, busy hosts are about to forget the time since the seal, and a roll call would only add doubts.
-const EXPORTS_AWAITED_FOR: Time = HORIZON * 3 / 4;
+const EXPORTS_AWAITED_FOR: Micros = HORIZON.times(3).over(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Revisit {
@@ -37,7 +37,7 @@ pub(crate) enum Revisit {
 struct Waiting {
     traces: Vec<TraceId>,
     /// Since when some of the hosts have been back, though not all.
-    partly_back_since: Option<Time>,
+    partly_back_since: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -49,11 +49,11 @@ pub(crate) struct Absences {
     /// Newest last, and taken from there: hosts are likeliest to hold those still.
     due: Vec<TraceId>,
     /// With the time from which each may be made, in order.
-    timed: VecDeque<(Time, TraceId, Revisit)>,
+    timed: VecDeque<(Instant, TraceId, Revisit)>,
     len: usize,
     /// The traces that were sealed before a first export was due, by when they are to be judged again. Their gap is true, so
     /// they come last and are not counted in `len`.
-    unwaited: BTreeSet<(Time, TraceId)>,
+    unwaited: BTreeSet<(Instant, TraceId)>,
     /// By host and epoch tag, the latest traces that were sealed with a visit running in that pool.
     running: BTreeMap<(HostId, u32), VecDeque<TraceId>>,
 }
@@ -68,7 +68,7 @@ impl Absences {
     }
 
     /// Has the revisit made after a short wait.
-    pub(crate) fn put_off(&mut self, trace: TraceId, revisit: Revisit, now: Time) {
+    pub(crate) fn put_off(&mut self, trace: TraceId, revisit: Revisit, now: Instant) {
         if self.len < MOST_TRACES {
             self.timed.push_back((now + RETRY, trace, revisit));
             self.len += 1;
@@ -104,12 +104,12 @@ impl Absences {
         self.due.extend(traces);
     }
 
-    pub(crate) fn await_export(&mut self, trace: TraceId, until: Time) {
+    pub(crate) fn await_export(&mut self, trace: TraceId, until: Instant) {
         self.unwaited.insert((until, trace));
     }
 
     /// Takes up to `most` traces whose first export is now past due.
-    pub(crate) fn take_exported(&mut self, now: Time, most: usize) -> impl Iterator<Item = TraceId> {
+    pub(crate) fn take_exported(&mut self, now: Instant, most: usize) -> impl Iterator<Item = TraceId> {
         self.unwaited = self.unwaited.split_off(&(now + DEADLINE - EXPORTS_AWAITED_FOR, TraceId::default()));
         let due = self.unwaited.extract_if(..(now, TraceId::default()), |_| true);
         due.take(most).map(|(_, trace)| trace)
@@ -117,7 +117,7 @@ impl Absences {
 
     /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
     /// which hosts it waits for, so its trace is due at once. If they are still silent, that revisit remembers them.
-    pub(crate) fn inherit(&mut self, seals: &[Watched], store_clock: RemoteClock, now: Time) {
+    pub(crate) fn inherit(&mut self, seals: &[Watched], store_clock: RemoteClock, now: Instant) {
         let (mut traces, mut unwaited) = (BTreeSet::new(), BTreeMap::new());
         for Watched { trace, watch, gone, .. } in seals {
             gone.iter().for_each(|&host| self.remember([host].into(), [*trace]));
@@ -137,7 +137,7 @@ impl Absences {
     }
 
     /// Takes up to `most` revisits whose time has come.
-    pub(crate) fn take_due(&mut self, fleet: &mut Fleet, now: Time, most: usize) -> Vec<(TraceId, Revisit)> {
+    pub(crate) fn take_due(&mut self, fleet: &mut Fleet, now: Instant, most: usize) -> Vec<(TraceId, Revisit)> {
         self.note_returns(fleet, now);
         self.note_lost_pools(fleet);
         self.ping_doubtful(fleet, now);
@@ -152,7 +152,7 @@ impl Absences {
 
     /// A list is due when all its hosts are back. When only some are, it waits a while for the others, so that a crowd
     /// which returns one by one does not cost each trace a revision for each host.
-    fn note_returns(&mut self, fleet: &Fleet, now: Time) {
+    fn note_returns(&mut self, fleet: &Fleet, now: Instant) {
         let is_back = |host: &Host| {
             let is_prompt = host.link.is_some() && !was_slow(host, fleet, now);
             is_prompt && host.departure.is_none() && host.rounds_unsent.is_empty() && !fleet.is_silent(host, now)
@@ -178,7 +178,7 @@ impl Absences {
     }
 
     /// The last round trip of a host that has just resumed includes its absence, and on a quiet cluster no other follows.
-    fn ping_doubtful(&self, fleet: &mut Fleet, now: Time) {
+    fn ping_doubtful(&self, fleet: &mut Fleet, now: Instant) {
         for &id in self.waiting.keys().flatten().chain(self.departed.keys()) {
             let is_doubtful = |&index: &_| was_slow(&fleet[index], fleet, now) && fleet[index].is_idle_since(now);
             if let Some(index) = fleet.find(id).filter(is_doubtful) {
@@ -210,6 +210,6 @@ fn is_stand_in(id: HostId) -> bool {
     id == HostId::of(RosterEntry::LEFT)
 }
 
-fn was_slow(host: &Host, fleet: &Fleet, now: Time) -> bool {
+fn was_slow(host: &Host, fleet: &Fleet, now: Instant) -> bool {
     host.link.as_ref().is_some_and(|link| fleet.is_overdue(now - link.round_trip, now))
 }

@@ -12,10 +12,10 @@ use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
 use super::{Host, Rounds};
-use crate::time::{DELIVERY, Time};
+use crate::time::{DELIVERY, Instant, Micros};
 
 /// Notes are kept for this long, so no host is covered for an older round.
-const NOTES_KEPT: Time = DELIVERY;
+const NOTES_KEPT: Micros = DELIVERY;
 
 /// How a round's standing traces were put to one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,11 +41,11 @@ pub(super) struct Note {
     pub fingerprint: Fingerprint,
     /// The answers to later rounds than this have told of its record themselves.
     pub after_round: u64,
-    heard_at: Time,
+    heard_at: Instant,
 }
 
 impl Notes {
-    pub(super) fn take(&mut self, answer: &RollAnswer, sent: SentRound, now: Time) {
+    pub(super) fn take(&mut self, answer: &RollAnswer, sent: SentRound, now: Instant) {
         while self.notes.pop_front_if(|note| note.heard_at < sent.at - NOTES_KEPT).is_some() {}
         let note = |fingerprint| Note { fingerprint, after_round: self.answered, heard_at: now };
         self.notes.extend(answer.notes.to_vec().into_iter().map(note));
@@ -60,7 +60,7 @@ impl Notes {
 
 impl Rounds {
     /// How the standing traces of a round are put to a host that is sent it for the first time.
-    pub(super) fn standing_for(&self, host: &Host, number: u64, now: Time) -> Standing {
+    pub(super) fn standing_for(&self, host: &Host, number: u64, now: Instant) -> Standing {
         let is_awaited = |round: &&super::Round| round.tally.is_some() || self.rulings.awaits(host.id, number);
         match self.get(number).filter(is_awaited).and_then(|round| round.stands_on.clone()) {
             Some(named) if self.is_covered(host, named.clone(), now) => Standing::Covered,
@@ -70,11 +70,11 @@ impl Rounds {
     }
 
     /// Whether the host has answered each of these rounds on its present link, and has had room to watch them all.
-    fn is_covered(&self, host: &Host, named: RangeInclusive<u64>, now: Time) -> bool {
+    fn is_covered(&self, host: &Host, named: RangeInclusive<u64>, now: Instant) -> bool {
         let Some((link, oldest)) = host.link.as_deref().zip(self.get(*named.start())) else { return false };
         let is_owed = |sent: &SentRound| sent.look_since.is_none() && named.contains(&sent.number);
         (link.opened_at.max(host.watching.declined_at).max(now - NOTES_KEPT) < oldest.asked_at)
-            && now - oldest.asked_at < host.horizon.unwrap_or(0)
+            && now - oldest.asked_at < host.horizon.unwrap_or_default()
             && !link.rounds.iter().any(is_owed)
             && host.rounds_unsent.range(named).next().is_none()
     }

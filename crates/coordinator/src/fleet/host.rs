@@ -12,30 +12,30 @@ use super::closing::{Notes, Standing};
 use super::inherited::Replay;
 use super::looks::Watching;
 use crate::ids::LinkId;
-use crate::time::{DEADLINE, DELIVERY, LONG_AGO, NEVER, STALL, Time, millis};
+use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, STALL, millis};
 
 /// How long a stock SDK stays in doubt after a shutdown's goodbye. Nothing shows that it has exited, and an idle one may serve
 /// until its machine is off. That takes up to two minutes, and a trigger may come a [`HORIZON`](crate::time::HORIZON) later.
-const AFTER_GOODBYE: Time = millis(180_000);
+const AFTER_GOODBYE: Micros = millis(180_000);
 
 const LOST_EPOCHS_KEPT: usize = 8;
 /// A boot clock may stand still for this long, as in a live migration. Restoring a snapshot takes longer.
-const LONGEST_STANDSTILL: Time = millis(2000);
+const LONGEST_STANDSTILL: Micros = millis(2000);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Link {
     pub id: LinkId,
     /// When each unanswered ping was sent.
-    pub pings: VecDeque<Time>,
-    pub opened_at: Time,
-    pub heard_at: Time,
+    pub pings: VecDeque<Instant>,
+    pub opened_at: Instant,
+    pub heard_at: Instant,
     /// The offers that it has made.
     offers: u64,
     /// How long the last ping took, and when it was answered.
-    pub round_trip: Time,
-    pub ponged_at: Time,
+    pub round_trip: Micros,
+    pub ponged_at: Instant,
     /// When it last answered a ping, but not promptly.
-    slow_at: Time,
+    slow_at: Instant,
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
     pub(super) notes: Notes,
@@ -47,14 +47,14 @@ pub(crate) struct Link {
 pub(crate) struct SentRound {
     pub number: u64,
     pub bytes: usize,
-    pub at: Time,
+    pub at: Instant,
     /// Where the pool has answered the round before: the time from which it is asked again.
-    pub look_since: Option<Time>,
+    pub look_since: Option<Instant>,
     pub standing: Standing,
 }
 
 impl Link {
-    pub(super) fn new(id: LinkId, now: Time) -> Self {
+    pub(super) fn new(id: LinkId, now: Instant) -> Self {
         let (pings, rounds) = Default::default();
         Self {
             id,
@@ -62,7 +62,7 @@ impl Link {
             opened_at: now,
             heard_at: now,
             offers: 0,
-            round_trip: 0,
+            round_trip: Micros::ZERO,
             ponged_at: now,
             slow_at: LONG_AGO,
             rounds,
@@ -80,7 +80,7 @@ impl Link {
     }
 
     /// Whether the host has lately been slow to answer, or has been heard while it was.
-    pub(super) fn is_heard_slowly(&self, now: Time) -> bool {
+    pub(super) fn is_heard_slowly(&self, now: Instant) -> bool {
         let is_behind = self.pings.front().is_some_and(|&sent| self.heard_at - sent >= PROMPT);
         now - if is_behind { self.heard_at } else { self.slow_at } <= DEADLINE
     }
@@ -90,7 +90,7 @@ impl Link {
 #[derive(Clone, Debug)]
 pub(crate) struct Departure {
     /// [`NEVER`](crate::time::NEVER) while nothing but silence says that it has left, so that every request is in doubt.
-    pub at: Time,
+    pub at: Instant,
     /// From its goodbye, if this coordinator had one.
     pub farewell: Option<Box<Goodbye>>,
     /// It said goodbye, though perhaps to another coordinator.
@@ -103,7 +103,7 @@ pub(crate) struct Host {
     pub info: HostInfo,
     pub stock_services: Vec<Text>,
     /// How long it watches a stored trace, once it has said.
-    pub horizon: Option<Time>,
+    pub horizon: Option<Micros>,
     /// Every other pool that is known of. Until `info` is registered, one of them may prove to be the live one.
     pub lost_epochs: Vec<Epoch>,
     /// As in its `Hello`.
@@ -116,9 +116,9 @@ pub(crate) struct Host {
     pub(super) pongs_wanted: usize,
     pub departure: Option<Departure>,
     /// A pool whose predecessor said goodbye, and the latest that an earlier one can have been lost without.
-    pub(super) after_goodbye: Option<(Epoch, Option<Time>)>,
+    pub(super) after_goodbye: Option<(Epoch, Option<Instant>)>,
     /// When it was last heard before it expired, until the traces of that time have been read back.
-    pub(super) silent_since: Option<Time>,
+    pub(super) silent_since: Option<Instant>,
     /// The store's roster has `info`.
     pub(super) is_registered: bool,
     /// Neither the roster nor a link has it, so its place is free once no trace refers to it.
@@ -135,19 +135,19 @@ pub(crate) struct Host {
     pub(super) rewound_epoch: Option<Epoch>,
     /// The sequence number of the stored pool's last status, when the roster was read.
     pub(super) stored_sequence: u64,
-    pub(super) down_since: Time,
+    pub(super) down_since: Instant,
     /// When this coordinator first knew of it.
-    pub(super) admitted_at: Time,
+    pub(super) admitted_at: Instant,
     pub clock: RemoteClock,
     pub(super) pool_made_at_ms: u64,
     /// When this coordinator first heard of a pool with that date, which the pool is therefore older than.
-    pub(super) pool_heard_at: Option<(Epoch, Time)>,
+    pub(super) pool_heard_at: Option<(Epoch, Instant)>,
     /// No earlier than the last drop that any of its answers has told of.
-    pub(super) dropped_at: Option<Time>,
+    pub(super) dropped_at: Option<Instant>,
     /// By its last answer.
     pub is_short_of_pins: bool,
     /// No earlier than a consumer there last dropped links to messages that it took.
-    pub dropped_links_at: Option<Time>,
+    pub dropped_links_at: Option<Instant>,
     /// Its cursor in the log of roll calls: the rounds that it has yet to be sent.
     pub(super) rounds_unsent: BTreeSet<u64>,
     pub(super) watching: Watching,
@@ -161,7 +161,7 @@ pub(crate) struct Host {
 
 impl Host {
     /// Since when the host has owed an answer without being heard.
-    pub(crate) fn quiet_since(&self) -> Option<Time> {
+    pub(crate) fn quiet_since(&self) -> Option<Instant> {
         match &self.link {
             Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
             None => Some(self.down_since),
@@ -169,23 +169,23 @@ impl Host {
     }
 
     /// When it last lost or replaced its link, as a host does that goes to a relay or back.
-    pub(crate) fn link_changed_at(&self) -> Time {
+    pub(crate) fn link_changed_at(&self) -> Instant {
         self.link.as_ref().map_or(self.down_since, |link| link.opened_at)
     }
 
     /// Until when the answer that it owes on an open link may only be stalled. A round that is still queued for it has no ping yet.
-    pub(crate) fn stalled_until(&self) -> Option<Time> {
+    pub(crate) fn stalled_until(&self) -> Option<Instant> {
         let link = self.link.as_ref()?;
-        Some(link.pings.front().or(link.rounds.front().map(|sent| &sent.at))? + STALL)
+        Some(*link.pings.front().or(link.rounds.front().map(|sent| &sent.at))? + STALL)
     }
 
     /// Whether it may only be stalled, and was heard shortly before it was asked.
-    pub(crate) fn has_just_stalled(&self, asked_at: Time, now: Time) -> bool {
+    pub(crate) fn has_just_stalled(&self, asked_at: Instant, now: Instant) -> bool {
         self.stalled_until() > Some(now) && self.link.as_ref().is_some_and(|link| link.heard_at > asked_at - STALL)
     }
 
     /// Whether it has not been heard since then, and owes nothing that would show it to be silent.
-    pub(crate) fn is_idle_since(&self, time: Time) -> bool {
+    pub(crate) fn is_idle_since(&self, time: Instant) -> bool {
         self.link.as_deref().is_some_and(|link| link.pings.is_empty() && link.heard_at < time)
     }
 
@@ -203,12 +203,12 @@ impl Host {
         epoch_tag != self.info.epoch.tag() && self.lost_epochs.iter().any(|epoch| epoch.tag() == epoch_tag)
     }
 
-    pub(crate) fn export_delay(&self) -> Time {
+    pub(crate) fn export_delay(&self) -> Micros {
         millis(self.info.export_delay_ms.into())
     }
 
     /// Looks at a pong that has yet to be taken. Returns whether it is the first sign that the pool may have gone back.
-    pub(crate) fn note_standstill(&mut self, sent_at_ms: u64, now: Time) -> bool {
+    pub(crate) fn note_standstill(&mut self, sent_at_ms: u64, now: Instant) -> bool {
         let pinged_at = self.link.as_ref().and_then(|link| link.pings.front());
         pinged_at.is_some_and(|&at| self.clock.lost_by(at, sent_at_ms, now) > LONGEST_STANDSTILL)
             && self.rewound_epoch.replace(self.info.epoch) != Some(self.info.epoch)
@@ -226,7 +226,7 @@ impl Host {
         Some(ToAgent::HeardOf { transaction })
     }
 
-    pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Time) {
+    pub(crate) fn take_pong(&mut self, sent_at_ms: u64, now: Instant) {
         let Some(link) = &mut self.link else { return };
         let Some(pinged_at) = link.pings.pop_front() else { return };
         link.ponged_at = now;
@@ -264,35 +264,35 @@ impl Host {
     }
 
     /// No earlier than it last lost a pool that may have had late work. One that says goodbye has handed that over.
-    pub(super) fn crashed_at(&self, now: Time) -> Option<Time> {
+    pub(super) fn crashed_at(&self, now: Instant) -> Option<Instant> {
         let after_goodbye = self.after_goodbye.filter(|&(epoch, _)| epoch == self.info.epoch);
         after_goodbye.map_or_else(|| self.pool_lost_at(now), |(_, earlier)| earlier)
     }
 
     /// No earlier than it last lost a pool.
-    pub(super) fn pool_lost_at(&self, now: Time) -> Option<Time> {
+    pub(super) fn pool_lost_at(&self, now: Instant) -> Option<Instant> {
         (!self.lost_epochs.is_empty()).then(|| self.pool_made_by(now))
     }
 
-    fn pool_made_by(&self, now: Time) -> Time {
+    fn pool_made_by(&self, now: Instant) -> Instant {
         let heard_at = self.pool_heard_at.filter(|&(epoch, _)| epoch == self.info.epoch).map_or(now, |(_, at)| at);
-        self.clock.latest(self.pool_made_at_ms, now).min(heard_at)
+        self.clock.latest(self.pool_made_at_ms, now).instant().min(heard_at)
     }
 
-    pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Time) {
+    pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Instant) {
         self.is_short_of_pins = answer.is_short_of_pins;
-        self.dropped_links_at = answer.dropped_links_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
-        self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now));
+        self.dropped_links_at = answer.dropped_links_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
+        self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
     }
 
     /// No earlier than it last lost records that name no trace: with its pool, by a drop, or by vanishing.
-    pub(crate) fn lost_at(&self, now: Time) -> Option<Time> {
+    pub(crate) fn lost_at(&self, now: Instant) -> Option<Instant> {
         self.pool_lost_at(now).max(self.dropped_at).max(self.vanished_at())
     }
 
     /// By when it is known to have had a pool.
-    pub(super) fn known_since(&self, now: Time) -> Time {
-        self.clock.latest(self.pool_made_at_ms, now).min(self.admitted_at)
+    pub(super) fn known_since(&self, now: Instant) -> Instant {
+        self.clock.latest(self.pool_made_at_ms, now).instant().min(self.admitted_at)
     }
 
     /// Its goodbye, if that lists traces whose late work it may have overlooked.
@@ -301,13 +301,13 @@ impl Host {
     }
 
     /// When it left the roster, if it did so without a goodbye.
-    pub(crate) fn vanished_at(&self) -> Option<Time> {
+    pub(crate) fn vanished_at(&self) -> Option<Instant> {
         self.departure.as_ref().filter(|departure| !departure.is_orderly).map(|departure| departure.at)
     }
 
     /// The witness that its answer to a roll call gives.
-    pub(super) fn answer(&self, losses: Losses, now: Time) -> Answer {
-        let date = |host_ms| self.clock.latest(host_ms, now);
+    pub(super) fn answer(&self, losses: Losses, now: Instant) -> Answer {
+        let date = |host_ms| self.clock.latest(host_ms, now).instant();
         Answer {
             epoch_tag: self.info.epoch.tag(),
             former_epoch_tags: self.lost_epochs.iter().map(|epoch| epoch.tag()).collect(),
@@ -325,7 +325,7 @@ impl Host {
     }
 
     /// The witness that stands in for a host that has left. What a stock SDK had yet to export went with it.
-    pub(super) fn answer_in_absence(&self, departure: &Departure, asked_at: Time) -> Answer {
+    pub(super) fn answer_in_absence(&self, departure: &Departure, asked_at: Instant) -> Answer {
         // The roster does not say why a host said goodbye.
         let is_powering_off = departure.farewell.as_ref().map_or(departure.is_orderly, |it| it.is_powering_off);
         match &departure.farewell {

@@ -32,14 +32,14 @@ use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{self, Loss, Lost, Rulings};
-use crate::time::{DELIVERY, HORIZON, Time, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, Instant, Micros, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
 /// Older seals are read this much time at once, so that hosts which return together share the reading.
-const SLOT: Time = millis(600_000);
+const SLOT: Micros = millis(600_000);
 /// A sealer needs this long after a watch to deal with a host's losses, if the store does not count that host as away.
-const OUTLIVED_BY: Time = 2 * DELIVERY;
+const OUTLIVED_BY: Micros = DELIVERY.times(2);
 
 /// A call's fingerprints, by class.
 type Asked = [Fingerprints; Class::ALL.len()];
@@ -49,7 +49,7 @@ type Asked = [Fingerprints; Class::ALL.len()];
 struct Batch {
     sealer: u64,
     round: u64,
-    watched_until: Time,
+    watched_until: Instant,
     fingerprints: [Vec<u8>; Class::ALL.len()],
     traces: Vec<TraceId>,
     /// The number by which rulings name their seals. With none, a loss has each judged again.
@@ -62,7 +62,7 @@ struct Batch {
 
 impl Batch {
     /// No later than its watch began, since its time is rounded up to a second.
-    fn began_at(&self) -> Time {
+    fn began_at(&self) -> Instant {
         self.watched_until - HORIZON - millis(1000)
     }
 }
@@ -104,7 +104,7 @@ pub(crate) struct Inherited {
     succession: Option<Succession>,
     reading: Option<Reading>,
     /// By their start, the slots in which a host that has returned was silent.
-    slots_unread: BTreeSet<Time>,
+    slots_unread: BTreeSet<Instant>,
     /// The seals that slots have given since the last such return.
     seals_read: usize,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
@@ -113,8 +113,8 @@ pub(crate) struct Inherited {
     /// The batches before this place have been ruled on for that loss, where they need it.
     ruled: HashMap<(HostId, Lost), usize>,
     /// The hosts that the dead may not have heard from since then.
-    away_since: HashMap<HostId, Time>,
-    read_at: Time,
+    away_since: HashMap<HostId, Instant>,
+    read_at: Instant,
     calls: u64,
     /// The traces whose late work a host may have lost, for the caller to take.
     pub doubted: Vec<TraceId>,
@@ -131,14 +131,14 @@ impl Inherited {
     }
 
     /// Reads the next slot in which a host that has returned was silent.
-    pub(crate) fn read_back(&mut self, fleet: &mut Fleet, clock: RemoteClock, now: Time) -> Option<StoreRequest> {
+    pub(crate) fn read_back(&mut self, fleet: &mut Fleet, clock: RemoteClock, now: Instant) -> Option<StoreRequest> {
         let live = self.succession.as_ref().filter(|_| self.reading.is_none())?.live.clone();
         let returned = fleet.hosts.iter_mut().filter(|host| host.link.is_some());
         for since in returned.filter_map(|host| host.silent_since.take()) {
             // The roster's clock stands still while no coordinator reports, so its date may be late.
             let first = next_beat(since - millis(EXPIRE_MS), SLOT) - SLOT;
             self.seals_read = 0;
-            self.slots_unread.extend((first..now).step_by(SLOT as usize));
+            self.slots_unread.extend((first.0..now.0).step_by(SLOT.0 as usize).map(Instant));
         }
         let start = self.slots_unread.pop_first()?;
         self.reading = Some(Reading::Slot);
@@ -153,7 +153,7 @@ impl Inherited {
         key: ClusterKey,
         clock: RemoteClock,
         fleet: &mut Fleet,
-        now: Time,
+        now: Instant,
     ) {
         if self.reading.take() == Some(Reading::Slot) {
             self.seals_read += watched.len();
@@ -183,9 +183,9 @@ impl Inherited {
         self.note_absences(clock, fleet, now);
     }
 
-    fn note_absences(&mut self, clock: RemoteClock, fleet: &mut Fleet, now: Time) {
+    fn note_absences(&mut self, clock: RemoteClock, fleet: &mut Fleet, now: Instant) {
         let away = self.succession.iter().flat_map(|succession| &succession.away_since_unix_ms);
-        self.away_since = away.map(|&(id, unix_ms)| (id, clock.earliest(unix_ms, now))).collect();
+        self.away_since = away.map(|&(id, unix_ms)| (id, clock.earliest(unix_ms, now).instant())).collect();
         // A host that expired and is back is in the roster like any other.
         for (&id, &since) in self.away_since.iter().filter(|(_, since)| now - **since >= millis(EXPIRE_MS)) {
             fleet.find(id).into_iter().for_each(|index| _ = fleet[index].silent_since.get_or_insert(since));
@@ -193,7 +193,7 @@ impl Inherited {
     }
 
     /// Asks for the cursors of each pool that has not had its replay, again if its link has been replaced.
-    pub(crate) fn tick(&mut self, fleet: &mut Fleet, rulings: &mut Rulings, key: ClusterKey, now: Time) {
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, rulings: &mut Rulings, key: ClusterKey, now: Instant) {
         if self.batches.is_empty() {
             return;
         }
@@ -222,9 +222,10 @@ impl Inherited {
     }
 
     /// Rules on each batch whose watch the host had not vouched for when it lost records, its pool, or its place in the roster.
-    fn rule_on_losses(&mut self, host: &Host, rulings: &mut Rulings, now: Time) {
+    fn rule_on_losses(&mut self, host: &Host, rulings: &mut Rulings, now: Instant) {
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
-        let dropped_at = farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now));
+        let dropped_at =
+            farewell.and_then(|it| it.losses.dropped_at_ms).map(|at_ms| host.clock.latest(at_ms, now).instant());
         if host.departure.is_none() {
             self.ruled.remove(&(host.id, Lost::Host));
         }
@@ -247,7 +248,7 @@ impl Inherited {
         }
     }
 
-    fn rule(&self, batches: Range<usize>, host: &Host, (lost, at): (Lost, Time), rulings: &mut Rulings) {
+    fn rule(&self, batches: Range<usize>, host: &Host, (lost, at): (Lost, Instant), rulings: &mut Rulings) {
         for batch in self.owed_for(batches, host, at).map(|place| &self.batches[place]) {
             let Some(number) = batch.filed_under else { continue };
             let named = rulings::Batch { sealer: batch.sealer, number, asked_at: batch.began_at() };
@@ -256,7 +257,7 @@ impl Inherited {
     }
 
     /// Asks about the first `ended` batches once more, unless the pool was there for their watch and has vouched for it.
-    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, key: ClusterKey, now: Time) {
+    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, key: ClusterKey, now: Instant) {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
         if let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) {
@@ -287,7 +288,9 @@ impl Inherited {
         if host.link.is_none() {
             // It is still owed its last look, in case it comes back.
             return self.doubt(looks.next..ended, host, None, now);
-        } else if host.watching.vouched_at >= last_end && host.clock.latest(host.pool_made_at_ms, now) <= first_end {
+        } else if host.watching.vouched_at >= last_end
+            && host.clock.latest(host.pool_made_at_ms, now).instant() <= first_end
+        {
             self.doubt(looks.next..ended, host, host.watching.dropped_at_ms, now);
             looks = Looks { next: ended, ..Looks::default() };
         } else {
@@ -301,7 +304,7 @@ impl Inherited {
     }
 
     /// Puts in doubt those of the batches, all ended, that no ruling can name and whose watch began before the host's latest loss.
-    fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) {
+    fn doubt(&mut self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Instant) {
         for place in self.owed(batches, host, lost_records_at_ms, now) {
             if self.batches[place].filed_under.is_none() {
                 self.judge_again(place);
@@ -316,14 +319,14 @@ impl Inherited {
         }
     }
 
-    fn owed(&self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Time) -> Vec<usize> {
-        let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now));
+    fn owed(&self, batches: Range<usize>, host: &Host, lost_records_at_ms: Option<u64>, now: Instant) -> Vec<usize> {
+        let lost_records_at = lost_records_at_ms.map(|at_ms| host.clock.latest(at_ms, now).instant());
         let lost_at = host.vanished_at().or(lost_records_at.max(host.crashed_at(now)));
         lost_at.map_or(Vec::new(), |at| self.owed_for(batches, host, at).collect())
     }
 
     /// The places of those of the batches that a loss at that time concerns, and whose sealer may not have dealt with it.
-    fn owed_for(&self, batches: Range<usize>, host: &Host, lost_at: Time) -> impl Iterator<Item = usize> {
+    fn owed_for(&self, batches: Range<usize>, host: &Host, lost_at: Instant) -> impl Iterator<Item = usize> {
         let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
         let is_owed = move |batch: &Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
         let watched = batches.take_while(move |&place| self.batches[place].began_at() <= lost_at);
@@ -336,7 +339,7 @@ impl Inherited {
         rulings: &mut Rulings,
         index: HostIndex,
         answer: &RollAnswer,
-        now: Time,
+        now: Instant,
     ) {
         let host = &mut fleet[index];
         self.rule_on_losses(host, rulings, now);
@@ -347,7 +350,7 @@ impl Inherited {
             // A host that could not keep its watches may have evicted late work before this look.
             let forgot_at_ms = answer.losses.forgot_at_ms.filter(|_| !answer.has_kept_watches);
             if let Some(at_ms) = forgot_at_ms {
-                self.rule(looked_at.clone(), host, (Lost::Forgotten, host.clock.latest(at_ms, now)), rulings);
+                self.rule(looked_at.clone(), host, (Lost::Forgotten, host.clock.latest(at_ms, now).instant()), rulings);
             }
             // Only a collection can say which trace it has evicted.
             if !answer.evicted.is_empty() {
@@ -361,7 +364,7 @@ impl Inherited {
         if round != answer.round {
             return;
         }
-        let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now);
+        let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now).instant();
         let is_missed = |batch: &Batch| {
             let has_had =
                 answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
@@ -388,12 +391,12 @@ impl Inherited {
 }
 
 fn watch_began_unix_ms(until_unix_s: u64) -> u64 {
-    (until_unix_s * 1000).saturating_sub(HORIZON as u64 / 1000)
+    (until_unix_s * 1000).saturating_sub(HORIZON.0 as u64 / 1000)
 }
 
 /// The store's clock gives no upper bound on a time to come, so a watch is dated by its start.
-pub(super) fn watch_began_by(until_unix_s: u64, clock: RemoteClock, now: Time) -> Time {
-    clock.latest(watch_began_unix_ms(until_unix_s), now)
+pub(super) fn watch_began_by(until_unix_s: u64, clock: RemoteClock, now: Instant) -> Instant {
+    clock.latest(watch_began_unix_ms(until_unix_s), now).instant()
 }
 
 /// One call's worth of the wanted batches from `next` on, and the batch that follows them.

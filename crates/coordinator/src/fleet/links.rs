@@ -8,26 +8,26 @@ use super::host::Link;
 use super::outboxes::{Outbox, Outboxes};
 use super::{Fleet, Host, PHASES, Rounds};
 use crate::ids::{HostIndex, LinkId};
-use crate::time::{Time, halved_to, millis, next_beat};
+use crate::time::{Instant, Micros, halved_to, millis, next_beat};
 
 /// A frame costs both ends a system call, so the flush interval grows with the links, to keep to about this many a
 /// second.
-const FRAMES_PER_S: Time = 4000;
+const FRAMES_PER_S: i64 = 4000;
 /// Or to this, when the coordinator is short of time.
-const FRAMES_PER_S_STRAINED: Time = 1000;
-const MAX_FLUSH_INTERVAL: Time = millis(100);
-const PHASE_STEP: Time = MAX_FLUSH_INTERVAL / PHASES as Time;
+const FRAMES_PER_S_STRAINED: i64 = 1000;
+const MAX_FLUSH_INTERVAL: Micros = millis(100);
+const PHASE_STEP: Micros = MAX_FLUSH_INTERVAL.over(PHASES as i64);
 /// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
-const LINKS_IN_A_STEP: Time = 32;
+const LINKS_IN_A_STEP: i64 = 32;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
-const AWAIT_ANSWER: Time = millis(150);
+const AWAIT_ANSWER: Micros = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
-const CLOSE_AFTER: Time = millis(30_000);
+const CLOSE_AFTER: Micros = millis(30_000);
 /// An operator can remove only a host that has been silent for longer than this.
-const REMOVED_IF_UNHEARD_FOR: Time = millis(5_000);
+const REMOVED_IF_UNHEARD_FOR: Micros = millis(5_000);
 
 /// A pool keeps its host's name for this long without a link, so that a restart does not hand it to an earlier one.
-const NAME_KEPT: Time = millis(5_000);
+const NAME_KEPT: Micros = millis(5_000);
 
 /// What the core wants done on a link.
 #[derive(Debug, PartialEq, Eq)]
@@ -43,8 +43,8 @@ pub(crate) struct Links {
     pub actions: Vec<(LinkId, LinkAction)>,
     /// Some host has a new link since this was last cleared.
     pub has_news: bool,
-    flushed_at: Time,
-    interval: Time,
+    flushed_at: Instant,
+    interval: Micros,
 }
 
 impl Links {
@@ -57,13 +57,13 @@ impl Links {
     }
 
     /// How often parts are lent. A walk waits for its frames anyway, and each turn costs a snapshot and a thread's wake-up.
-    pub(crate) fn turn_interval(&self) -> Time {
+    pub(crate) fn turn_interval(&self) -> Micros {
         (self.interval / 8).max(PHASE_STEP)
     }
 
     /// How often frames fall due. Waking a thread costs as much as several frames, so a small fleet's phases go together.
-    pub(crate) fn step(&self) -> Time {
-        let for_a_batch = self.interval * LINKS_IN_A_STEP / self.len().max(1) as Time;
+    pub(crate) fn step(&self) -> Micros {
+        let for_a_batch = self.interval * LINKS_IN_A_STEP / self.len().max(1) as i64;
         halved_to(self.turn_interval(), for_a_batch.max(PHASE_STEP).min(self.turn_interval()))
     }
 
@@ -74,7 +74,7 @@ impl Links {
         hello: Hello,
         key: ClusterKey,
         (fleet, rounds): (&mut Fleet, &mut Rounds),
-        now: Time,
+        now: Instant,
     ) -> Option<HostIndex> {
         let (known, info) = (self.host(id), &hello.info);
         let admitted = match hello.key_check == key.check() {
@@ -133,7 +133,7 @@ impl Links {
     }
 
     /// A hung agent's link stays open, and would pass for newer than its host's removal. One that lives dials again.
-    pub(crate) fn close_removed(&mut self, roster: &[RosterEntry], fleet: &mut Fleet, now: Time) {
+    pub(crate) fn close_removed(&mut self, roster: &[RosterEntry], fleet: &mut Fleet, now: Instant) {
         for entry in roster.iter().filter(|entry| entry.departed && !entry.may_be_serving) {
             let host = fleet.get(HostId::of(&entry.info.name)).filter(|host| host.is_registered);
             let link = host.and_then(|host| host.link.as_deref());
@@ -143,12 +143,12 @@ impl Links {
         }
     }
 
-    fn close(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {
+    fn close(&mut self, id: LinkId, fleet: &mut Fleet, now: Instant) {
         self.actions.push((id, LinkAction::Close));
         self.forget(id, fleet, now);
     }
 
-    pub(crate) fn forget(&mut self, id: LinkId, fleet: &mut Fleet, now: Time) {
+    pub(crate) fn forget(&mut self, id: LinkId, fleet: &mut Fleet, now: Instant) {
         let Some(index) = self.hosts.remove(&id) else { return };
         fleet.outboxes.close(index);
         let host = &mut fleet[index];
@@ -161,7 +161,7 @@ impl Links {
         }
     }
 
-    fn send(&mut self, link: &mut Link, outbox: &mut Outbox, now: Time) {
+    fn send(&mut self, link: &mut Link, outbox: &mut Outbox, now: Instant) {
         let room = outbox.messages.len() + 4;
         let mut messages = std::mem::replace(&mut outbox.messages, Vec::with_capacity(room.min(64)));
         let wants_answer = |message: &ToAgent| {
@@ -181,14 +181,14 @@ impl Links {
     }
 
     /// Releases, which no walk waits for, go with the next urgent frame or with the slowest of the beats.
-    pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Time) {
+    pub(crate) fn flush(&mut self, fleet: &mut Fleet, is_strained: bool, now: Instant) {
         let before = std::mem::replace(&mut self.flushed_at, now);
         let per_s = if is_strained { FRAMES_PER_S_STRAINED } else { FRAMES_PER_S };
-        let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as Time * millis(1000) / per_s);
+        let interval = halved_to(MAX_FLUSH_INTERVAL, self.len() as i64 * millis(1000) / per_s);
         (self.interval, fleet.flush_interval) = (interval, interval);
         let lazy_interval = MAX_FLUSH_INTERVAL.max(Rounds::interval(fleet));
         for phase in 0..PHASES {
-            let offset = phase as Time * PHASE_STEP % interval.max(PHASE_STEP);
+            let offset = phase as i64 * PHASE_STEP % interval.max(PHASE_STEP);
             let is_due = |period| next_beat(before - offset, period) <= now - offset;
             if is_due(interval) {
                 self.flush_phase(phase, is_due(lazy_interval), fleet, now);
@@ -196,7 +196,7 @@ impl Links {
         }
     }
 
-    fn flush_phase(&mut self, phase: usize, is_lazy_due: bool, fleet: &mut Fleet, now: Time) {
+    fn flush_phase(&mut self, phase: usize, is_lazy_due: bool, fleet: &mut Fleet, now: Instant) {
         let mut dead = Vec::new();
         let Outboxes { by_host, to_flush } = &mut *fleet.outboxes;
         to_flush[phase].retain(|&index| {

@@ -21,28 +21,28 @@ use super::rounds::{ROUND_BYTES, Round};
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
 use crate::rulings::{Batch, Loss, Lost};
-use crate::time::{HORIZON, LONG_AGO, Time, millis};
+use crate::time::{HORIZON, Instant, LONG_AGO, Micros, millis};
 
 /// With the walk that follows, this stores late work within the 10 s that a trigger has.
-const LOOK_EVERY: Time = millis(4000);
+const LOOK_EVERY: Micros = millis(4000);
 /// The most that one coordinator spends on such looks. A fleet of small pools in a storm gets them less often.
-const LOOK_BYTES_PER_S: Time = 8 << 20;
+const LOOK_BYTES_PER_S: i64 = 8 << 20;
 /// How long after a watch has ended a host may still vouch for it, in its answer to some later round.
-pub(super) const TIME_TO_VOUCH: Time = millis(3000);
+pub(super) const TIME_TO_VOUCH: Micros = millis(3000);
 
 /// What one pool has done of the watch.
 #[derive(Clone, Debug)]
 pub(crate) struct Watching {
     pub(super) looks_unsent: BTreeSet<u64>,
     /// The rounds that it had no room to watch, and when it was last asked about each.
-    unwatched: BTreeMap<u64, Time>,
+    unwatched: BTreeMap<u64, Instant>,
     /// When it last said that of a round.
-    pub(super) declined_at: Time,
-    looked_at: Time,
+    pub(super) declined_at: Instant,
+    looked_at: Instant,
     /// It has kept every watch that ended before then.
-    pub(super) vouched_at: Time,
+    pub(super) vouched_at: Instant,
     /// When the latest call that it has answered was sent, and the last drop that it told of.
-    answered_at: Time,
+    answered_at: Instant,
     pub(super) dropped_at_ms: Option<u64>,
     /// The traces of the rounds before this number have been given the doubt of a drop, where they need it.
     doubted_until: u64,
@@ -68,7 +68,7 @@ impl Default for Watching {
 
 impl Watching {
     /// The time from which a look at the round asks.
-    pub(super) fn look_since(&self, number: u64, round: &Round) -> Time {
+    pub(super) fn look_since(&self, number: u64, round: &Round) -> Instant {
         self.unwatched.get(&number).copied().unwrap_or(round.watched_since)
     }
 
@@ -84,23 +84,23 @@ impl Watching {
 
 impl Rounds {
     /// Queues a last look at each round whose watch has ended, for each host that has not vouched for it.
-    pub(super) fn end_watches(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(super) fn end_watches(&mut self, fleet: &mut Fleet, now: Instant) {
         let from = self.watched_from.max(self.first);
         let end = |number: u64| Some((number, self.get(number)?.asked_at + HORIZON));
-        let ended: Vec<(u64, Time)> =
-            (from..).map_while(end).take_while(|(_, end)| now - end > TIME_TO_VOUCH).collect();
+        let ended: Vec<(u64, Instant)> =
+            (from..).map_while(end).take_while(|(_, end)| now - *end > TIME_TO_VOUCH).collect();
         self.watched_from = from + ended.len() as u64;
         for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
             let Host { watching, departure: None, .. } = &mut fleet[index] else { continue };
             let is_owed =
-                |(number, end): &&(u64, Time)| watching.vouched_at < *end || watching.unwatched.contains_key(number);
+                |(number, end): &&(u64, Instant)| watching.vouched_at < *end || watching.unwatched.contains_key(number);
             watching.looks_unsent.extend(ended.iter().filter(is_owed).map(|&(number, _)| number));
             self.catch_up(fleet, index, now);
         }
     }
 
     /// Repeats the rounds that hosts had no room to watch, first to the host that has waited longest.
-    pub(super) fn look_again(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(super) fn look_again(&mut self, fleet: &mut Fleet, now: Instant) {
         let is_due = |(_, Host { watching, link, .. }): &(HostIndex, &Host)| {
             let is_idle = watching.looks_unsent.is_empty() && link.as_ref().is_some_and(|link| link.rounds.len() < 8);
             is_idle && !watching.unwatched.is_empty() && now - watching.looked_at >= LOOK_EVERY
@@ -117,14 +117,14 @@ impl Rounds {
             watching.looked_at = now;
             let rounds = watching.unwatched.keys().filter_map(|&number| self.get(number));
             let bytes: usize = rounds.map(|round| ROUND_BYTES + round.fingerprint_bytes()).sum();
-            let takes = bytes as Time * millis(1000) / LOOK_BYTES_PER_S;
+            let takes = bytes as i64 * millis(1000) / LOOK_BYTES_PER_S;
             self.next_look_at = self.next_look_at.max(now - LOOK_EVERY / 8) + takes;
             self.catch_up(fleet, index, now);
         }
     }
 
     /// Takes what an answer says of the host's watch.
-    pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Time) {
+    pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Instant) {
         let pool_lost_at = host.crashed_at(now);
         let Host { watching, clock, id, info, .. } = host;
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
@@ -136,7 +136,7 @@ impl Rounds {
         }
         let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {
-            let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now));
+            let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now).instant());
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
                 self.doubt([sent.number], *id, &loss(Lost::Forgotten, at));
             } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
@@ -163,7 +163,7 @@ impl Rounds {
         }
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
-            let dropped_at = clock.latest(at_ms, now);
+            let dropped_at = clock.latest(at_ms, now).instant();
             let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
             watching.doubted_until = self.first_watched_after(dropped_at).max(watching.doubted_until);
             self.doubt(from..watching.doubted_until, *id, &loss(Lost::Dropped, dropped_at));
@@ -187,7 +187,8 @@ impl Rounds {
         let Watching { looks_unsent, answered_at, dropped_at_ms, .. } = std::mem::take(&mut host.watching);
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
         let dropped_at_ms = farewell.and_then(|it| it.losses.dropped_at_ms).filter(|&it| Some(it) != dropped_at_ms);
-        let dropped = dropped_at_ms.zip(host.departure.as_ref()).map(|(ms, left)| host.clock.latest(ms, left.at));
+        let dropped =
+            dropped_at_ms.zip(host.departure.as_ref()).map(|(ms, left)| host.clock.latest(ms, left.at).instant());
         let loss = host.vanished_at().map(|at| (Lost::Host, at)).or(dropped.map(|at| (Lost::Dropped, at)));
         if let Some((lost, at)) = loss.filter(|_| answered_at > LONG_AGO) {
             let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());

@@ -11,15 +11,15 @@ use foldhash::HashSet;
 
 use super::{Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{SILENCE, Time, millis};
+use crate::time::{Instant, Micros, SILENCE, millis};
 
 /// A pool is lost after this many of the usual waits for an answer. A killed agent is back sooner, and so is a host that
 /// has turned to a relay.
-const WAITS: Time = 4;
+const WAITS: i64 = 4;
 /// A coordinator that gets no checkpoint from any host for this long may be cut off itself, and counts every silence afresh.
-const LONGEST_LULL: Time = 2 * SILENCE;
+const LONGEST_LULL: Micros = SILENCE.times(2);
 /// A host that links within this time of a loss is still told of it.
-const TOLD_FOR: Time = millis(30_000);
+const TOLD_FOR: Micros = millis(30_000);
 /// The fingerprints in all those losses, each of which goes to every host. One loss takes at most [`SHARE`] of the room left.
 const MOST_TOLD: usize = 1 << 17;
 const SHARE: usize = 16;
@@ -29,20 +29,20 @@ const SHARE: usize = 16;
 struct Tracked {
     /// The link on which `open` was built up.
     generation: u32,
-    received_at: Time,
+    received_at: Instant,
     /// A late bound on when the checkpoint was sent.
-    sent_at: Time,
+    sent_at: Instant,
     /// An early bound on when the oldest unlisted open request began.
-    unlisted_since: Time,
+    unlisted_since: Instant,
     open: HashSet<Fingerprint>,
 }
 
 #[derive(Debug)]
 struct Loss {
     crumb: Crumb,
-    declared_at: Time,
-    heard_at: Time,
-    unlisted_since: Time,
+    declared_at: Instant,
+    heard_at: Instant,
+    unlisted_since: Instant,
     open: Bytes,
     standing: Standing,
 }
@@ -63,13 +63,13 @@ pub(crate) struct EntryTracker {
     losses: VecDeque<Loss>,
     declared: u64,
     /// When the last checkpoint came, and since when they have come with no lull.
-    received_at: Time,
-    receiving_since: Time,
+    received_at: Instant,
+    receiving_since: Instant,
 }
 
 impl EntryTracker {
     /// `None` says that the agent is stopping on purpose.
-    pub(crate) fn take(&mut self, host: &Host, checkpoint: Option<Checkpoint>, now: Time) {
+    pub(crate) fn take(&mut self, host: &Host, checkpoint: Option<Checkpoint>, now: Instant) {
         let crumb = Crumb::new(host.id, host.info.epoch);
         let Some(Checkpoint { sent_at_ms, unlisted_ms, toggled }) = checkpoint else {
             self.tracked.remove(&crumb);
@@ -79,7 +79,7 @@ impl EntryTracker {
             self.receiving_since = now;
         }
         if !self.tracked.contains_key(&crumb) {
-            self.retract(crumb, host.clock.latest(sent_at_ms, now), now);
+            self.retract(crumb, host.clock.latest(sent_at_ms, now).instant(), now);
         }
         let tracked = self.tracked.entry(crumb).or_default();
         if std::mem::replace(&mut tracked.generation, host.generation) != host.generation {
@@ -91,13 +91,13 @@ impl EntryTracker {
                 tracked.open.insert(fingerprint);
             }
         }
-        (tracked.received_at, tracked.sent_at) = (now, host.clock.latest(sent_at_ms, now));
+        (tracked.received_at, tracked.sent_at) = (now, host.clock.latest(sent_at_ms, now).instant());
         // A clock that is not measured yet has no early bound.
-        let earliest = host.clock.earliest(sent_at_ms, now).max(tracked.sent_at - SILENCE);
+        let earliest = host.clock.earliest(sent_at_ms, now).instant().max(tracked.sent_at - SILENCE);
         tracked.unlisted_since = earliest - millis(unlisted_ms.into());
     }
 
-    fn retract(&mut self, crumb: Crumb, heard_at: Time, now: Time) {
+    fn retract(&mut self, crumb: Crumb, heard_at: Instant, now: Instant) {
         let is_open = |loss: &&mut Loss| loss.crumb == crumb && loss.standing == Standing::Lost;
         let Some(loss) = self.losses.iter_mut().find(is_open) else { return };
         loss.standing = Standing::Retracted;
@@ -106,7 +106,7 @@ impl EntryTracker {
         self.declared += 1;
     }
 
-    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Instant) {
         while self.losses.pop_front_if(|loss| now - loss.declared_at > TOLD_FOR).is_some() {}
         if now - self.received_at <= LONGEST_LULL {
             self.declare_losses(fleet, now);
@@ -116,13 +116,13 @@ impl EntryTracker {
         }
     }
 
-    fn declare_losses(&mut self, fleet: &Fleet, now: Time) {
+    fn declare_losses(&mut self, fleet: &Fleet, now: Instant) {
         // A checkpoint can be queued behind bulk, which is a sign of life too.
-        let heard_at = |crumb: &Crumb, at: Time| {
+        let heard_at = |crumb: &Crumb, at: Instant| {
             let host = fleet.get(crumb.host).filter(|host| host.info.epoch.tag() == crumb.epoch_tag);
             host.and_then(|host| host.link.as_ref()).map_or(at, |link| link.heard_at.max(at))
         };
-        let is_long_ago = |at: Time| now >= fleet.after_waits(at.max(self.receiving_since), WAITS);
+        let is_long_ago = |at: Instant| now >= fleet.after_waits(at.max(self.receiving_since), WAITS);
         let is_lost = |crumb: &Crumb, last: &mut Tracked| {
             is_long_ago(last.received_at) && is_long_ago(heard_at(crumb, last.received_at))
         };
@@ -143,7 +143,7 @@ impl EntryTracker {
     }
 
     /// Sends each link the losses that it has not had, once its host's clock is measured.
-    fn tell_hosts(&self, fleet: &mut Fleet, now: Time) {
+    fn tell_hosts(&self, fleet: &mut Fleet, now: Instant) {
         let is_owed = |host: &Host| host.link.as_ref().is_some_and(|link| link.losses_told < self.declared);
         let owed: Vec<HostIndex> = fleet.iter().filter(|(_, host)| is_owed(host)).map(|(index, _)| index).collect();
         let mut newest = BTreeMap::new();
@@ -158,8 +158,8 @@ impl EntryTracker {
         }
     }
 
-    fn newest(&self, count: usize, now: Time) -> LostEntries {
-        let age_ms = |at: Time| ((now - at) / millis(1)).try_into().unwrap_or(u32::MAX);
+    fn newest(&self, count: usize, now: Instant) -> LostEntries {
+        let age_ms = |at: Instant| ((now - at) / millis(1)).try_into().unwrap_or(u32::MAX);
         let describe = |loss: &Loss| LostEntry {
             crumb: loss.crumb,
             silent_ms: age_ms(loss.heard_at),

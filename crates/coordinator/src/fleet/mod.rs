@@ -31,28 +31,28 @@ pub(crate) use self::lost_entries::EntryTracker;
 pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::snapshot::{Cow, Private};
-use crate::time::{DEADLINE, SILENCE, Time};
+use crate::time::{DEADLINE, Instant, Micros, SILENCE};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
 /// its coordinators, and no queue in the network gets a whole fleet's frames at once.
 const PHASES: usize = 32;
 /// A host is silent only once it has taken this many times as long as the quickest quarter of the fleet.
-const OUTLIER: Time = 4;
+const OUTLIER: i64 = 4;
 /// A quicker answer is prompt.
-const PROMPT: Time = SILENCE / OUTLIER;
+const PROMPT: Micros = SILENCE.over(OUTLIER);
 /// While some host answers promptly, one that sends nothing counts as no slower than this, which doubles the usual wait.
-const MOST_FOR_MUTE_HOSTS: Time = 2 * SILENCE / OUTLIER;
+const MOST_FOR_MUTE_HOSTS: Micros = SILENCE.times(2).over(OUTLIER);
 /// While only the store answers, the wait grows up to the deadline. With no bound, a later revision would wait for ever.
-const MOST_IF_ALL_ARE_MUTE: Time = DEADLINE / OUTLIER;
+const MOST_IF_ALL_ARE_MUTE: Micros = DEADLINE.over(OUTLIER);
 /// An idle host whose clock was measured only by slow answers is pinged again after this long.
-const REMEASURE_AFTER: Time = 5 * SILENCE;
+const REMEASURE_AFTER: Micros = SILENCE.times(5);
 /// A congested coordinator waits between so many times as long. The first keeps one wait for a dead host within the 2.5 s
 /// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
 /// last call.
-const CONGESTED_PATIENCE: (Time, Time) = (2, 5);
+const CONGESTED_PATIENCE: (i64, i64) = (2, 5);
 /// A host counts against this coordinator's weight only after so many waits, by when a stall has passed or a relay has
 /// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
-const WAITS_OUT_OF_REACH: Time = 3;
+const WAITS_OUT_OF_REACH: i64 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fleet {
@@ -65,36 +65,36 @@ pub(crate) struct Fleet {
     /// Those of every host.
     pub services: Cow<services::Services>,
     /// The longest that a stock SDK on any host may hold a span.
-    export_delay: Time,
+    export_delay: Micros,
     /// The last three are out of date.
     has_changed: bool,
     /// Zero until the store's roster has been read. Before that no roll call proves anything.
     pub roster_version: u64,
     /// The end of this process's last stall or of its hosts' first time to dial, or when it read an old goodbye, until the
     /// roster has been read again. Hosts may have joined meanwhile.
-    pub stalled_at: Option<Time>,
+    pub stalled_at: Option<Instant>,
     /// Silence counts only from then, since before that this coordinator was stalled, cut off or just started.
-    listening_since: Time,
+    listening_since: Instant,
     /// The same for trouble that is known to be this coordinator's own. Only that moves a first revision's deadline.
-    troubled_until: Time,
+    troubled_until: Instant,
     /// Until then a host may hold a trigger for a peer that is starting too, and that the store cannot ask yet.
-    denies_from: Time,
+    denies_from: Instant,
     /// When the store last answered a sync.
-    pub store_heard_at: Time,
+    pub store_heard_at: Instant,
     /// The store fell silent while no host was prompt, and none has been since.
     is_isolated: bool,
     /// When this process last went on after a pause. An answer that was sent before then may have been lost with its link.
-    pub resumed_at: Time,
+    pub resumed_at: Instant,
     /// The hosts that began the fleet, each soon after the one before, were all known before then.
-    pub founded_by: Time,
+    pub founded_by: Instant,
     /// How long the quickest quarter of the hosts take to answer.
-    quick_round_trip: Time,
+    quick_round_trip: Micros,
     /// The same without the silence of hosts that send nothing, unless the trouble may be here.
-    heard_round_trip: Time,
+    heard_round_trip: Micros,
     /// The waits that a host gets beyond the usual one.
-    further_waits: Time,
+    further_waits: i64,
     /// A link gets at most one frame in this time.
-    flush_interval: Time,
+    flush_interval: Micros,
     pub outboxes: Private<outboxes::Outboxes>,
 }
 
@@ -127,7 +127,7 @@ impl Fleet {
     }
 
     /// Whether the hosts have had their time to dial this coordinator, and so to offer what they have.
-    pub(crate) fn is_listening(&self, now: Time) -> bool {
+    pub(crate) fn is_listening(&self, now: Instant) -> bool {
         self.roster_version != 0 && self.listening_since.max(self.denies_from) <= now
     }
 
@@ -183,48 +183,48 @@ impl Fleet {
         service == host || without_port(service) != service.as_str() || self.host_at(service).is_some()
     }
 
-    pub(crate) fn export_delay(&self) -> Time {
+    pub(crate) fn export_delay(&self) -> Micros {
         self.export_delay
     }
 
     /// Whether an answer that has been owed since then is overdue. When most hosts are slow the cause is more likely
     /// here, so the wait grows with theirs. Trouble here that delays only a few links can still be blamed on their hosts.
-    pub(crate) fn is_overdue(&self, owed_since: Time, now: Time) -> bool {
+    pub(crate) fn is_overdue(&self, owed_since: Instant, now: Instant) -> bool {
         now >= self.overdue_at(owed_since)
     }
 
-    pub(crate) fn overdue_at(&self, owed_since: Time) -> Time {
+    pub(crate) fn overdue_at(&self, owed_since: Instant) -> Instant {
         self.after_waits(owed_since, 1 + self.further_waits)
     }
 
     /// When a sound host will have answered what was asked then, if none of its packets was lost. It leaves out the
     /// patience that a low weight brings, which would take seals past their deadline.
-    pub(crate) fn prompt_by(&self, asked_at: Time) -> Time {
+    pub(crate) fn prompt_by(&self, asked_at: Instant) -> Instant {
         asked_at.max(self.troubled_until) + self.last_wait() / OUTLIER
     }
 
     /// When a first revision stops waiting for the answers to its last call. The silence of hosts does not put that off,
     /// however many they are.
-    pub(crate) fn last_call_ends(&self, asked_at: Time) -> Time {
+    pub(crate) fn last_call_ends(&self, asked_at: Instant) -> Instant {
         asked_at.max(self.troubled_until) + self.last_wait()
     }
 
     /// Whether hosts are being given longer only because most of them send nothing, or have lost their links together.
-    pub(crate) fn is_mostly_mute(&self, now: Time) -> bool {
+    pub(crate) fn is_mostly_mute(&self, now: Instant) -> bool {
         self.last_call_ends(now - SILENCE) < self.after_waits(now - SILENCE, 1)
     }
 
     /// No host is blamed for its silence before then, and no deadline counts that time.
-    pub(crate) fn excuse_until(&mut self, time: Time) {
+    pub(crate) fn excuse_until(&mut self, time: Instant) {
         (self.listening_since, self.troubled_until) = (self.listening_since.max(time), self.troubled_until.max(time));
     }
 
     /// Every host has dialled, so no more time is allowed for that.
-    fn end_excuse(&mut self, now: Time) {
+    fn end_excuse(&mut self, now: Instant) {
         (self.listening_since, self.troubled_until) = (self.listening_since.min(now), self.troubled_until.min(now));
     }
 
-    fn last_wait(&self) -> Time {
+    fn last_wait(&self) -> Micros {
         SILENCE.max(OUTLIER * self.heard_round_trip)
     }
 
@@ -233,7 +233,7 @@ impl Fleet {
     /// it owns, the longer it can afford to wait.
     pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8) {
         let (least, most) = CONGESTED_PATIENCE;
-        let waits = Time::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
+        let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
     }
 
@@ -243,27 +243,27 @@ impl Fleet {
 
     /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it
     /// after `since`.
-    pub(crate) fn may_be_queued(&self, id: HostId, since: Time, now: Time) -> bool {
+    pub(crate) fn may_be_queued(&self, id: HostId, since: Instant, now: Instant) -> bool {
         let is_congested = |host: &Host| self.is_congested() && host.quiet_since() > Some(since);
         self.get(id).is_some_and(|host| host.link.is_some() && (!self.is_silent(host, now) || is_congested(host)))
     }
 
     /// When so many of the usual waits for an answer will have passed.
-    pub(crate) fn after_waits(&self, since: Time, waits: Time) -> Time {
+    pub(crate) fn after_waits(&self, since: Instant, waits: i64) -> Instant {
         since.max(self.listening_since) + waits * self.usual_wait()
     }
 
-    fn usual_wait(&self) -> Time {
+    fn usual_wait(&self) -> Micros {
         SILENCE.max(OUTLIER * self.quick_round_trip)
     }
 
-    pub(crate) fn is_silent(&self, host: &Host, now: Time) -> bool {
+    pub(crate) fn is_silent(&self, host: &Host, now: Instant) -> bool {
         host.quiet_since().is_some_and(|since| self.is_overdue(since, now))
     }
 
     /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that a low
     /// weight brings: that would keep dead hosts in one's count, and take the weight from the others.
-    pub(crate) fn answering(&self, now: Time) -> usize {
+    pub(crate) fn answering(&self, now: Instant) -> usize {
         let is_late =
             |host: &Host| host.quiet_since().is_some_and(|since| now >= self.after_waits(since, WAITS_OUT_OF_REACH));
         self.iter().filter(|(_, host)| host.link.is_some() && !is_late(host)).count()
@@ -279,7 +279,7 @@ impl Fleet {
     }
 
     /// Links that all close within a second were more likely reset on this side, so their hosts get a stall's time to dial again.
-    pub(crate) fn note_reset(&mut self, now: Time) {
+    pub(crate) fn note_reset(&mut self, now: Instant) {
         let since = now - SILENCE;
         if self.iter().any(|(_, host)| host.link.as_ref().is_some_and(|link| link.opened_at < since)) {
             return;
@@ -296,7 +296,7 @@ impl Fleet {
     /// because a full link or thread delays the busiest hosts long before the median one, and most traces cross them.
     /// While some host is late, the idle ones are pinged, to tell its trouble from this coordinator's. So is one whose clock
     /// is badly known.
-    pub(crate) fn measure(&mut self, now: Time) -> Option<Time> {
+    pub(crate) fn measure(&mut self, now: Instant) -> Option<Micros> {
         let (mut all, mut heard, mut in_use, mut is_any_late) = (Vec::new(), Vec::new(), Vec::new(), false);
         let is_prompt = |link: &Link| link.round_trip < PROMPT && now - link.ponged_at <= SILENCE;
         let is_cut_off = !self.hosts.iter().filter_map(|host| host.link.as_deref()).any(is_prompt);
@@ -306,19 +306,19 @@ impl Fleet {
         for (host, outbox) in self.hosts.iter().zip(&self.outboxes.by_host) {
             let Some(link) = host.link.as_deref() else { continue };
             let owed = link.pings.front().map(|&sent| now - sent.max(self.listening_since));
-            let round_trip = link.round_trip.max(owed.unwrap_or(0));
+            let round_trip = link.round_trip.max(owed.unwrap_or_default());
             let is_idle = owed.is_none() && now - link.heard_at > SILENCE;
             // A link that has not been pinged lately has only an old round trip to show.
             let is_in_use = (now - link.ponged_at <= SILENCE || owed.is_some()) && !self.is_silent(host, now);
             // A host that has sent nothing since its ping may be dead, so it shows no more delay here than the others do.
             let is_mute = link.pings.front().is_some_and(|&sent| sent >= link.heard_at);
             all.push(match (is_idle, is_mute && !is_troubled) {
-                (true, _) => 0,
+                (true, _) => Micros::ZERO,
                 (false, true) if is_cut_off => round_trip.min(MOST_IF_ALL_ARE_MUTE),
                 (false, true) => round_trip.min(link.round_trip.max(MOST_FOR_MUTE_HOSTS)),
                 (false, false) => round_trip,
             });
-            heard.push(if is_idle || (is_mute && !is_troubled) { 0 } else { round_trip });
+            heard.push(if is_idle || (is_mute && !is_troubled) { Micros::ZERO } else { round_trip });
             // A lost zone's hosts are over a quarter of the traffic, and must not cut the limit as their work arrives here.
             let most = if is_mute { link.round_trip.max(self.quick_round_trip) } else { round_trip };
             in_use.extend(is_in_use.then_some((round_trip.min(most), outbox.traffic.max(1))));
@@ -331,8 +331,8 @@ impl Fleet {
         let idle: Vec<_> = self.iter().filter(|(_, host)| needs_ping(host)).map(|(index, _)| index).collect();
         idle.into_iter().for_each(|index| self.send(index, ToAgent::Ping));
         let (former_wait, former_last_wait) = (self.usual_wait(), self.last_wait());
-        self.quick_round_trip = quantile(&mut all, 4).unwrap_or(0);
-        self.heard_round_trip = quantile(&mut heard, 4).unwrap_or(0);
+        self.quick_round_trip = quantile(&mut all, 4).unwrap_or_default();
+        self.heard_round_trip = quantile(&mut heard, 4).unwrap_or_default();
         // A cut on this side has just healed. The first hosts to answer must not make the others overdue for its length.
         if 2 * self.usual_wait() <= former_wait {
             self.listening_since = self.listening_since.max(now);
@@ -346,7 +346,7 @@ impl Fleet {
 }
 
 /// The value that a quarter of the weight is at or above. The greatest never counts by itself, unless it is alone.
-fn upper_quartile(samples: &mut [(Time, usize)]) -> Option<Time> {
+fn upper_quartile(samples: &mut [(Micros, usize)]) -> Option<Micros> {
     samples.sort_unstable_by_key(|&(value, _)| std::cmp::Reverse(value));
     let (total, mut above) = (samples.iter().map(|&(_, weight)| weight).sum::<usize>(), 0);
     let place = samples.iter().position(|&(_, weight)| {
@@ -357,15 +357,15 @@ fn upper_quartile(samples: &mut [(Time, usize)]) -> Option<Time> {
 }
 
 /// The value that one in `parts` of the samples are below.
-pub(crate) fn quantile(samples: &mut [Time], parts: usize) -> Option<Time> {
+pub(crate) fn quantile(samples: &mut [Micros], parts: usize) -> Option<Micros> {
     let place = samples.len().checked_sub(1)? / parts;
     Some(*samples.select_nth_unstable(place).1)
 }
 
 #[test]
 fn a_few_busy_hosts_set_the_round_trip_but_one_alone_does_not() {
-    let with = |busy: &[(Time, usize)]| upper_quartile(&mut [busy, &[(20, 3); 100]].concat());
-    assert_eq!(with(&[(900, 40); 4]), Some(900));
-    assert_eq!(with(&[(900, 3); 20]), Some(20));
-    assert_eq!(with(&[(900, 1000)]), Some(20));
+    let with = |busy: &[(Micros, usize)]| upper_quartile(&mut [busy, &[(Micros(20), 3); 100]].concat());
+    assert_eq!(with(&[(Micros(900), 40); 4]), Some(Micros(900)));
+    assert_eq!(with(&[(Micros(900), 3); 20]), Some(Micros(20)));
+    assert_eq!(with(&[(Micros(900), 1000)]), Some(Micros(20)));
 }

@@ -7,21 +7,21 @@ use foldhash::HashSet;
 use super::clock::RemoteClock;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, NEVER, SILENCE, Time, millis};
+use crate::time::{HORIZON, Instant, Micros, NEVER, SILENCE, millis};
 
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
-const REDIAL: Time = millis(3000);
+const REDIAL: Micros = millis(3000);
 /// How long an agent that has no link may take to dial: twice its longest pause between tries.
-const FIRST_DIAL: Time = millis(2000);
+const FIRST_DIAL: Micros = millis(2000);
 /// How long an agent may keep a trigger for a coordinator that does not answer, before it offers it to one that does.
-const FIRST_OFFER: Time = millis(1300);
+const FIRST_OFFER: Micros = millis(1300);
 /// A host that first appears this long after all the others is a newcomer.
-const FOUNDING_PAUSE: Time = millis(2000);
+const FOUNDING_PAUSE: Micros = millis(2000);
 
 impl Fleet {
     /// Finds or adds the host, or says why it cannot join.
-    pub(super) fn admit(&mut self, name: &Text, now: Time) -> Result<HostIndex, &'static str> {
+    pub(super) fn admit(&mut self, name: &Text, now: Instant) -> Result<HostIndex, &'static str> {
         let id = HostId::of(name);
         match self.find(id) {
             Some(index) if self[index].info.name == *name => Ok(index),
@@ -40,7 +40,7 @@ impl Fleet {
     }
 
     /// Takes a registration from the host itself.
-    pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Time) {
+    pub(super) fn hello(&mut self, index: HostIndex, hello: Hello, now: Instant) {
         let Hello { info, pool_made_at_ms, horizon_ms, stock_services, copy_ends_at_ms, .. } = hello;
         let host = &mut self[index];
         host.is_registered &= host.info == info && host.departure.is_none();
@@ -48,7 +48,7 @@ impl Fleet {
         let after_goodbye =
             (has_said_goodbye && host.info.epoch != info.epoch).then(|| (info.epoch, host.crashed_at(now)));
         host.is_forgotten = false;
-        let is_known = |&(epoch, _): &(Epoch, Time)| epoch == info.epoch && host.pool_made_at_ms == pool_made_at_ms;
+        let is_known = |&(epoch, _): &(Epoch, Instant)| epoch == info.epoch && host.pool_made_at_ms == pool_made_at_ms;
         host.pool_heard_at = host.pool_heard_at.filter(is_known).or(Some((info.epoch, now)));
         (host.pool_made_at_ms, host.stock_services) = (pool_made_at_ms, stock_services);
         (host.horizon, host.copy_ends_at_ms) = (Some(millis(horizon_ms)), copy_ends_at_ms);
@@ -92,7 +92,7 @@ impl Fleet {
     }
 
     /// Takes the store's roster. What a connected host says of itself is newer.
-    pub(crate) fn load_roster(&mut self, version: u64, roster: Vec<RosterEntry>, now: Time) {
+    pub(crate) fn load_roster(&mut self, version: u64, roster: Vec<RosterEntry>, now: Instant) {
         let is_first = std::mem::replace(&mut self.roster_version, version) == 0;
         let listed: HashSet<HostId> = roster.iter().map(|entry| HostId::of(&entry.info.name)).collect();
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
@@ -114,11 +114,11 @@ impl Fleet {
         }
     }
 
-    pub(crate) fn date_founding(&mut self, now: Time) {
-        let mut dates: Vec<Time> = self.iter().map(|(_, host)| host.known_since(now)).collect();
+    pub(crate) fn date_founding(&mut self, now: Instant) {
+        let mut dates: Vec<Instant> = self.iter().map(|(_, host)| host.known_since(now)).collect();
         dates.sort_unstable();
-        let founders = dates.chunk_by(|earlier, later| later - earlier < FOUNDING_PAUSE).next();
-        self.founded_by = founders.and_then(<[Time]>::last).map_or(now, |last| last + FOUNDING_PAUSE / 2);
+        let founders = dates.chunk_by(|&earlier, &later| later - earlier < FOUNDING_PAUSE).next();
+        self.founded_by = founders.and_then(<[Instant]>::last).map_or(now, |&last| last + FOUNDING_PAUSE / 2);
     }
 
     /// Whether every host has dialled this coordinator.
@@ -126,7 +126,7 @@ impl Fleet {
         self.iter().all(|(_, host)| host.link.is_some() || host.departure.is_some())
     }
 
-    fn take_entry(&mut self, entry: RosterEntry, now: Time) {
+    fn take_entry(&mut self, entry: RosterEntry, now: Instant) {
         let Ok(index) = self.admit(&entry.info.name, now) else { return };
         let host = &mut self[index];
         let stored_epoch = entry.info.epoch;
@@ -191,8 +191,8 @@ impl Fleet {
     }
 
     /// Only the store can say whether the host of a goodbye that was read late has joined again.
-    pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Time) {
-        if now - self[index].clock.earliest(goodbye.sent_at_ms, now) > SILENCE {
+    pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Instant) {
+        if now - self[index].clock.earliest(goodbye.sent_at_ms, now).instant() > SILENCE {
             self.stalled_at = self.stalled_at.max(Some(now));
         }
         let departure = Departure { at: now, farewell: Some(goodbye), is_orderly: true };
@@ -243,6 +243,7 @@ impl Fleet {
         }
         self.services = super::services::Services::of(self.hosts.iter().flat_map(|host| &host.info.services)).into();
         let present = self.hosts.iter().filter(|host| host.departure.is_none());
-        (self.export_delay, self.by_address) = (present.map(|host| host.export_delay()).max().unwrap_or(0), by_address);
+        (self.export_delay, self.by_address) =
+            (present.map(|host| host.export_delay()).max().unwrap_or_default(), by_address);
     }
 }

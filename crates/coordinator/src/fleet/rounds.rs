@@ -21,13 +21,13 @@ use crate::ids::HostIndex;
 use crate::rulings::{Batch, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
-use crate::time::{DELIVERY, HORIZON, LONGEST_ROUND_INTERVAL, Time, halved_to, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds. Rounds
 /// that are more frequent than frames would only travel together.
-const INTERVALS: (Time, Time) = (millis(10), LONGEST_ROUND_INTERVAL);
+const INTERVALS: (Micros, Micros) = (millis(10), LONGEST_ROUND_INTERVAL);
 /// No seal waits for a round that asks about nothing. It only has each host tell of its losses.
-const EMPTY_ROUND_INTERVAL: Time = millis(1000);
+const EMPTY_ROUND_INTERVAL: Micros = millis(1000);
 /// A host gets no further round while this much is unanswered, so that a replay leaves room for asks.
 const MOST_BYTES_UNANSWERED: usize = 1 << 20;
 /// What a round counts for besides its fingerprints: about an agent's work to answer an empty one.
@@ -60,9 +60,9 @@ pub(crate) struct Hit {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Round {
-    pub asked_at: Time,
+    pub asked_at: Instant,
     /// When the watch of its first trace began. That is earlier only if it has traces that it does not ask about.
-    pub(super) watched_since: Time,
+    pub(super) watched_since: Instant,
     call: RollCall,
     /// Those of the traces asked about, in order, until no seal can be waiting for the round.
     tickets: Vec<Ticket>,
@@ -79,7 +79,7 @@ pub(crate) struct Round {
     /// Every host has answered, or is not worth waiting for.
     pub is_settled: bool,
     /// The shortest horizon of a host that has answered.
-    pub watch: Time,
+    pub watch: Micros,
 }
 
 impl Round {
@@ -127,7 +127,7 @@ impl Round {
 }
 
 /// When the first of the traces that the next round only watches was sealed, those traces, and their fingerprints.
-type Unasked = (Time, Vec<TraceId>, Vec<Fingerprint>);
+type Unasked = (Instant, Vec<TraceId>, Vec<Fingerprint>);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rounds {
@@ -142,7 +142,7 @@ pub(crate) struct Rounds {
     unsettled_from: u64,
     /// The watch of the rounds before this number has ended.
     pub(super) watched_from: u64,
-    pub(super) next_look_at: Time,
+    pub(super) next_look_at: Instant,
     pub rulings: Private<Rulings>,
     /// Where all calls are declared direct, a host's loss concerns only some of a round's traces. So no ruling is made.
     pub(super) judges_each_again: bool,
@@ -150,7 +150,7 @@ pub(crate) struct Rounds {
     pub(super) in_doubt: BTreeSet<u64>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
-    next_at: Time,
+    next_at: Instant,
     /// Hosts that hold a trace of a round, for the caller to take.
     pub hits: Vec<Hit>,
     /// Likewise, the traces that a host has evicted or left with, where no collection may be waiting to hear of it.
@@ -163,7 +163,7 @@ impl Rounds {
     }
 
     /// The next decree for the store, if one is due.
-    pub(crate) fn rule(&mut self, fleet: &Fleet, store_clock: RemoteClock, now: Time) -> Option<Arc<Decree>> {
+    pub(crate) fn rule(&mut self, fleet: &Fleet, store_clock: RemoteClock, now: Instant) -> Option<Arc<Decree>> {
         self.rulings.tick(fleet, self.first, store_clock, now)
     }
 
@@ -175,7 +175,7 @@ impl Rounds {
         self.filling.push(entrant);
     }
 
-    pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, sealed_at: Time) {
+    pub(crate) fn watch(&mut self, trace: TraceId, fingerprint: Fingerprint, sealed_at: Instant) {
         let (since, traces, fingerprints) = self.unasked.get_or_insert((sealed_at, Vec::new(), Vec::new()));
         *since = sealed_at.min(*since);
         traces.push(trace);
@@ -191,29 +191,29 @@ impl Rounds {
         Some(self.log.get_mut(number.checked_sub(self.first)? as usize)?)
     }
 
-    pub(super) fn first_asked_after(&self, time: Time) -> u64 {
+    pub(super) fn first_asked_after(&self, time: Instant) -> u64 {
         self.first + self.log.partition_point(|round| round.asked_at <= time) as u64
     }
 
-    pub(super) fn first_watched_after(&self, time: Time) -> u64 {
+    pub(super) fn first_watched_after(&self, time: Instant) -> u64 {
         self.first + self.log.iter().rposition(|round| round.watched_since <= time).map_or(0, |last| last as u64 + 1)
     }
 
-    pub(crate) fn interval(fleet: &Fleet) -> Time {
-        halved_to(INTERVALS.1, (fleet.len() as Time * 100).max(INTERVALS.0)).max(fleet.flush_interval)
+    pub(crate) fn interval(fleet: &Fleet) -> Micros {
+        halved_to(INTERVALS.1, Micros(fleet.len() as i64 * 100).max(INTERVALS.0)).max(fleet.flush_interval)
     }
 
     /// Starts the next round if it is due, and adds the traces of rounds that have settled to `woken`.
-    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Time, woken: &mut Vec<Ticket>) {
+    pub(crate) fn tick(&mut self, fleet: &mut Fleet, now: Instant, woken: &mut Vec<Ticket>) {
         let is_due = now >= std::mem::replace(&mut self.next_at, next_beat(now, Self::interval(fleet)));
-        let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - since >= EMPTY_ROUND_INTERVAL);
+        let has_waited = self.unasked.as_ref().is_some_and(|(since, ..)| now - *since >= EMPTY_ROUND_INTERVAL);
         if is_due && (has_waited || !self.filling.is_empty()) {
             self.start(fleet, now);
         }
         self.settle(fleet, now, woken);
     }
 
-    fn start(&mut self, fleet: &mut Fleet, now: Time) {
+    fn start(&mut self, fleet: &mut Fleet, now: Instant) {
         let (number, mut tickets, mut traces) = (self.next_number(), Vec::new(), Vec::new());
         let (mut asked, mut held): ([Vec<_>; Class::ALL.len()], [Vec<_>; Rank::ALL.len()]) = Default::default();
         let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
@@ -261,13 +261,13 @@ impl Rounds {
         self.catch_up_all(fleet, now);
     }
 
-    pub(crate) fn catch_up_all(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(crate) fn catch_up_all(&mut self, fleet: &mut Fleet, now: Instant) {
         fleet.indices().into_iter().for_each(|index| self.catch_up(fleet, index, now));
     }
 
     /// A round waits for no host that is silent, or that still owes an overdue round. So a dead or slow host costs
     /// other traces one wait, and not one in every round.
-    fn settle(&mut self, fleet: &Fleet, now: Time, woken: &mut Vec<Ticket>) {
+    fn settle(&mut self, fleet: &Fleet, now: Instant, woken: &mut Vec<Ticket>) {
         for number in self.unsettled_from..self.next_number() {
             let Some(round) = self.get(number).filter(|round| !round.is_settled) else { continue };
             let recent = self.log.iter().rev().take((self.next_number() - self.tallied_from) as usize);
@@ -290,7 +290,7 @@ impl Rounds {
     }
 
     /// Drops what no trace and no host can need any more.
-    pub(crate) fn trim(&mut self, fleet: &mut Fleet, now: Time) {
+    pub(crate) fn trim(&mut self, fleet: &mut Fleet, now: Instant) {
         while let Some(round) = self.get_mut(self.tallied_from)
             && round.is_settled
             && now - round.asked_at > DELIVERY.max(2 * (fleet.overdue_at(now) - now))
@@ -332,7 +332,7 @@ impl Rounds {
     }
 
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
-    pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, index: HostIndex, now: Time) {
+    pub(crate) fn catch_up(&mut self, fleet: &mut Fleet, index: HostIndex, now: Instant) {
         if fleet[index].departure.is_some() {
             // Until the roster has been read again, it may have come back.
             if fleet.stalled_at.is_none() {
@@ -398,7 +398,7 @@ impl Rounds {
         }
     }
 
-    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Time) {
+    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Instant) {
         let host = &mut fleet[index];
         let Some(link) = &mut host.link else { return };
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };

@@ -8,7 +8,7 @@ use smallvec::smallvec;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::admission::{Admission, Admitted, Place, Seat, most_held};
-use crate::time::Time;
+use crate::time::Instant;
 use crate::trace::{Charge, Collection, Effect};
 
 /// Work on stored traces queues as one more kind of slow trace.
@@ -19,7 +19,7 @@ const ERRORS_ROOMS: usize = 4;
 
 impl Turn<'_> {
     /// Gives the claim to its trace's collection or entry, or makes an entry. The error answers a claim that gets none.
-    pub(super) fn claim(&mut self, trace: TraceId, claim: Claim, fired_at: Time) -> Result<(), Outcome> {
+    pub(super) fn claim(&mut self, trace: TraceId, claim: Claim, fired_at: Instant) -> Result<(), Outcome> {
         if let Some(ticket) = self.table.ticket_of(trace) {
             return self.join(ticket, claim, fired_at);
         }

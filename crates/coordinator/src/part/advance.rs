@@ -3,6 +3,7 @@
 use backtrail_model::Ticket;
 
 use super::Turn;
+use crate::time::HORIZON;
 use crate::trace::{Charge, Collection, Next};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
@@ -64,8 +65,8 @@ impl Turn<'_> {
     }
 
     pub(super) fn do_chores(&mut self, has_new_links: bool) {
-        self.recently.stored.age(self.shared.now);
-        self.recently.refused.age(self.shared.now);
+        self.recently.stored.age(HORIZON / 2, self.shared.now);
+        self.recently.refused.age(HORIZON / 4, self.shared.now);
         let (free, room) = self.room();
         self.budget.slow_share = self.backlog.queue.slow_share(free, room);
         if has_new_links {

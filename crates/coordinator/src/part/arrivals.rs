@@ -9,7 +9,7 @@ use super::{Sender, Senders, Turn};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::intake::{Item, Share};
-use crate::time::{Time, millis};
+use crate::time::{Instant, millis};
 use crate::trace::{Collection, Effect, Phase, Shared};
 
 impl Claim {
@@ -162,7 +162,7 @@ impl Turn<'_> {
     }
 
     /// Gives a claim to a trace that has begun.
-    pub(super) fn join(&mut self, ticket: Ticket, claim: Claim, fired_at: Time) -> Result<(), Outcome> {
+    pub(super) fn join(&mut self, ticket: Ticket, claim: Claim, fired_at: Instant) -> Result<(), Outcome> {
         let collection = self.table.touch(ticket).expect("a listed trace has a collection");
         // After a failover, the oldest trigger need not be the first to arrive.
         if collection.base.is_none() {

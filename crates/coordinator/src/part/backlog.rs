@@ -15,7 +15,7 @@ use super::Sender;
 use crate::admission::{Admitted, Place, Queue, Seat};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
-use crate::time::Time;
+use crate::time::Instant;
 use crate::trace::Triggers;
 
 /// An entry with fewer claims than this is not searched for repeated offers.
@@ -128,7 +128,7 @@ pub(super) struct Backlog {
     /// The seats that have had a trigger in this turn. Most are begun in the same turn, and need no timer and no answer.
     newly_flagged: Vec<Seat>,
     /// A timer counts only while its time is its seat's `hold_at`.
-    hold_timers: BinaryHeap<Reverse<(Time, Seat)>>,
+    hold_timers: BinaryHeap<Reverse<(Instant, Seat)>>,
 }
 
 impl std::ops::Index<Seat> for Backlog {
@@ -166,7 +166,7 @@ impl Backlog {
     }
 
     /// The claim would have had `place` by itself, and its trigger fired at `fired_at`.
-    pub(super) fn add(&mut self, seat: Seat, claim: Claim, place: Place, fired_at: Time) {
+    pub(super) fn add(&mut self, seat: Seat, claim: Claim, place: Place, fired_at: Instant) {
         let waiting = &mut self.entries[seat];
         if waiting.place.rank() < place.rank() {
             self.queue.remove(std::mem::replace(&mut waiting.place, place), seat);
@@ -206,14 +206,14 @@ impl Backlog {
         }
     }
 
-    pub(super) fn note_held(&mut self, seat: Seat, renew_at: Time) {
+    pub(super) fn note_held(&mut self, seat: Seat, renew_at: Instant) {
         let admitted = &mut self.entries[seat].admitted;
         (admitted.is_held, admitted.hold_at) = (true, renew_at);
         self.hold_timers.push(Reverse((renew_at, seat)));
     }
 
     /// The next flagged trace whose pins are due to be made or renewed, and their rank.
-    pub(super) fn next_to_hold(&mut self, now: Time) -> Option<(Seat, Rank)> {
+    pub(super) fn next_to_hold(&mut self, now: Instant) -> Option<(Seat, Rank)> {
         while let Some(&Reverse((time, seat))) = self.hold_timers.peek().filter(|timer| timer.0.0 <= now) {
             self.hold_timers.pop();
             let due = self.entries.get(seat).filter(|waiting| waiting.admitted.hold_at == time);

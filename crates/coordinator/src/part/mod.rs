@@ -26,7 +26,7 @@ use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::Share;
 use crate::stats::Stats;
-use crate::time::{HORIZON, Time};
+use crate::time::Instant;
 use crate::trace::{Collection, Common, Output, Progress, Shared, Timer};
 
 /// The host, link and pool that one read came from.
@@ -103,9 +103,9 @@ pub(crate) struct Quota {
 #[derive(Debug, Default)]
 struct Memory {
     /// So that a late trigger reads the store before it pulls anything. A wrong answer either way costs only time.
-    stored: Recent<{ HORIZON / 2 }>,
+    stored: Recent,
     /// By [`refusal_key`]. Whole traces are refused, so another trigger or a repeated offer must not store it.
-    refused: Recent<{ HORIZON / 4 }>,
+    refused: Recent,
 }
 
 /// The reasons for a refusal that hold for a whole trace, and not only for the moment.
@@ -119,7 +119,7 @@ fn refusal_key(trace: TraceId, rank: Rank, reason: RefusalReason) -> u64 {
 #[derive(Debug, Default)]
 pub(crate) struct Budget {
     /// Each with the time at which it came.
-    offers: Offers<(Sender, Time)>,
+    offers: Offers<(Sender, Instant)>,
     holds: Holds,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
@@ -176,7 +176,7 @@ impl Part {
     pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
         if let Some(waiting) = self.backlog.find(trace) {
             let (class, since_trigger_ms) =
-                (waiting.place.class, (common.now - waiting.admitted.fired_at) as u64 / 1000);
+                (waiting.place.class, (common.now - waiting.admitted.fired_at).0 as u64 / 1000);
             return Some(Progress {
                 state: "queued",
                 next_timer: Timer::Hold,

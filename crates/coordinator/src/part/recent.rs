@@ -2,21 +2,21 @@
 
 use foldhash::HashSet;
 
-use crate::time::Time;
+use crate::time::{Instant, Micros};
 
 const MOST_IN_A_PERIOD: usize = 400_000;
 
 /// A hash stays for between one and two periods, unless too many follow it.
 #[derive(Debug, Default)]
-pub(crate) struct Recent<const PERIOD: Time> {
+pub(crate) struct Recent {
     current: HashSet<u64>,
     previous: HashSet<u64>,
-    turned_at: Time,
+    turned_at: Instant,
 }
 
-impl<const PERIOD: Time> Recent<PERIOD> {
-    pub(crate) fn age(&mut self, now: Time) {
-        if now - self.turned_at > PERIOD || self.current.len() >= MOST_IN_A_PERIOD {
+impl Recent {
+    pub(crate) fn age(&mut self, period: Micros, now: Instant) {
+        if now - self.turned_at > period || self.current.len() >= MOST_IN_A_PERIOD {
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.clear();
             self.turned_at = now;

@@ -7,7 +7,7 @@ use backtrail_model::Ticket;
 use super::Turn;
 use super::advance::DECISIONS_PER_TURN;
 use crate::ids::HostIndex;
-use crate::time::{SILENCE, Time};
+use crate::time::{Instant, SILENCE};
 use crate::trace::{Alarm, Batch, BatchId, Fate, Finished, Next, wants_pins_back};
 
 /// A trace leaves for about a quarter of a decision's work.
@@ -16,11 +16,11 @@ const LEAVING_PER_TURN: usize = 4 * DECISIONS_PER_TURN;
 #[derive(Debug, Default)]
 pub(super) struct Settling {
     /// The traces that have yet to enter a closing round, by when they are due.
-    pub waiting: BTreeSet<(Time, Ticket)>,
+    pub waiting: BTreeSet<(Instant, Ticket)>,
     batches: BTreeMap<BatchId, Batch>,
     /// The hosts that wanted their pins back when that was last looked at, and when it may next be.
     pressed: BTreeSet<HostIndex>,
-    relieve_at: Time,
+    relieve_at: Instant,
 }
 
 impl Settling {

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::settling::Settling;
 use crate::ids::{HostIndex, MOST_PARTS};
-use crate::time::Time;
+use crate::time::Instant;
 use crate::trace::{Alarm, Collection, Finished, Terms};
 
 /// A ticket is its part's number, then a slot's number in these bits, and above them the count of the slot's uses.
@@ -27,7 +27,7 @@ pub(crate) struct Table {
     free: Vec<u32>,
     by_trace: HashMap<TraceId, Ticket>,
     /// Most of the timers that one turn sets are for the same time.
-    timers: BTreeMap<Time, SmallVec<[Ticket; 2]>>,
+    timers: BTreeMap<Instant, SmallVec<[Ticket; 2]>>,
     dirty: VecDeque<Ticket>,
     pub(super) settling: Settling,
     /// How many traces are settling, and how many have ever been reopened.
@@ -239,7 +239,7 @@ impl Table {
     }
 
     /// The collections that have had news, or whose time has come. Those beyond `most` keep their turn.
-    pub(crate) fn take_due(&mut self, now: Time, most: usize) -> Vec<Ticket> {
+    pub(crate) fn take_due(&mut self, now: Instant, most: usize) -> Vec<Ticket> {
         while let Some(timer) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
             let (time, mut tickets) = timer.remove_entry();
             tickets.retain(|&mut ticket| self.live(ticket).is_some());

@@ -10,15 +10,15 @@ use foldhash::HashMap;
 
 use super::route::LATELY;
 use crate::fleet::{Fleet, Host};
-use crate::time::{Time, millis};
+use crate::time::{Instant, Micros, millis};
 
-const SHORTEST_REST: Time = millis(100);
+const SHORTEST_REST: Micros = millis(100);
 /// A refresh takes about a thousandth of this for each service of each host.
-const REST_PER_ENTRY: Time = 50;
+const REST_PER_ENTRY: Micros = Micros(50);
 
 #[derive(Debug)]
 struct Instance {
-    listed_at: Time,
+    listed_at: Instant,
     is_stock: bool,
 }
 
@@ -32,8 +32,8 @@ pub(super) struct Directory {
 
 impl Directory {
     /// Reads the roster again, if that is due.
-    pub fn refresh(&self, fleet: &Fleet, now: Time) {
-        let is_due = || now >= self.refresh_at.load(Relaxed);
+    pub fn refresh(&self, fleet: &Fleet, now: Instant) {
+        let is_due = || now.0 >= self.refresh_at.load(Relaxed);
         let lock = is_due().then(|| self.services.write().expect("no holder panics"));
         let Some(mut services) = lock.filter(|_| is_due()) else { return };
         let may_serve = |host: &&Host| host.departure.as_ref().is_none_or(|departure| now - departure.at < LATELY);
@@ -46,10 +46,10 @@ impl Directory {
         }
         services.retain(|_, hosts| {
             hosts.retain(|_, instance| now - instance.listed_at < LATELY);
-            entries += hosts.len() as Time;
+            entries += hosts.len() as i64;
             !hosts.is_empty()
         });
-        self.refresh_at.store(now + SHORTEST_REST.max(entries * REST_PER_ENTRY), Relaxed);
+        self.refresh_at.store((now + SHORTEST_REST.max(entries * REST_PER_ENTRY)).0, Relaxed);
     }
 
     pub fn has(&self, service: &str) -> bool {

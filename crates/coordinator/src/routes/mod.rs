@@ -24,7 +24,7 @@ use self::directory::Directory;
 use self::route::{Census, Copies, LATELY, Route};
 use self::table::Table;
 use crate::fleet::Fleet;
-use crate::time::Time;
+use crate::time::{Instant, Micros};
 
 /// A seal lists so many open calls, and one more that stands for the rest.
 const MOST_LISTED: usize = 12;
@@ -41,7 +41,7 @@ pub(crate) struct Sighting<'a> {
     pub open: &'a [Obligation],
     pub gaps: &'a [Gap],
     /// A seal is made before it settles, so a stock SDK may still hold spans for most of this time.
-    pub export_delay: Time,
+    pub export_delay: Micros,
     /// Those of the revision that the seal builds on.
     pub earlier: Option<&'a OpenCalls>,
     /// The facts of that revision could not be read.
@@ -78,12 +78,12 @@ pub(crate) struct Routes {
 
 impl Routes {
     /// Learns from a trace, and lists its calls that may have a receiver which it lacks.
-    pub(crate) fn open_calls(&self, trace: &Sighting<'_>, fleet: &Fleet, now: Time) -> OpenCalls {
+    pub(crate) fn open_calls(&self, trace: &Sighting<'_>, fleet: &Fleet, now: Instant) -> OpenCalls {
         self.directory.refresh(fleet, now);
         let is_unknown = trace.lacks_facts || trace.open.contains(&Obligation::Entry);
         let Some(stock_calls) = stock_calls::of(trace).filter(|_| !is_unknown) else { return OpenCalls(None) };
         let mut survey = Survey { known: self, trace, fleet, now, open: stock_calls::still_open(trace, &stock_calls) };
-        let wants_direct = now < self.direct_calls_copied_until.load(Relaxed);
+        let wants_direct = now.0 < self.direct_calls_copied_until.load(Relaxed);
         deliveries::each(trace.facts, &stock_calls, wants_direct, |delivery| survey.add(&delivery));
         let mut open = survey.open;
         open.sort_by_key(|call| call.is_received);
@@ -119,7 +119,7 @@ struct Survey<'a> {
     known: &'a Routes,
     trace: &'a Sighting<'a>,
     fleet: &'a Fleet,
-    now: Time,
+    now: Instant,
     open: Vec<OpenCall>,
 }
 
@@ -134,7 +134,7 @@ impl<'a> Survey<'a> {
         if !delivery.is_direct() {
             self.add_unreceived(delivery, key, &received, &call);
         } else if is_copied {
-            self.known.direct_calls_copied_until.fetch_max(self.now + LATELY, Relaxed);
+            self.known.direct_calls_copied_until.fetch_max((self.now + LATELY).0, Relaxed);
         }
         let mut further = SmallVec::<[Text; 2]>::new();
         for service in received.services() {

@@ -4,15 +4,15 @@ use backtrail_model::{HostId, Text};
 use smallvec::SmallVec;
 
 use super::Sighting;
-use crate::time::{Time, millis};
+use crate::time::{Instant, Micros, millis};
 
 /// A second receiver is remembered for this long, and for at least [`LATELY_CALLS`] calls.
-pub(super) const LATELY: Time = millis(600_000);
+pub(super) const LATELY: Micros = millis(600_000);
 const LATELY_CALLS: u16 = 200;
 /// A route is new until it has been in so many whole traces, over [`NEW_FOR`].
 const NEW_TRACES: u8 = 3;
 /// A stock SDK that dies takes up to 5 s of spans with it, so a shorter run of calls with no receiver shows nothing.
-const NEW_FOR: Time = millis(6000);
+const NEW_FOR: Micros = millis(6000);
 const MOST_SERVICES: usize = 8;
 /// A trace with more blind spots than this does not show where a route leads.
 const MOST_UNHEARD: usize = 64;
@@ -66,15 +66,15 @@ pub(super) struct Route {
     /// The most services that any one call has reached.
     widest: u8,
     whole_traces: u8,
-    first_whole_at: Time,
+    first_whole_at: Instant,
     /// It is new until then.
-    known_from: Option<Time>,
+    known_from: Option<Instant>,
     /// The hosts that were blind spots in all of those traces, so that the route may lead to them unseen.
     unheard: Box<[HostId]>,
 }
 
 impl Route {
-    pub fn learn(&mut self, received: &Census, trace: &Sighting<'_>, now: Time) {
+    pub fn learn(&mut self, received: &Census, trace: &Sighting<'_>, now: Instant) {
         self.receivers.raise_to(received);
         self.widest = self.widest.max(received.0.len() as u8);
         if self.known_from.is_some() && self.unheard.is_empty() || !trace.is_whole() {
@@ -96,7 +96,7 @@ impl Route {
     }
 
     /// Whether it is new, or picks among services as a shared proxy does.
-    pub fn may_lead_anywhere(&self, now: Time) -> bool {
+    pub fn may_lead_anywhere(&self, now: Instant) -> bool {
         self.known_from.is_none_or(|from| now < from)
             || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
     }
@@ -115,13 +115,13 @@ struct Recipient {
     service: Text,
     /// The most receivers that the service has had of one call, and when it last had so many.
     count: u8,
-    seen_at: Time,
+    seen_at: Instant,
     calls_since: u16,
 }
 
 impl Copies {
     /// A service is not forgotten while it `is_partly_unseen`, since that may be why its copies no longer show.
-    pub fn learn(&mut self, received: &Census, is_copied: bool, now: Time, is_partly_unseen: impl Fn(&str) -> bool) {
+    pub fn learn(&mut self, received: &Census, is_copied: bool, now: Instant, is_partly_unseen: impl Fn(&str) -> bool) {
         self.0.retain_mut(|it| {
             let (count, is_stale) =
                 (received.count(&it.service), it.calls_since > LATELY_CALLS && now - it.seen_at > LATELY);

@@ -8,10 +8,10 @@ use backtrail_model::{Doubt, HostId, TraceId};
 
 use super::{Batch, Unsettled};
 use crate::fleet::RemoteClock;
-use crate::time::{DELIVERY, Time, millis};
+use crate::time::{DELIVERY, Instant, Micros, millis};
 
 /// Each decree is a revision of the traces that it changes, so losses that come together share one.
-const INTERVAL: Time = millis(300);
+const INTERVAL: Micros = millis(300);
 /// Each decree that some shard has yet to commit adds an interval, up to so many. Other shards need not wait for it.
 const MOST_INTERVALS: usize = 10;
 
@@ -35,13 +35,13 @@ pub(super) struct Draft {
 pub(super) struct Decrees {
     /// For the next decree: each subject's batches, with their exceptions.
     drafts: BTreeMap<Arc<Subject>, BTreeMap<u64, Arc<[TraceId]>>>,
-    oldest_asked_at: Option<Time>,
+    oldest_asked_at: Option<Instant>,
     /// The traces that it gives the doubt of a host that is gone. A revisit before its commit would not see that doubt.
     gone: BTreeMap<HostId, Vec<TraceId>>,
     /// The same for each decree that has been sent, by its serial number.
     unacknowledged: BTreeMap<u64, BTreeMap<HostId, Vec<TraceId>>>,
     serial: u64,
-    next_at: Time,
+    next_at: Instant,
     pub rulings_sent: u64,
 }
 
@@ -55,11 +55,11 @@ impl Decrees {
     }
 
     /// Everything that has been added goes into one decree, since a lift may need the doubt that takes its place.
-    pub(super) fn take_due(&mut self, author: u64, clock: RemoteClock, now: Time) -> Option<Arc<Decree>> {
+    pub(super) fn take_due(&mut self, author: u64, clock: RemoteClock, now: Instant) -> Option<Arc<Decree>> {
         let oldest_asked_at = self.oldest_asked_at.take_if(|_| now >= self.next_at)?;
         self.serial += 1;
         self.unacknowledged.insert(self.serial, std::mem::take(&mut self.gone));
-        self.next_at = now + INTERVAL * self.unacknowledged.len().min(MOST_INTERVALS) as Time;
+        self.next_at = now + INTERVAL * self.unacknowledged.len().min(MOST_INTERVALS) as i64;
         let mut rulings = Vec::new();
         for (subject, batches) in std::mem::take(&mut self.drafts) {
             let batches: Vec<_> = batches.into_iter().collect();

@@ -27,7 +27,7 @@ use self::decrees::{Decrees, Draft, Subject};
 use self::silences::Silences;
 pub(crate) use self::silences::Silent;
 use crate::fleet::{Fleet, RemoteClock};
-use crate::time::Time;
+use crate::time::Instant;
 
 /// The seals that began their watch with one round.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,7 @@ pub(crate) struct Batch {
     pub sealer: u64,
     pub number: u64,
     /// No later than the round was called.
-    pub asked_at: Time,
+    pub asked_at: Instant,
 }
 
 /// A host has lost records that name no trace, or is gone with all that it had.
@@ -44,7 +44,7 @@ pub(crate) struct Loss {
     pub host: Text,
     pub lost: Lost,
     /// No earlier than it happened.
-    pub at: Time,
+    pub at: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,7 +122,7 @@ impl Rulings {
         fleet: &Fleet,
         first_batch: u64,
         clock: RemoteClock,
-        now: Time,
+        now: Instant,
     ) -> Option<Arc<Decree>> {
         for (number, traces) in std::mem::take(&mut self.overtaken) {
             for draft in self.standing.get(&number).into_iter().flatten() {
@@ -163,7 +163,7 @@ impl Rulings {
 }
 
 impl Loss {
-    fn change(&self, clock: RemoteClock, now: Time) -> Change {
+    fn change(&self, clock: RemoteClock, now: Instant) -> Change {
         let (cause, detail) = match self.lost {
             Lost::Pool => {
                 let when = clock.by(self.at, now);

@@ -11,7 +11,7 @@ use super::last_call::may_be_stalled;
 use super::rolls::Roll;
 use super::skeleton::Head;
 use super::{Common, Shared};
-use crate::time::{DEADLINE, NEVER, STALL, Time};
+use crate::time::{DEADLINE, Instant, NEVER, STALL};
 
 /// A batch's two rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +25,8 @@ pub(crate) struct Batch {
     /// Some of these traces may have been reopened since.
     pub tickets: Vec<Ticket>,
     /// The earliest trigger among the traces, and their earliest last call.
-    fired_at: Time,
-    last_call: Time,
+    fired_at: Instant,
+    last_call: Instant,
 }
 
 /// What becomes of a batch.

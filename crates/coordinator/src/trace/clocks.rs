@@ -5,16 +5,16 @@ use backtrail_model::{HostId, Text};
 use backtrail_wire::link::SAME_WALL_TIME_US;
 
 use super::shared::Common;
-use crate::time::{Time, millis};
+use crate::time::{Instant, Micros, millis};
 
 /// The store's clock is known only as well as a round trip to it, so a smaller difference may be no host's fault.
-const SURELY_WRONG: Time = millis(5000);
+const SURELY_WRONG: Micros = millis(5000);
 
 /// A host's name, how far its clock is ahead of the store's in microseconds, and the error of that.
-type Reading<'a> = (&'a Text, i64, Time);
+type Reading<'a> = (&'a Text, i64, Micros);
 
 /// The clocks of these hosts, which are sorted. One that has been stepped since the trace was born is left out.
-pub(super) fn measure(hosts: &[Text], born_at: Time, as_of_unix_us: u64, common: &Common, now: Time) -> Clocks {
+pub(super) fn measure(hosts: &[Text], born_at: Instant, as_of_unix_us: u64, common: &Common, now: Instant) -> Clocks {
     let store_us @ 1.. = common.store_clock.remote_us(now, now) as i64 else { return Clocks::default() };
     let read = |name: &Text| {
         let (wall_us, error_us) = common.fleet.get(HostId::of(name))?.clock.wall_us(born_at, now)?;
@@ -32,15 +32,15 @@ fn align(readings: &[Reading<'_>], as_of_unix_us: u64) -> Clocks {
     };
     let mut distinct = vec![(nearest.1, nearest.2)];
     let offset = |&(name, ahead_us, error_us): &Reading<'_>| {
-        let agrees = |&&(other_us, its_error_us): &&(i64, Time)| {
-            other_us.abs_diff(ahead_us) <= SAME_WALL_TIME_US + (error_us + its_error_us) as u64
+        let agrees = |&&(other_us, its_error_us): &&(i64, Micros)| {
+            other_us.abs_diff(ahead_us) <= SAME_WALL_TIME_US + (error_us + its_error_us).0 as u64
         };
         let same_us = distinct.iter().find(agrees).map(|&(other_us, _)| other_us);
         distinct.extend(same_us.is_none().then_some((ahead_us, error_us)));
         (name.clone(), same_us.unwrap_or(ahead_us).saturating_sub(nearest.1).saturating_mul(1000))
     };
     let ahead_ns = readings.iter().map(offset).collect();
-    let is_wrong = nearest.1.saturating_abs() > SURELY_WRONG.saturating_add(nearest.2);
+    let is_wrong = nearest.1.saturating_abs() > SURELY_WRONG.0.saturating_add(nearest.2.0);
     let common_ahead_ns = if is_wrong { nearest.1.saturating_mul(1000) } else { 0 };
     let as_of_unix_ns = as_of_unix_us.saturating_add_signed(nearest.1).saturating_mul(1000);
     Clocks { as_of_unix_ns, ahead_ns, common_ahead_ns }
@@ -50,10 +50,11 @@ fn align(readings: &[Reading<'_>], as_of_unix_us: u64) -> Clocks {
 fn only_clocks_that_surely_differ_are_moved() {
     let names = ["a", "b", "c", "d"].map(Text::const_new);
     let measured = [(7_000_000, 1000), (7_300_000, 400_000), (12_000_000, 1000), (12_002_000, 1000)];
-    let readings: Vec<_> = names.iter().zip(measured).map(|(name, (ahead, error))| (name, ahead, error)).collect();
+    let readings: Vec<_> =
+        names.iter().zip(measured).map(|(name, (ahead, error))| (name, ahead, Micros(error))).collect();
     let Clocks { as_of_unix_ns, ahead_ns, common_ahead_ns } = align(&readings, 1_000_000);
     assert_eq!(common_ahead_ns, 7_000_000_000);
-    assert_eq!(align(&[(&names[0], -7_000_000, 3_000_000)], 1_000_000).common_ahead_ns, 0);
+    assert_eq!(align(&[(&names[0], -7_000_000, millis(3000))], 1_000_000).common_ahead_ns, 0);
     let offsets_ns: Vec<i64> = ahead_ns.iter().map(|(_, ns)| *ns).collect();
     assert_eq!((as_of_unix_ns, offsets_ns), (8_000_000_000, vec![0, 0, 5_000_000_000, 5_000_000_000]));
 }

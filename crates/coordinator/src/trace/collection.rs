@@ -30,7 +30,7 @@ use super::{Shared, USUAL};
 use crate::admission::Admitted;
 use crate::fleet::{Fleet, Revisit};
 use crate::ids::HostIndex;
-use crate::time::Time;
+use crate::time::Instant;
 
 #[derive(Debug)]
 pub(crate) struct Collection {
@@ -69,7 +69,7 @@ pub(crate) enum Phase {
 pub(crate) struct Walking {
     pub(super) rest: Option<Rest>,
     /// Where the trace has just been taken out of the settling queue: when it entered its closing round.
-    pub(super) closing_since: Option<Time>,
+    pub(super) closing_since: Option<Instant>,
 }
 
 /// A time in which no verdict could change what is done.
@@ -82,7 +82,7 @@ pub(super) struct Rest {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LastCall {
-    pub(super) since: Time,
+    pub(super) since: Instant,
     /// A request may go on for ever, so only one roll call begins after the deadline.
     pub(super) has_called_past_deadline: bool,
 }
@@ -112,7 +112,7 @@ pub(crate) struct History {
     /// Something shows that the store has a revision.
     pub is_known_stored: bool,
     /// When the store was last asked what it has.
-    pub(super) read_at: Option<Time>,
+    pub(super) read_at: Option<Instant>,
     /// The trace's rank when it first gave the store a chunk or a seal.
     pub written_as: Option<Rank>,
     /// The trace is judged again even if nothing new has arrived.

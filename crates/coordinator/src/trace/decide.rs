@@ -34,7 +34,7 @@ use super::verdict::Judged;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
-use crate::time::{LAST_CALL, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL, Time};
+use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL};
 
 pub(crate) enum Next {
     /// Hosts or the store have work to do for the trace.
@@ -55,7 +55,7 @@ pub(super) type Step = ControlFlow<Next>;
 #[derive(Clone, Copy)]
 pub(super) struct Timetable {
     /// [`NEVER`] before the last call.
-    pub deadline: Time,
+    pub deadline: Instant,
     /// The deadline has passed, and this revision is bound by it.
     pub is_out_of_time: bool,
     /// The last call or the deadline, whichever comes next.

@@ -10,17 +10,17 @@ use backtrail_proof::{Obligation, Verdict};
 use super::collection::Collection;
 use super::{Common, Shared};
 use crate::fleet::Host;
-use crate::time::{DEADLINE, LAST_CALL, LONG_AGO, Time, millis};
+use crate::time::{DEADLINE, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its round can stand in for a stalled one.
-const MARGIN: Time = millis(400);
+const MARGIN: Micros = millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ExportWait {
     /// The wait has yet to end.
     Due,
     /// Only a round from this time on counts. A newer record begins another wait.
-    Ended(Time),
+    Ended(Instant),
     /// There was no room or no time to wait, so the revision takes a gap instead.
     Skipped,
 }
@@ -29,9 +29,9 @@ pub(super) enum ExportWait {
 #[derive(Clone, Copy)]
 struct FirstExport {
     /// No earlier round rules the SDK out.
-    due_at: Time,
+    due_at: Instant,
     /// A seal that has the time waits until then.
-    overdue_at: Time,
+    overdue_at: Instant,
 }
 
 impl Collection {
@@ -40,8 +40,8 @@ impl Collection {
     /// The default delay of 6 s is for SDKs that hold a span for 5. An export is due 5 s after the request's last record, and
     /// 5.4 s after the trigger: a span on a host that nothing points to can outlast every record.
     fn first_export(&self, common: &Common) -> Option<FirstExport> {
-        let delay = Some(common.settings.export_delay.as_micros() as Time).filter(|&delay| delay > 0)?;
-        let newest_at = self.dates.ended_by.filter(|_| self.has_news());
+        let delay = Some(Micros::from(common.settings.export_delay)).filter(|&delay| delay > Micros::ZERO)?;
+        let newest_at = self.dates.ended_by.map(Latest::instant).filter(|_| self.has_news());
         let (ended_by, fired_at) = match self.base.as_deref() {
             None => (newest_at.unwrap_or(LONG_AGO), self.dates.fired_at),
             Some(base) => {
@@ -62,7 +62,7 @@ impl Collection {
     }
 
     /// Until when the seal waits before the round that is to rule such an SDK out.
-    pub(super) fn export_wait_ends(&self, common: &Common) -> Option<Time> {
+    pub(super) fn export_wait_ends(&self, common: &Common) -> Option<Instant> {
         let export = self.first_export(common).filter(|_| self.export_wait != ExportWait::Skipped)?;
         let with_margin = export.due_at.max(self.dates.fired_at + LAST_CALL - MARGIN);
         Some(with_margin.min(export.overdue_at).min(self.dates.last_call()))
@@ -75,7 +75,7 @@ impl Collection {
     }
 
     /// No roll call from before this time completes the search.
-    pub(super) fn must_cover(&self) -> Time {
+    pub(super) fn must_cover(&self) -> Instant {
         match self.export_wait {
             ExportWait::Ended(at) => self.dates.changed_at.max(at),
             ExportWait::Due | ExportWait::Skipped => self.dates.changed_at,
@@ -93,13 +93,13 @@ impl Collection {
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room leaves time for that to pass.
-    pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Time {
-        let overdue_at = self.dates.changed_at + settings.export_delay.as_micros() as Time;
+    pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Instant {
+        let overdue_at = self.dates.changed_at + Micros::from(settings.export_delay);
         if self.export_wait == ExportWait::Skipped { *now + DEADLINE } else { overdue_at.clamp(*now, *now + DEADLINE) }
     }
 
     /// What the trace owes if its search ends at that time.
-    pub(super) fn first_export_owed(&self, searched_until: Time, common: &Common) -> Option<Obligation> {
+    pub(super) fn first_export_owed(&self, searched_until: Instant, common: &Common) -> Option<Obligation> {
         (searched_until < self.first_export(common)?.due_at).then_some(Obligation::FirstExport)
     }
 }

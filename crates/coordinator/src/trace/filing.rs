@@ -8,7 +8,7 @@ use super::collection::Collection;
 use super::seal::Sealed;
 use super::{Common, Effect, Shared};
 use crate::rulings::Silent;
-use crate::time::{LONG_AGO, Time};
+use crate::time::{Instant, LONG_AGO};
 
 /// Gives a stored search the changes that rulings have made since.
 pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
@@ -27,7 +27,7 @@ impl Collection {
     /// though a later round may be under way. Its silent bystanders are left to rulings where that is sound.
     pub(super) fn file(
         &self,
-        (since, until): (Since, Time),
+        (since, until): (Since, Instant),
         gaps: &[Gap],
         sealed: &mut Sealed,
         shared: &mut Shared,

@@ -22,13 +22,13 @@ use super::walk::{Drained, Stream};
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::Entrant;
 use crate::ids::HostIndex;
-use crate::time::{DEADLINE, Time};
+use crate::time::{DEADLINE, Instant};
 
 #[derive(Debug)]
 pub(crate) struct Finished {
     pub terms: Terms,
     /// When the trace entered its closing round.
-    pub(super) closing_since: Option<Time>,
+    pub(super) closing_since: Option<Instant>,
     pub(super) dates: Dates,
     pub rolls: Rolls,
     rank: Rank,
@@ -38,7 +38,7 @@ pub(crate) struct Finished {
 /// When a settling trace's seal may leave.
 #[derive(Debug)]
 pub(crate) struct Terms {
-    pub due_at: Time,
+    pub due_at: Instant,
     /// `None` if the trace lacks a part, or its wait will be too short. It is then judged again when it is due.
     pub(super) clearance: Option<Clearance>,
     /// The pieces' digests as they came, if the rest of the evidence can be read back from the seal.
@@ -85,7 +85,7 @@ impl Collection {
         &mut self,
         Judged { mut verdict, roll, wait_ends }: Judged<'_>,
         mut findings: Vec<Finding>,
-        expiry: Time,
+        expiry: Instant,
         shared: &mut Shared,
     ) -> Next {
         let common = shared.common();

@@ -17,22 +17,24 @@ use super::walk::Stream;
 use super::walking::running_visit;
 use super::{Common, Next, Shared};
 use crate::fleet::{Fleet, Host, Rounds};
-use crate::time::{DEADLINE, DELIVERY, LAST_CALL, LONGEST_ROUND_INTERVAL, SILENCE, STALL, Time, millis, next_beat};
+use crate::time::{
+    DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, SILENCE, STALL, millis, next_beat,
+};
 
 /// A first revision that is past its deadline is looked at this often.
-const LATE_BEAT: Time = millis(50);
+const LATE_BEAT: Micros = millis(50);
 /// From the trigger. Of the promised 10 s, it leaves 1.5 for the commit.
-const TAKEOVER_DEADLINE: Time = DELIVERY - millis(1500);
+const TAKEOVER_DEADLINE: Micros = DELIVERY.minus(millis(1500));
 /// An agent that is only being asked notices late that its relay has stopped, so its silence can outlast a stall by this much.
-const RELAY_CHANGE: Time = millis(1000);
+const RELAY_CHANGE: Micros = millis(1000);
 
 impl LastCall {
-    pub(super) fn since(since: Time) -> Self {
+    pub(super) fn since(since: Instant) -> Self {
         Self { since, has_called_past_deadline: false }
     }
 
     /// A first revision's deadline moves only with this coordinator's own delay.
-    pub(super) fn deadline(self, is_first: bool, fleet: &Fleet) -> Time {
+    pub(super) fn deadline(self, is_first: bool, fleet: &Fleet) -> Instant {
         let answered_by = if is_first { fleet.last_call_ends(self.since) } else { fleet.after_waits(self.since, 1) };
         answered_by + Rounds::interval(fleet)
     }
@@ -147,7 +149,7 @@ impl Collection {
 
     /// A host that has just changed its link claims its records again at the closing round. Until when the seal waits for
     /// the piece that follows, though its time is up.
-    fn relinked_piece_due(&self, Common { fleet, now, .. }: &Common) -> Option<Time> {
+    fn relinked_piece_due(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
         let until = self.dates.fired_at + DEADLINE + LONGEST_ROUND_INTERVAL;
         let is_relinked = |stream: &Stream| {
             let is_new = fleet[stream.host].link.as_ref().is_some_and(|link| link.opened_at > *now - SILENCE);

@@ -12,7 +12,7 @@ use super::{Common, Shared};
 use crate::fleet::Host;
 use crate::ids::HostIndex;
 use crate::intake::{Arrival, Contents};
-use crate::time::LONG_AGO;
+use crate::time::{LONG_AGO, Latest};
 
 /// The limits of one trace, over all its revisions.
 const MAX_TRACE_BYTES: u64 = 8 << 30;
@@ -92,19 +92,20 @@ impl Collection {
 
     fn date_newest_record(&mut self, index: HostIndex, piece: &Label, common: &Common) {
         let now = common.now;
-        let written_by = piece.newest_at_ms.map_or(now, |at_ms| common.fleet[index].clock.latest(at_ms, now));
+        let written_by = piece.newest_at_ms.map_or(Latest(now), |at_ms| common.fleet[index].clock.latest(at_ms, now));
         self.renew_last_call(common);
         let dates = &mut self.dates;
-        dates.ended_by = dates.ended_by.max(Some(if piece.longest_loose_ms > 0 { LONG_AGO } else { written_by }));
+        dates.ended_by =
+            dates.ended_by.max(Some(if piece.longest_loose_ms > 0 { Latest(LONG_AGO) } else { written_by }));
         // Records from before a roll call need no other, since they tell of nothing that happened after it. A later
         // revision calls the roll all the same, unless its time is up, so that it is watched for a horizon of its own.
-        let at = if self.base.is_none() || self.phase.last_call().is_some() { written_by } else { now };
+        let at = if self.base.is_none() || self.phase.last_call().is_some() { written_by } else { Latest(now) };
         dates.last_records = dates.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
     }
 
     fn take_spans(&mut self, host: &Host, arrival: &Arrival, contents: &mut Contents, shared: &mut Shared) {
         let (piece, epoch_tag) = (&arrival.label, host.info.epoch.tag());
-        let newest_at = || piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, shared.now));
+        let newest_at = || piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, shared.now).instant());
         let is_uncounted = piece.evicted && self.base.as_ref().is_some_and(|base| newest_at() > Some(base.as_of));
         for (id, group, places) in contents.spans[arrival.spans.range()].iter_mut().filter_map(Option::take) {
             let visit = VisitId { host: host.id, id };

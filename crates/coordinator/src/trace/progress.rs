@@ -41,7 +41,7 @@ impl Collection {
             state,
             next_timer: self.schedule.alarm.timer,
             class: self.triggers.class,
-            since_trigger_ms: ((common.now - self.dates.fired_at) / 1000) as u64,
+            since_trigger_ms: ((common.now - self.dates.fired_at).0 / 1000) as u64,
             pulling_from: owing.map(|stream| common.fleet[stream.host].info.name.clone()).collect(),
             open: super::listing::gaps(&reasons.findings(), self.stored_gaps(), &common.fleet),
         }
@@ -57,7 +57,7 @@ impl Finished {
             state: "settling",
             next_timer: if self.batch().is_some() { Timer::Deadline } else { Timer::FirstExport },
             class: self.seal().class,
-            since_trigger_ms: ((common.now - self.dates.fired_at) / 1000) as u64,
+            since_trigger_ms: ((common.now - self.dates.fired_at).0 / 1000) as u64,
             pulling_from: Vec::new(),
             open: first_export.into_iter().chain(self.seal().gaps.iter().cloned()).collect(),
         }

@@ -26,7 +26,7 @@ use super::collection::Collection;
 use super::dates::Dates;
 use super::exports::ExportWait;
 use crate::fleet::Host;
-use crate::time::{HORIZON, LAST_CALL, LONG_AGO, NEVER, STALL, Time, WALK_LIMIT};
+use crate::time::{Earliest, HORIZON, Instant, LAST_CALL, LONG_AGO, Latest, Micros, NEVER, STALL, WALK_LIMIT};
 
 const LOST_POOL: &str = "lost its pool, and its part of this request with it";
 pub(super) const LOST_RECORDS: &str = "lost records that may have been of this request";
@@ -37,19 +37,19 @@ pub(super) struct Finding {
     /// Its host is filled in by [`super::listing::gaps`].
     pub gap: Gap,
     pub host: Option<HostId>,
-    pub expiry: Time,
+    pub expiry: Instant,
     /// The visit whose end it waits for.
     pub running: Option<VisitId>,
     /// Only the deadline left it open, so another turn of the collection would close it.
     pub is_cut_short: bool,
 }
 
-fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, expiry: Time) -> Finding {
+fn finding(host: Option<HostId>, reason: GapReason, detail: impl Into<Text>, expiry: Instant) -> Finding {
     let gap = Gap { host: None, reason, cause: None, detail: detail.into(), parent_span: 0 };
     Finding { gap, host, expiry, running: None, is_cut_short: false }
 }
 
-fn doubt(host: Option<HostId>, cause: Doubt, detail: impl Into<Text>, expiry: Time) -> Finding {
+fn doubt(host: Option<HostId>, cause: Doubt, detail: impl Into<Text>, expiry: Instant) -> Finding {
     let mut found = finding(host, GapReason::Unverified, detail, expiry);
     found.gap.cause = Some(cause);
     found
@@ -157,8 +157,9 @@ impl<'a> Reasons<'a> {
 
     fn explain(&self, obligation: &Obligation) -> Finding {
         let (fired_at, fleet) = (self.collection.dates.fired_at, &self.common.fleet);
-        let exported_at =
-            |host| fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(0, Host::export_delay);
+        let exported_at = |host| {
+            fired_at + fleet.get(host).filter(|host| host.link.is_some()).map_or(Micros::ZERO, Host::export_delay)
+        };
         match *obligation {
             Obligation::Visit(visit) => {
                 let mut found = self.short_visit(&visit);
@@ -252,7 +253,7 @@ impl<'a> Reasons<'a> {
             }
             Obligation::Entry => doubt(None, Doubt::NoCounts, "the request's entry was not found", LONG_AGO),
             Obligation::Span(span, host) => {
-                let expiry = fired_at + self.common.settings.export_delay.as_micros() as Time;
+                let expiry = fired_at + Micros::from(self.common.settings.export_delay);
                 let detail = format_compact!("span {span:016x} was not found, though it is the parent of one that was");
                 let mut found = finding(host, GapReason::Unanswered, detail, expiry);
                 found.gap.parent_span = span;
@@ -285,7 +286,8 @@ impl<'a> Reasons<'a> {
 
     /// Whether any consumer has dropped links since the request began.
     fn has_dropped_links(&self) -> bool {
-        let has_dropped = |(_, host): (_, &Host)| host.dropped_links_at >= Some(self.collection.dates.born_at);
+        let has_dropped =
+            |(_, host): (_, &Host)| host.dropped_links_at >= Some(self.collection.dates.born_at.instant());
         *self.has_dropped_links.get_or_init(|| self.common.fleet.iter().any(has_dropped))
     }
 
@@ -330,7 +332,7 @@ impl<'a> Reasons<'a> {
     }
 
     fn since(&self) -> Since {
-        self.verdict.since.unwrap_or(Since::at(self.collection.dates.born_at))
+        self.verdict.since.unwrap_or(Since::at(self.collection.dates.born_at.instant()))
     }
 
     fn has_evicted(&self, host: HostId) -> bool {
@@ -377,7 +379,8 @@ impl<'a> Reasons<'a> {
         let loss = self.answer(id).and_then(|answer| {
             let in_live_pool = Answer { pool_lost_at: None, ..answer.clone() }.loss(since);
             // A pool that was lost before the oldest record is blamed only where nothing else explains the loss.
-            match (pool == Some(answer.epoch_tag), answer.pool_lost_at < Some(self.collection.dates.born_at)) {
+            match (pool == Some(answer.epoch_tag), answer.pool_lost_at < Some(self.collection.dates.born_at.instant()))
+            {
                 (true, _) => in_live_pool,
                 (false, true) => in_live_pool.or(answer.loss(since)),
                 (false, false) => answer.loss(since),
@@ -421,7 +424,8 @@ impl<'a> Reasons<'a> {
             return finding(Some(id), GapReason::Crashed, "its process died during the visit", LONG_AGO);
         }
         // A missing beginning may be of any age, and may have gone into an earlier pool.
-        let since = if visit.begin.is_some() { Since::at(self.collection.dates.born_at) } else { self.since() };
+        let since =
+            if visit.begin.is_some() { Since::at(self.collection.dates.born_at.instant()) } else { self.since() };
         let pool = visit.begin.filter(|_| !self.has_exporter(id)).map(|_| visit.epoch_tag);
         let found = self.out_of_reach(Crumb { host: id, epoch_tag: visit.epoch_tag });
         let found = found.or_else(|| self.loss(id, since, pool, "lacks a part of the visit"));
@@ -466,7 +470,7 @@ impl<'a> Reasons<'a> {
         fleet.find(id).zip(lost_at).is_some_and(|(index, lost_at)| {
             let began_at_ms = self.collection.walk.get(index).and_then(|stream| stream.began_at_ms);
             began_at_ms.is_some_and(|at_ms| Some(at_ms) <= fleet[index].copy_ends_at_ms)
-                && now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
+                && *now - lost_at > fleet[index].horizon.unwrap_or(HORIZON) / 2
         })
     }
 
@@ -540,7 +544,8 @@ impl<'a> Reasons<'a> {
 
     /// A dialled host may never have had the call, so only a loss during the request is evidence against it.
     fn dialled(&self, id: HostId) -> Option<Finding> {
-        let Collection { base, dates: Dates { born_at, began_by, .. }, .. } = self.collection;
+        let Collection { base, dates: Dates { born_at: Earliest(born_at), began_by: Latest(began_by), .. }, .. } =
+            self.collection;
         let was_only_doubted =
             |gap: &Gap| gap.cause.is_some_and(Doubt::is_loss) && gap.host.as_deref().map(HostId::of) == Some(id);
         // An exported span puts the early bound of the request's start seconds too early, and a revision keeps no other.

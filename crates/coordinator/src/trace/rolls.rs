@@ -8,10 +8,10 @@ use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
-use crate::time::{DEADLINE, LONG_AGO, LONGEST_ROUND_INTERVAL, SILENCE, Time, WALK_LIMIT, millis};
+use crate::time::{DEADLINE, Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis};
 
 /// The most that a new link can hold a seal past its deadline: a prompt answer's 250 ms, and a tick to read it.
-const OVERTIME: Time = millis(270);
+const OVERTIME: Micros = millis(270);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rolls {
@@ -26,7 +26,7 @@ pub(crate) struct Rolls {
     /// A round has held the trace: pinned it on every host, and asked for no answer.
     is_held: bool,
     /// When the next hold is due.
-    pub hold_at: Time,
+    pub hold_at: Instant,
 }
 
 /// What the roll calls have shown so far.
@@ -39,13 +39,13 @@ pub(super) struct Roll<'a> {
 }
 
 impl Roll<'_> {
-    pub(super) fn covers(&self, time: Time) -> bool {
+    pub(super) fn covers(&self, time: Instant) -> bool {
         self.tally.is_some_and(|tally| tally.asked_at() >= time)
     }
 }
 
 impl Rolls {
-    pub(super) fn new(is_held: bool, hold_at: Time) -> Self {
+    pub(super) fn new(is_held: bool, hold_at: Instant) -> Self {
         Self { last: None, before: None, named: None, is_watched: false, is_held, hold_at }
     }
 
@@ -59,7 +59,7 @@ impl Rolls {
     }
 
     /// The round that named the trace, if the one that was called at that time only closed it.
-    pub(super) fn named_before<'a>(&self, asked_at: Time, common: &'a Common) -> Option<&'a Round> {
+    pub(super) fn named_before<'a>(&self, asked_at: Instant, common: &'a Common) -> Option<&'a Round> {
         common.rounds.get(self.named?).filter(|named| self.last > self.named && named.asked_at < asked_at)
     }
 
@@ -111,13 +111,13 @@ impl Collection {
     /// is the one that the revision will state.
     pub(super) fn round_to_stand_on(&self, common: &Common) -> Option<u64> {
         let round = common.rounds.get(self.rolls.named?).filter(|round| round.is_settled && round.tally.is_some())?;
-        let recorded_at = self.dates.last_records.map_or(LONG_AGO, |(at, _)| at);
+        let recorded_at = self.dates.last_records.map_or(LONG_AGO, |(at, _)| at.instant());
         let changed_at = self.dates.changed_at.max(recorded_at).max(self.stored_search_ends());
         let is_fresh = common.now - round.asked_at < DEADLINE && changed_at <= round.asked_at;
         self.rolls.named.filter(|_| is_fresh && self.rolls.is_watched != self.is_only_judged_again())
     }
 
-    fn stored_search_ends(&self) -> Time {
+    fn stored_search_ends(&self) -> Instant {
         self.base.as_ref().and_then(|base| Some(base.search.as_ref()?.until)).unwrap_or(LONG_AGO)
     }
 
@@ -147,7 +147,7 @@ impl Collection {
 
     /// At a first revision's deadline, a roll call that is still under way takes the place of one from before the last
     /// fact, once a sound host would have answered it. The hosts that held it up are then the ones in doubt.
-    pub(super) fn roll<'a>(&self, deadline: Time, common: &'a Common) -> Roll<'a> {
+    pub(super) fn roll<'a>(&self, deadline: Instant, common: &'a Common) -> Roll<'a> {
         let (Rolls { last, before, .. }, must_cover) = (self.rolls, self.must_cover());
         // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
         let settled = |number: Option<u64>| {
@@ -176,13 +176,13 @@ impl Collection {
 
 /// When a sound host will have answered a roll call that begins near the deadline. A seal that a giant has made late
 /// already can afford as long again.
-pub(super) fn answered_by(asked_at: Time, deadline: Time, common: &Common) -> Time {
+pub(super) fn answered_by(asked_at: Instant, deadline: Instant, common: &Common) -> Instant {
     common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at.max(deadline) - deadline)
 }
 
 /// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one, within the
 /// [`OVERTIME`]. No host is waited for again that has let a last call's time pass.
-pub(super) fn round_answered_by(round: &Round, deadline: Time, common: &Common) -> Time {
+pub(super) fn round_answered_by(round: &Round, deadline: Instant, common: &Common) -> Instant {
     let Common { fleet, now, .. } = common;
     let has_had_time =
         |id| fleet.get(id).and_then(Host::quiet_since).is_some_and(|since| fleet.last_call_ends(since) <= *now);
@@ -195,7 +195,7 @@ pub(super) fn round_answered_by(round: &Round, deadline: Time, common: &Common) 
     // A small fleet's short rounds bring its deadline forward, and a new link may use that time too.
     let at_most = deadline - Rounds::interval(fleet) + LONGEST_ROUND_INTERVAL + OVERTIME;
     let relinked_by = |host: &Host| (host.link_changed_at() + SILENCE / 2).min(at_most);
-    late.filter_map(|id| fleet.get(id)).map(relinked_by).fold(usual, Time::max)
+    late.filter_map(|id| fleet.get(id)).map(relinked_by).fold(usual, Instant::max)
 }
 
 /// Whether the last roll call lacks answers that the one before has, and only from such hosts.

@@ -17,7 +17,7 @@ use super::verdict::Judged;
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::{Host, Revisit};
 use crate::routes::Sighting;
-use crate::time::{DEADLINE, HORIZON, LONG_AGO, SILENCE, Time};
+use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
 const MOST_AWAITED_NAMED: usize = 8;
@@ -29,9 +29,9 @@ pub(super) const UNREAD_PROOF: &str = "the proof of an earlier revision was too 
 #[derive(Clone, Debug)]
 pub(crate) struct Sealed {
     pub class: Class,
-    pub sent_at: Time,
+    pub sent_at: Instant,
     /// It has the gap for a first export, and is to be judged again then.
-    pub awaits_export_until: Option<Time>,
+    pub awaits_export_until: Option<Instant>,
     /// The trace is worth judging again when all the hosts of one of these lists are back.
     pub absent: Vec<Box<[HostId]>>,
     /// And when one of these pools, which have a visit that is still running, is lost.
@@ -225,14 +225,14 @@ impl Collection {
 
     /// A closing round renews no watch, so a revision holds as of the round that named its trace. With no roll call at
     /// all, it speaks only of what was pulled.
-    pub(super) fn as_of(&self, verdict: &Verdict, common: &Common) -> Time {
+    pub(super) fn as_of(&self, verdict: &Verdict, common: &Common) -> Instant {
         let searched_until = verdict.search.as_ref().map(|search| search.until).filter(|&until| until > LONG_AGO);
         let named = searched_until.and_then(|until| self.rolls.named_before(until, common));
         named.map(|round| round.asked_at).or(searched_until).unwrap_or(common.now)
     }
 
     /// Sends the seal that has been made to the store. One that begins a watch is given how far its search reached.
-    pub(super) fn commit(&mut self, mut sealed: Sealed, searched: Option<(Since, Time)>, shared: &mut Shared) {
+    pub(super) fn commit(&mut self, mut sealed: Sealed, searched: Option<(Since, Instant)>, shared: &mut Shared) {
         let mut seal = self.spool.lent_to.take().expect("the seal has been made");
         let cohort = searched.and_then(|searched| self.file(searched, &seal.gaps, &mut sealed, shared));
         Arc::make_mut(&mut seal).filing = Filing { cohort, heeded: self.base.as_ref().map_or(0, |base| base.heeded) };
@@ -300,7 +300,7 @@ impl Collection {
     }
 
     /// Makes the seal, and lends it the spans. Returns where the facts begin in its skeleton.
-    pub(super) fn make_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Time, shared: &mut Shared) -> usize {
+    pub(super) fn make_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Instant, shared: &mut Shared) -> usize {
         let (common, now) = (shared.common(), shared.now);
         let base = self.base.as_ref().map_or(0, |base| base.revision);
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
@@ -315,12 +315,12 @@ impl Collection {
             spans: Some(&spans).filter(|_| self.spool.chunks == 0),
             open: &verdict.open,
             gaps: &gaps,
-            export_delay: common.settings.export_delay.as_micros() as Time,
+            export_delay: common.settings.export_delay.into(),
             earlier: self.base.as_ref().map(|base| &base.headline.open_calls),
             lacks_facts: self.base.as_ref().is_some_and(|base| base.lacks_facts),
         };
         let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
-        let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at, as_of_unix_us, common, now);
+        let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at.instant(), as_of_unix_us, common, now);
         let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
         // The host's clock may have been set right since.
         if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
@@ -340,7 +340,7 @@ impl Collection {
             sealed_unix_ms: common.store_clock.remote_us(now, now) / 1000,
             as_of,
             as_of_unix_us,
-            born_at: self.dates.born_at,
+            born_at: self.dates.born_at.instant(),
             changed_at: self.dates.changed_at,
             leads: self.open_leads(&verdict.open),
             search: verdict.search,
@@ -365,7 +365,7 @@ impl Collection {
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
-            watched_until_unix_us: as_of_unix_us + watch as u64,
+            watched_until_unix_us: as_of_unix_us + watch.0 as u64,
             round: self.rolls.named,
             filing: Filing::default(),
             skeleton,

@@ -14,13 +14,13 @@ use crate::routes::Routes;
 use crate::rulings::Silent;
 use crate::settings::Settings;
 use crate::stats::Stats;
-use crate::time::{LONGEST_ROUND_INTERVAL, Time, next_beat};
+use crate::time::{Instant, LONGEST_ROUND_INTERVAL, Micros, next_beat};
 
 /// A clone is a [snapshot](crate::snapshot), of which there are hundreds a second.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Common {
     pub settings: Settings,
-    pub now: Time,
+    pub now: Instant,
     pub fleet: Fleet,
     pub rounds: Rounds,
     pub routes: Arc<Routes>,
@@ -47,7 +47,7 @@ pub(crate) enum Effect {
     /// The trace was sealed with a visit that was running in this pool, and is to be judged again if that is lost.
     Running(Crumb, TraceId),
     /// The trace was sealed before a first export was due, and is to be judged again at this time.
-    AwaitExport(TraceId, Time),
+    AwaitExport(TraceId, Instant),
     /// The trace could not be judged again now.
     Revisit(TraceId, Revisit),
     /// A reader's question whether the trace is pending, which hosts that have yet to dial may still make true.
@@ -62,7 +62,7 @@ pub(crate) struct Output {
     pub effects: Vec<Effect>,
     pub to_store: Vec<StoreRequest>,
     /// From sending a seal or a chunk to its acknowledgement.
-    pub commits: Vec<Time>,
+    pub commits: Vec<Micros>,
 }
 
 pub(crate) struct Shared<'a> {
@@ -96,7 +96,7 @@ impl<'a> Shared<'a> {
 
     /// Pins a trace on every host by its fingerprint. Returns when to do that again: soon at first, for the visits of a
     /// request that is still running.
-    pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Time) -> Time {
+    pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Instant) -> Instant {
         let fingerprint = self.settings.cluster_key.fingerprint(trace);
         self.defer(Effect::Roll(Entrant { fingerprint, rank, ticket: None, watched: None, standing: None }));
         self.stats.held += 1;

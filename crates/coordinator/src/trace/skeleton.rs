@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shared;
 use super::collection::Collection;
-use crate::time::{LONG_AGO, Time, millis};
+use crate::time::{Earliest, Instant, LONG_AGO, millis};
 
 /// What 0.5.0 wrote in place of a version. Earlier skeletons are not read.
 const UNNUMBERED_MARK: u8 = 3;
@@ -38,14 +38,14 @@ pub(super) struct Head {
     pub is_closed: bool,
     #[serde(with = "postcard::fixint::le")]
     pub sealer: u64,
-    pub sealed_at: Time,
+    pub sealed_at: Instant,
     /// The same moment by the store's clock.
     pub sealed_unix_ms: u64,
-    pub as_of: Time,
+    pub as_of: Instant,
     /// That moment as the revision states it.
     pub as_of_unix_us: u64,
-    pub born_at: Time,
-    pub changed_at: Time,
+    pub born_at: Instant,
+    pub changed_at: Instant,
     pub search: Option<Search>,
     /// Of the hosts that an open obligation names.
     pub leads: Vec<Lead>,
@@ -88,10 +88,10 @@ pub(crate) struct Base {
     /// The spans of revisions in an older format. The upgrade has emptied the pools, so no host sends those again.
     pub(super) unread_spans: u64,
     pub(super) gaps: Vec<Gap>,
-    pub(super) as_of: Time,
+    pub(super) as_of: Instant,
     pub(super) as_of_unix_us: u64,
     /// No earlier than its newest record was written.
-    pub(super) changed_at: Time,
+    pub(super) changed_at: Instant,
     pub(super) search: Option<Search>,
     /// That search has the doubts of the rulings up to this position in its shard's log.
     pub(super) heeded: u64,
@@ -258,11 +258,11 @@ impl Collection {
         let committed_at = shared.now - millis(age_ms);
         let sealed_at = match head.sealer == self.attempt.sealer {
             true => head.sealed_at,
-            false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now)),
+            false => committed_at.min(shared.store_clock.earliest(head.sealed_unix_ms, shared.now).instant()),
         };
-        let moved = |moment: Time| if moment <= LONG_AGO { moment } else { moment + (sealed_at - head.sealed_at) };
+        let moved = |moment: Instant| if moment <= LONG_AGO { moment } else { moment + (sealed_at - head.sealed_at) };
         (self.dates.born_at, self.dates.changed_at) =
-            (self.dates.born_at.min(moved(head.born_at)), moved(head.changed_at));
+            (self.dates.born_at.min(Earliest(moved(head.born_at))), moved(head.changed_at));
         (base.bytes, base.as_of, base.changed_at) = (head.bytes, moved(head.as_of), self.dates.changed_at);
         base.search = head.search.map(|search| Search {
             since: Since { lost: moved(search.since.lost), forgot: moved(search.since.forgot) },

@@ -9,7 +9,7 @@ use backtrail_proof::VisitId;
 use backtrail_wire::store::StoreRequest;
 
 use super::{Shared, USUAL};
-use crate::time::Time;
+use crate::time::Instant;
 
 /// Spans go to the store ahead of the seal once they take this many bytes as OTLP.
 pub(crate) const CHUNK_BYTES: u64 = 1 << 20;
@@ -39,7 +39,7 @@ struct SentChunk {
     /// Its length as OTLP.
     size: u64,
     memory: u64,
-    sent_at: Time,
+    sent_at: Instant,
 }
 
 impl Spool {

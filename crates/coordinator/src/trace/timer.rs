@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::time::{NEVER, Time};
+use crate::time::{Instant, NEVER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -38,7 +38,7 @@ pub enum Timer {
 /// A timer and its time. The lesser of two alarms is the earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Alarm {
-    pub at: Time,
+    pub at: Instant,
     pub timer: Timer,
 }
 
@@ -46,7 +46,7 @@ impl Alarm {
     pub(crate) const NONE: Self = Timer::None.at(NEVER);
 
     /// The alarm, unless its time has come already.
-    pub(super) fn after(self, now: Time) -> Self {
+    pub(super) fn after(self, now: Instant) -> Self {
         if self.at > now { self } else { Self::NONE }
     }
 }
@@ -58,7 +58,7 @@ impl Default for Alarm {
 }
 
 impl Timer {
-    pub(super) const fn at(self, at: Time) -> Alarm {
+    pub(super) const fn at(self, at: Instant) -> Alarm {
         Alarm { at, timer: self }
     }
 }

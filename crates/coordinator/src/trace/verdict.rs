@@ -11,14 +11,14 @@ use super::reasons::{Finding, Reasons};
 use super::rolls::Roll;
 use super::{Common, Shared};
 use crate::fleet::Host;
-use crate::time::{DELIVERY, HORIZON, LONG_AGO, NEVER, Time};
+use crate::time::{DELIVERY, Earliest, HORIZON, Instant, LONG_AGO, Latest, NEVER};
 
 /// A verdict, and what it rests on.
 pub(super) struct Judged<'a> {
     pub verdict: Verdict,
     pub roll: Roll<'a>,
     /// When the wait for a first export ends, if the revision has one.
-    pub wait_ends: Option<Time>,
+    pub wait_ends: Option<Instant>,
 }
 
 impl Collection {
@@ -54,7 +54,7 @@ impl Collection {
         evidence.facts.tidy();
         let weight = evidence.facts.weight() + u64::from(evidence.has_uncounted_spans);
         if weight > std::mem::replace(&mut evidence.weight, weight) {
-            dates.changed_at = dates.changed_at.max(dates.last_records.map_or(LONG_AGO, |(at, _)| at));
+            dates.changed_at = dates.changed_at.max(dates.last_records.map_or(LONG_AGO, |(at, _)| at.instant()));
         }
         dates.changed_at = dates.changed_at.max(dates.search_until);
         // Reading the store excuses an eviction on a host whose piece is stored, but not one of these.
@@ -80,7 +80,7 @@ impl Collection {
     }
 
     pub(super) fn judge(&self, roll: Option<&RollCall>, common: &Common) -> Verdict {
-        let born_at = self.dates.born_at;
+        let born_at = self.dates.born_at.instant();
         let case = Case {
             facts: &self.evidence.facts,
             changed_at: self.must_cover(),
@@ -106,8 +106,8 @@ impl Collection {
     }
 
     /// When the request is known to have begun by.
-    fn began_by(&self, Common { fleet, store_clock, now, .. }: &Common) -> Time {
-        let Dates { fired_at, born_at, began_by, .. } = self.dates;
+    fn began_by(&self, Common { fleet, store_clock, now, .. }: &Common) -> Instant {
+        let Dates { fired_at, born_at: Earliest(born_at), began_by: Latest(began_by), .. } = self.dates;
         // An export puts the early bound of the request's start far too early, but a revision keeps no other.
         let is_born_at_close = self.evidence.facts.loose().next().is_none();
         match &self.base {
@@ -118,7 +118,7 @@ impl Collection {
             // A stored date gets earlier each time that it is moved to another coordinator's clock. That must not put the
             // request before the fleet's first hosts.
             Some(base) => {
-                let as_of = base.as_of.max(store_clock.latest(base.as_of_unix_us / 1000, *now));
+                let as_of = base.as_of.max(store_clock.latest(base.as_of_unix_us / 1000, *now).instant());
                 began_by.min(born_at.max(fleet.founded_by.min(as_of)))
             }
         }
@@ -137,7 +137,7 @@ impl Collection {
         // While a long request runs, its busy host is in doubt merely for having forgotten that time.
         let has_told = base.revision > 1
             && base.gaps.iter().any(tells_of_loss)
-            && (base.are_visits_whole() || has_lost_since(self.dates.born_at));
+            && (base.are_visits_whole() || has_lost_since(self.dates.born_at.instant()));
         let fingerprint = settings.cluster_key.fingerprint(self.trace);
         let has_left_with_it =
             |&id| fleet.get(id).and_then(Host::careless_goodbye).is_some_and(|it| it.lists(fingerprint));

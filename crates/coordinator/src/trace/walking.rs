@@ -12,7 +12,7 @@ use super::rolls::Roll;
 use super::timer::{Alarm, Timer};
 use super::verdict::Judged;
 use super::{Common, Next, Shared};
-use crate::time::{LONG_AGO, LONGEST_ROUND_INTERVAL, Time, next_beat};
+use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
 
 impl Collection {
     /// No verdict can seal a first revision while a visit runs, or without a roll call that has followed its last record.
@@ -86,7 +86,7 @@ impl Collection {
     }
 
     /// Until when waiting can still discharge an obligation.
-    pub(super) fn expiry(&self, findings: &[Finding], judged: &Judged<'_>) -> Time {
+    pub(super) fn expiry(&self, findings: &[Finding], judged: &Judged<'_>) -> Instant {
         // The stored revision has waited for its request already, and hosts offer whatever that brings later.
         let has_waited = |found: &&Finding| {
             self.is_only_judged_again() && (found.running.is_some() || found.gap.reason == GapReason::Unanswered)
@@ -95,7 +95,7 @@ impl Collection {
         expiries.chain(judged.wait_ends).max().unwrap_or(LONG_AGO).min(self.dates.last_call())
     }
 
-    fn rest(&mut self, until: Alarm, visit: Option<VisitId>, now: Time) -> Next {
+    fn rest(&mut self, until: Alarm, visit: Option<VisitId>, now: Instant) -> Next {
         let Phase::Walking(walking) = &mut self.phase else { panic!("a trace rests only before its last call") };
         walking.rest = Some(Rest { until, visit });
         Next::Wait(until.min(self.ping_alarm().after(now)))

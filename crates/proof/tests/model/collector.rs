@@ -1,10 +1,11 @@
 //! A coordinator with no policy: it hands the proof whatever arrives, and may seal at any moment.
 
 use backtrail_model::record::LOOSE_VISIT;
+use backtrail_model::time::Micros;
 use backtrail_model::{Crumb, HostId};
 use backtrail_proof::{
-    Answer, Begin, Call, CallId, Case, FRESH, Facts, Lead, Mark, Moment, Reply, RollCall, Search, Sent, Since, Verdict,
-    Visit, VisitId,
+    Answer, Begin, Call, CallId, Case, FRESH, Facts, Instant, Lead, Mark, Reply, RollCall, Search, Sent, Since,
+    Verdict, Visit, VisitId,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,7 +16,7 @@ use crate::request::{Caller, HOSTS, Op, Record, Records, Request};
 
 const OUTSIDE_SPAN: u64 = 7;
 /// Later than every step, so that only the pieces date the request.
-const TRIGGERED_AT: Moment = 200;
+const TRIGGERED_AT: Instant = Instant(200);
 
 /// For each host, the steps before which it lost a pool, as bits.
 pub type PoolLosses = [u8; HOSTS];
@@ -23,9 +24,9 @@ pub type PoolLosses = [u8; HOSTS];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     Piece(usize, Piece, PoolLosses),
-    Ask(Moment),
+    Ask(Instant),
     /// A roll call in which the trace only stands.
-    Close(Moment),
+    Close(Instant),
     Answer {
         host: usize,
         losses: Losses,
@@ -43,8 +44,8 @@ struct Stored {
     layers: Vec<Facts>,
     search: Option<Search>,
     leads: Vec<Lead>,
-    born_at: Moment,
-    changed_at: Moment,
+    born_at: Instant,
+    changed_at: Instant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,10 +54,10 @@ pub struct Collector {
     pub collected: Records,
     facts: Facts,
     pub leads: [Lead; HOSTS],
-    born_at: Moment,
-    changed_at: Moment,
+    born_at: Instant,
+    changed_at: Instant,
     /// The first moment after the last roll call. The proof compares a fact's arrival with nothing else.
-    now: Moment,
+    now: Instant,
     pub roll: Option<RollCall>,
     named: Option<RollCall>,
     stored: Stored,
@@ -84,8 +85,8 @@ impl Collector {
             facts: Facts::default(),
             leads: std::array::from_fn(|host| Lead::new(host_id(host))),
             born_at: TRIGGERED_AT,
-            changed_at: 0,
-            now: 0,
+            changed_at: Instant::START,
+            now: Instant::START,
             roll: None,
             named: None,
             stored: Stored { born_at: TRIGGERED_AT, ..Stored::default() },
@@ -98,7 +99,7 @@ impl Collector {
             let reaches = |&visit: &usize| calls.iter().any(|call| call.span == span_of(visit));
             bug == Some(Bug::RouteIsFalse) || request.routes.is_some_and(|callers| !callers.iter().any(reaches))
         };
-        let look_back = if bug == Some(Bug::NoLookBack) { 0 } else { TRIGGERED_AT };
+        let look_back = Micros(if bug == Some(Bug::NoLookBack) { 0 } else { TRIGGERED_AT.0 });
         let case = Case {
             facts: &self.facts,
             changed_at: self.changed_at,
@@ -122,13 +123,14 @@ impl Collector {
             Input::Ask(at) | Input::Close(at) => {
                 self.named = self.roll.take().filter(|_| input == Input::Close(at));
                 let roster = (0..HOSTS - usize::from(bug == Some(Bug::RosterLacksAHost))).map(host_id);
-                (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + 1);
+                (self.roll, self.now) = (Some(RollCall::new(at, roster)), at + Micros(1));
             }
             Input::Answer { host, losses, is_hit, has_nothing_new } => {
                 if is_hit && bug != Some(Bug::AnswerHidesRecords) {
                     self.leads[host].claim(losses.epoch.into());
                 }
-                let told = |at: Option<u8>, hidden_by| at.filter(|_| bug != Some(hidden_by)).map(Moment::from);
+                let told =
+                    |at: Option<u8>, hidden_by| at.filter(|_| bug != Some(hidden_by)).map(|at| Instant(at.into()));
                 let answer = Answer {
                     epoch_tag: losses.epoch.into(),
                     former_epoch_tags: (0..losses.epoch.into()).collect(),
@@ -204,7 +206,7 @@ impl Collector {
         if piece.has_evicted && bug != Some(Bug::PieceHidesEviction) {
             if self.is_stored[host] { lead.evict_after_storing() } else { lead.evict() }
         }
-        let delay = Moment::from(bug == Some(Bug::PieceIsDatedLate));
+        let delay = Micros((bug == Some(Bug::PieceIsDatedLate)).into());
         self.born_at = piece.began_at.map_or(self.born_at, |at| self.born_at.min(at + 100 * delay));
         self.collected |= piece.records;
         for record in request.list(piece.records) {

@@ -1,6 +1,6 @@
 //! The hosts: what each truly holds and has lost, and what it says when it is asked.
 
-use backtrail_proof::Moment;
+use backtrail_proof::Instant;
 
 use crate::Bug;
 use crate::request::{Op, Records, Request, moment};
@@ -22,7 +22,7 @@ pub struct Piece {
     pub stream: u8,
     pub has_more: bool,
     pub has_evicted: bool,
-    pub began_at: Option<Moment>,
+    pub began_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,7 +69,7 @@ impl Host {
 
     pub fn forget(&mut self, request: &Request) {
         let newest = request.list(std::mem::take(&mut self.evicted)).last();
-        self.losses.forgot_at = newest.map(|record| moment(record.step) as u8);
+        self.losses.forgot_at = newest.map(|record| moment(record.step).0 as u8);
     }
 
     /// The next piece starts again from the first record.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
-use backtrail_proof::{Moment, Obligation};
+use backtrail_proof::{Instant, Obligation};
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
 
@@ -37,7 +37,7 @@ pub struct Report {
 /// The truth about one visit.
 struct TrueVisit {
     host: usize,
-    began_at: Moment,
+    began_at: Instant,
     /// `None` if it never ends.
     records: Option<Records>,
 }
@@ -82,7 +82,7 @@ fn is_complete(world: &World, state: &State) -> bool {
 fn check_truth(world: &World, state: &State, visits: &[TrueVisit]) -> Option<Violation> {
     let (collector, verdict) = &world.collectors[state.collector as usize];
     // A verdict that needed no search speaks for all time.
-    let as_of = verdict.search.as_ref().map_or(Moment::MAX, |search| search.until);
+    let as_of = verdict.search.as_ref().map_or(Instant::MAX, |search| search.until);
     let is_whole = |visit: &TrueVisit| visit.records.is_some_and(|records| records & !collector.collected == 0);
     let is_named = |host| {
         verdict.open.iter().any(|open| match *open {

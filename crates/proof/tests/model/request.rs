@@ -1,6 +1,6 @@
 //! The requests that are checked: which visits truly ran, and the records that each wrote, in order.
 
-use backtrail_proof::Moment;
+use backtrail_proof::Instant;
 
 pub const HOSTS: usize = 3;
 pub const A: usize = 0;
@@ -77,8 +77,8 @@ pub struct Request {
 }
 
 /// When a step is taken. Roll calls are asked in between.
-pub fn moment(step: u8) -> Moment {
-    16 * (Moment::from(step) + 1)
+pub fn moment(step: u8) -> Instant {
+    Instant(16 * (i64::from(step) + 1))
 }
 
 impl Request {

@@ -153,7 +153,7 @@ impl World {
             Move::Step(dropped) => {
                 state.overlaps += u8::from(std::mem::take(&mut state.is_collecting));
                 let (index, records) = self.steps[usize::from(state.steps)];
-                (state.now, state.steps) = (moment(state.steps) as u8, state.steps + 1);
+                (state.now, state.steps) = (moment(state.steps).0 as u8, state.steps + 1);
                 state.hosts[index].write(records & !dropped);
                 if dropped != 0 {
                     (state.hosts[index].losses.dropped_at, harm) = (Some(state.now), Some(index));
@@ -170,7 +170,7 @@ impl World {
             Move::Ask(late) => {
                 (state.now, state.roll_calls) = (state.now + 2, state.roll_calls + 1);
                 state.silences += if self.scope.silences == ANY { 0 } else { late.count_ones() as u8 };
-                let asked_at = (state.now - 1).into();
+                let asked_at = backtrail_proof::Instant((state.now - 1).into());
                 let is_closing = self.scope.closes && state.roll_calls == 2;
                 self.tell(&mut state, if is_closing { Input::Close(asked_at) } else { Input::Ask(asked_at) });
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
