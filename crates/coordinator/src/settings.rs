@@ -15,7 +15,7 @@ pub struct Settings {
     pub cluster_key: ClusterKey,
     /// Drawn at random for each process. It names this coordinator's attempts.
     pub sealer: u64,
-    /// The span bytes that it may hold. Past this, traces wait pinned on their hosts.
+    /// The memory that spans may take. Past this, traces wait pinned on their hosts.
     pub memory: u64,
     /// Traces being collected or waiting their turn; about 3 kB each, apart from their spans.
     pub max_traces: usize,

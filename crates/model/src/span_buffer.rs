@@ -103,10 +103,13 @@ impl SpanBuffer {
         self.bytes.capacity() + self.groups.capacity() * size_of::<(GroupHead, usize)>()
     }
 
-    /// Frees the spare room. It copies the bytes, since an allocator may keep a block that is only asked to shrink.
+    /// Frees the spare room. It copies, since an allocator may keep a block that is only asked to shrink.
     pub fn shrink_to_fit(&mut self) {
         if self.bytes.capacity() - self.bytes.len() > self.bytes.len() / 8 {
             self.bytes = self.bytes.to_vec();
+        }
+        if self.groups.capacity() - self.groups.len() > self.groups.len() / 2 {
+            self.groups = self.groups.split_off(0);
         }
     }
 

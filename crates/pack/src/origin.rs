@@ -59,7 +59,7 @@ impl Origin for LinkOrigin {
     }
 
     fn append_otlp(&self, group: &[u8], out: &mut Vec<u8>) {
-        group::decode(group, |number| self.templates.get(number).map(|known| &*known.template), out);
+        group::decode(group, |number| self.templates.get(number).map(Prepared::template), out);
     }
 }
 

@@ -1,23 +1,28 @@
 //! The templates that a coordinator has been sent. A service's hosts send the same ones, so each is prepared and held once.
 
-use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak};
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::proto::write_varint;
 use backtrail_model::record::Malformed;
 use backtrail_rules::is_status_key;
-use backtrail_span::{Template, take_sized};
+use backtrail_span::{SlotRef, Template, tag, take_sized};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::rows::{Kind, Layout};
+use crate::rows::{Field, Kind, Layout};
 use crate::term::Term;
 
 /// The process's one copy of each value that is in use, by a hash of it.
 type Interned<T> = LazyLock<Mutex<HashMap<u64, Weak<T>>>>;
 
-fn intern<T>(all: &Interned<T>, hash: u64, is_it: impl Fn(&T) -> bool, make: impl FnOnce() -> T) -> Arc<T> {
+fn intern<T: ?Sized>(
+    all: &Interned<T>,
+    hash: u64,
+    is_it: impl Fn(&T) -> bool,
+    make: impl FnOnce() -> Arc<T>,
+) -> Arc<T> {
     let mut all = all.lock().unwrap_or_else(PoisonError::into_inner);
     if let Some(known) = all.get(&hash).and_then(Weak::upgrade).filter(|known| is_it(known)) {
         return known;
@@ -27,70 +32,64 @@ fn intern<T>(all: &Interned<T>, hash: u64, is_it: impl Fn(&T) -> bool, make: imp
         let live = all.len();
         all.reserve(live);
     }
-    let new = Arc::new(make());
+    let new = make();
     all.insert(hash, Arc::downgrade(&new));
     new
 }
-
-/// A layout, and the content of its constant fields.
-type Form = (Arc<Layout>, Box<[u8]>);
 
 /// A template, with all that packing its spans would otherwise work out for each of them.
 #[derive(Debug)]
 pub struct Prepared {
     pub layout: Arc<Layout>,
-    /// Templates that differ only in how their values begin share it, and are one template in a block.
-    form: Arc<Form>,
+    /// The layout's address, and the content of each constant field after its length. Templates that differ only in how
+    /// their values begin share it, and are one template in a block.
+    constants: Arc<[u8]>,
+    /// The start of each variable field that has a length, each after its length.
+    pub prefixes: Box<[u8]>,
     /// The hashes of its constants' terms, but for endpoints, which depend on the service.
-    pub terms: SmallVec<[u64; 4]>,
+    pub terms: SmallVec<[u64; 3]>,
     /// The xxh3 of each constant name. Only a malformed span has several.
     pub names: SmallVec<[u64; 2]>,
-    /// The constant of each variable field that has a length, and then that of each other field, each after its length.
-    texts: Box<[u8]>,
-    constants_at: u32,
     pub may_fail: bool,
-    /// Packing seldom reads it, so it lies apart.
-    pub template: Box<Template>,
+    /// Most templates are never needed in this form, which takes more memory than all the rest.
+    whole: OnceLock<Box<Template>>,
+}
+
+/// The texts in `bytes`, each of which follows its length.
+#[inline(always)]
+fn texts(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || take_sized(&mut bytes))
 }
 
 impl Prepared {
     fn shared(template: &Template) -> Arc<Self> {
         static ALL: Interned<Prepared> = LazyLock::new(Mutex::default);
-        intern(&ALL, template.id(), |known| *known.template == *template, || Self::new(template))
+        intern(&ALL, template.id(), |known| known.slots().eq(template.slots()), || Self::new(template).into())
     }
 
     fn new(template: &Template) -> Self {
+        static ALL_CONSTANTS: Interned<[u8]> = LazyLock::new(Mutex::default);
         let (layout, mut terms, mut names) = (Self::layout_of(template), SmallVec::new(), SmallVec::new());
-        let constant_at = |place: u16| template.slot(place.into()).constant;
-        for &field in &layout.constants {
-            let constant = constant_at(field.place);
+        let constant_of = |field: &Field| template.slot(field.place.into()).constant;
+        for field in &layout.constants {
+            let constant = constant_of(field);
             if field.kind == Kind::Name {
                 terms.push(Term::Operation(constant).hash());
                 names.push(xxh3_64(constant));
             } else {
-                layout.terms(field, constant, "", &mut |hash| terms.push(hash));
+                layout.terms(*field, constant, "", &mut |hash| terms.push(hash));
             }
         }
-        let append = |mut texts: Vec<u8>, place: u16| {
-            write_varint(&mut texts, constant_at(place).len() as u64);
-            texts.extend_from_slice(constant_at(place));
+        let append = |mut texts: Vec<u8>, field: &Field| {
+            write_varint(&mut texts, constant_of(field).len() as u64);
+            texts.extend_from_slice(constant_of(field));
             texts
         };
-        let prefixed = layout.variables.iter().filter(|field| backtrail_span::tag::has_length(field.tag));
-        let prefixes = prefixed.map(|field| field.place).fold(Vec::new(), append);
-        let constants_at = prefixes.len() as u32;
-        let texts = layout.constants.iter().map(|field| field.place).fold(prefixes, append).into_boxed_slice();
-        let form = Self::form_of(&layout, &texts[constants_at as usize..]);
-        Self {
-            layout,
-            form,
-            terms,
-            names,
-            texts,
-            constants_at,
-            may_fail: template.may_tell_outcome(is_status_key),
-            template: template.clone().into(),
-        }
+        let prefixes = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(Vec::new(), append);
+        let bytes = layout.constants.iter().fold(Arc::as_ptr(&layout).addr().to_ne_bytes().into(), append);
+        let constants = intern(&ALL_CONSTANTS, xxh3_64(&bytes), |known| known == bytes, || bytes[..].into());
+        let (may_fail, whole) = (template.may_tell_outcome(is_status_key), OnceLock::new());
+        Self { layout, constants, prefixes: prefixes[..].into(), terms, names, may_fail, whole }
     }
 
     fn layout_of(template: &Template) -> Arc<Layout> {
@@ -98,38 +97,42 @@ impl Prepared {
         let (bytes, varies) =
             (template.without_constants(), Vec::from_iter(template.slots().map(|it| it.has_rest.into())));
         let is_it = |known: &Layout| known.template.as_bytes() == bytes && *known.varies == varies;
-        let make = || Layout::parse(&bytes, &varies).expect("a template is as sound without its constants");
+        let make = || Layout::parse(&bytes, &varies).expect("a template is as sound without its constants").into();
         intern(&ALL, xxh3_64_with_seed(&varies, xxh3_64(&bytes)), is_it, make)
     }
 
-    fn form_of(layout: &Arc<Layout>, constants: &[u8]) -> Arc<Form> {
-        static ALL: Interned<Form> = LazyLock::new(Mutex::default);
-        let is_it = |known: &Form| Arc::ptr_eq(&known.0, layout) && *known.1 == *constants;
-        let hash = xxh3_64_with_seed(constants, Arc::as_ptr(layout).addr() as u64);
-        intern(&ALL, hash, is_it, || (Arc::clone(layout), constants.into()))
+    fn slots(&self) -> impl Iterator<Item = SlotRef<'_>> {
+        let (mut constants, mut prefixes) = (self.constants(), texts(&self.prefixes));
+        self.layout.template.slots().zip(&self.layout.varies).map(move |(slot, &varies)| {
+            let constant = match varies {
+                _ if !slot.role.has_content() => None,
+                0 => constants.next(),
+                _ if tag::has_length(slot.tag) => prefixes.next(),
+                _ => None,
+            };
+            SlotRef { has_rest: varies != 0, constant: constant.unwrap_or_default(), ..slot }
+        })
+    }
+
+    pub fn template(&self) -> &Template {
+        self.whole.get_or_init(|| Template::from_slots(self.slots()).expect("the slots are a template's").into())
     }
 
     /// While both live, two templates have the same identity only if they have the same layout and constant fields.
     #[inline(always)]
     pub fn identity(&self) -> usize {
-        Arc::as_ptr(&self.form).addr()
-    }
-
-    /// The start of each variable field that has a length, each after its length.
-    #[inline(always)]
-    pub fn prefixes(&self) -> &[u8] {
-        &self.texts
+        Arc::as_ptr(&self.constants).addr()
     }
 
     /// The content of each of the layout's constant fields.
     #[inline(always)]
     pub fn constants(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.texts[self.constants_at as usize..];
-        std::iter::from_fn(move || take_sized(&mut rest))
+        texts(&self.constants[size_of::<usize>()..])
     }
 
     pub fn fetch_parts(&self) {
-        fetch(&self.texts[..]);
+        fetch(&self.prefixes[..]);
+        fetch(&self.constants[..]);
         fetch(&self.terms[..]);
     }
 }
@@ -142,7 +145,7 @@ impl Templates {
     /// Gives the next number to a [definition](backtrail_span::Definer), and returns the template's length.
     pub fn define(&self, definition: &[u8]) -> Result<usize, Malformed> {
         let base = Template::base_of(definition).and_then(|base| self.get(base));
-        let template = Template::from_definition(definition, base.map(|base| &*base.template))?;
+        let template = Template::from_definition(definition, base.map(Prepared::template))?;
         self.0.push(Prepared::shared(&template));
         Ok(template.as_bytes().len())
     }

@@ -1,9 +1,11 @@
 //! A template's slots, for codecs that store constants and values in a form of their own.
 
+use backtrail_model::record::Malformed;
+
 use crate::Template;
 use crate::field::{Field, Role};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotRef<'a> {
     pub role: Role,
     pub tag: u8,
@@ -26,12 +28,24 @@ impl Template {
         (0..self.slots.len()).map(|place| self.slot(place))
     }
 
+    pub fn from_slots<'a>(slots: impl Iterator<Item = SlotRef<'a>>) -> Result<Self, Malformed> {
+        Self::parse(&bytes_of(slots))
+    }
+
     /// The bytes of the template that has the same fields and keys, and no constants.
     pub fn without_constants(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.as_bytes().len());
-        for SlotRef { role, tag, key, .. } in self.slots() {
-            Self::write_slot(&Field { role, tag, key, content: &[] }, role.has_content().then_some(0), &mut bytes);
-        }
-        bytes
+        bytes_of(self.slots().map(|slot| SlotRef { has_rest: slot.role.has_content(), constant: &[], ..slot }))
     }
+}
+
+fn bytes_of<'a>(slots: impl Iterator<Item = SlotRef<'a>>) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(512);
+    for SlotRef { role, tag, has_rest, key, constant, .. } in slots {
+        Template::write_slot(
+            &Field { role, tag, key, content: constant },
+            has_rest.then_some(constant.len()),
+            &mut bytes,
+        );
+    }
+    bytes
 }

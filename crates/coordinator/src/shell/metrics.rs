@@ -28,7 +28,7 @@ const GAUGES: [(&str, &str, Reading); 12] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
-    ("held_bytes", "Span bytes that the store has not acknowledged.", |stats| stats.held_bytes),
+    ("held_bytes", "Memory of the spans that the store has not acknowledged.", |stats| stats.held_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
         stats.round_trip_us

@@ -62,7 +62,8 @@ impl Head {
         if bytes.len() > MOST_BYTES {
             bytes.truncate(head_len);
         }
-        (bytes, head_len)
+        // A seal may wait for seconds, and a copy has no spare room.
+        (bytes.to_vec(), head_len)
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {

@@ -26,7 +26,7 @@ mod strings;
 mod table;
 mod write;
 
-pub use layout::{Kind, Layout};
+pub use layout::{Field, Kind, Layout};
 pub use read::read;
 pub use table::{Table, TermsGiven};
 pub use write::RowWriter;

@@ -113,7 +113,7 @@ impl RowWriter {
         self.ids.last = [fixed.id, fixed.parent];
         let last_start = std::mem::replace(&mut self.last_start, fixed.start);
         number::write_any(&mut self.noise.bytes, zigzag(fixed.start.wrapping_sub(last_start)));
-        let (layout, mut prefixes, values) = (&*template.layout, template.prefixes(), &mut &*all_values);
+        let (layout, mut prefixes, values) = (&*template.layout, &*template.prefixes, &mut &*all_values);
         self.time(values)?;
         for &field in &layout.variables {
             match field.kind {
@@ -128,7 +128,7 @@ impl RowWriter {
         }
         if template.may_fail {
             self.otlp.clear();
-            fixed.decode(&template.template, all_values, &mut self.otlp).ok()?;
+            fixed.decode(template.template(), all_values, &mut self.otlp).ok()?;
             terms.extend(has_failed(&self.otlp).then(|| term::FAILED.hash()));
         }
         values.is_empty().then_some(())
