@@ -31,7 +31,7 @@ pub(crate) use self::lost_entries::EntryTracker;
 pub(crate) use self::rounds::{Entrant, Hit, Round, Rounds};
 use crate::ids::HostIndex;
 use crate::snapshot::{Cow, Private};
-use crate::time::{DEADLINE, Instant, Micros, SILENCE};
+use crate::time::{DEADLINE, Instant, Micros, SILENCE, millis};
 
 /// Hosts get their frames at this many moments of the flush interval, chosen by their ID. So an agent wakes once for all
 /// its coordinators, and no queue in the network gets a whole fleet's frames at once.
@@ -50,6 +50,8 @@ const REMEASURE_AFTER: Micros = SILENCE.times(5);
 /// in which other hosts' traces should be stored. The second outlasts four losses of one TCP segment, and ends before the
 /// last call.
 const CONGESTED_PATIENCE: (i64, i64) = (2, 5);
+/// What those 2.5 s leave for an answer that queues, after two waits and a round's way to the hosts.
+const QUEUED_ANSWER: Micros = millis(400);
 /// A host counts against this coordinator's weight only after so many waits, by when a stall has passed or a relay has
 /// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
 const WAITS_OUT_OF_REACH: i64 = 3;
@@ -259,6 +261,13 @@ impl Fleet {
 
     pub(crate) fn is_silent(&self, host: &Host, now: Instant) -> bool {
         host.quiet_since().is_some_and(|since| self.is_overdue(since, now))
+    }
+
+    /// Whether rounds have waited long enough for a host that sends nothing. Congestion adds little to that wait, which holds
+    /// up every trace. A trace that names the host, and a later revision, wait on by themselves.
+    fn holds_up_no_round(&self, host: &Host, now: Instant) -> bool {
+        let is_long_ago = |since| now >= self.after_waits(since, CONGESTED_PATIENCE.0) + QUEUED_ANSWER;
+        self.is_silent(host, now) || host.quiet_since().is_some_and(is_long_ago)
     }
 
     /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that a low

@@ -275,7 +275,7 @@ impl Rounds {
             let overdue = overdue.find_map(|round| round.tally.as_deref());
             let is_given_up = |id| {
                 overdue.is_some_and(|tally| tally.awaits(id))
-                    || fleet.get(id).is_none_or(|host| fleet.is_silent(host, now))
+                    || fleet.get(id).is_none_or(|host| fleet.holds_up_no_round(host, now))
             };
             if fleet.is_overdue(round.asked_at, now)
                 || round.tally.as_ref().is_none_or(|tally| tally.awaited().all(is_given_up))

@@ -230,10 +230,12 @@ impl Table {
         self.slots.iter().filter_map(|(_, slot)| slot.draft())
     }
 
-    /// An earlier alarm stands, since looking too soon is harmless and cheaper than a second timer.
+    /// An earlier time stands, since looking too soon is harmless and cheaper than a second timer.
     pub(crate) fn wake_by(&mut self, ticket: Ticket, alarm: Alarm) {
-        if let Some(collection) = self.live(ticket).filter(|collection| alarm.at < collection.schedule.alarm.at) {
-            collection.schedule.alarm = alarm;
+        let Some(Alarm { at, timer }) = self.live(ticket).map(|it| &mut it.schedule.alarm) else { return };
+        *timer = alarm.timer;
+        if alarm.at < *at {
+            *at = alarm.at;
             self.timers.entry(alarm.at).or_default().push(ticket);
         }
     }

@@ -10,10 +10,12 @@ use backtrail_proof::{Obligation, Verdict};
 use super::collection::Collection;
 use super::{Common, Shared};
 use crate::fleet::Host;
-use crate::time::{DEADLINE, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
+use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its round can stand in for a stalled one.
 const MARGIN: Micros = millis(400);
+/// The time that it takes to read a stored trace, call the roll and commit a revision.
+const REVISION_TAKES: Micros = millis(1000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ExportWait {
@@ -51,7 +53,8 @@ impl Collection {
         };
         Some(FirstExport {
             due_at: (ended_by + delay * 5 / 6).max(fired_at + delay * 9 / 10),
-            overdue_at: ended_by.max(fired_at) + delay,
+            // A trace that is only judged again has been given its time by `export_revisit_at`.
+            overdue_at: ended_by.max(fired_at) + if self.is_only_judged_again() { delay * 9 / 10 } else { delay },
         })
     }
 
@@ -93,9 +96,15 @@ impl Collection {
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room leaves time for that to pass.
+    /// Any other waits the whole delay, or nine tenths of it where that keeps the promised 10 s.
     pub(super) fn export_revisit_at(&self, Common { settings, now, .. }: &Common) -> Instant {
-        let overdue_at = self.dates.changed_at + Micros::from(settings.export_delay);
-        if self.export_wait == ExportWait::Skipped { *now + DEADLINE } else { overdue_at.clamp(*now, *now + DEADLINE) }
+        if self.export_wait == ExportWait::Skipped {
+            return *now + DEADLINE;
+        }
+        let (delay, promised_at) = (Micros::from(settings.export_delay), self.dates.fired_at + DELIVERY);
+        let (soonest, usual) = (self.dates.changed_at + delay * 9 / 10, self.dates.changed_at + delay);
+        let at = if soonest < promised_at { (promised_at - REVISION_TAKES).clamp(soonest, usual) } else { usual };
+        at.clamp(*now, *now + DEADLINE)
     }
 
     /// What the trace owes if its search ends at that time.

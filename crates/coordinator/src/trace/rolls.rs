@@ -150,8 +150,9 @@ impl Collection {
     pub(super) fn roll<'a>(&self, deadline: Instant, common: &'a Common) -> Roll<'a> {
         let (Rolls { last, before, .. }, must_cover) = (self.rolls, self.must_cover());
         // Another coordinator's revision may have overtaken a roll call, whose answers then clear none of its doubts.
+        let named_at = |round: &Round| self.rolls.named_before(round.asked_at, common).unwrap_or(round).asked_at;
         let settled = |number: Option<u64>| {
-            common.rounds.get(number?).filter(|round| round.is_settled && round.asked_at >= self.stored_search_ends())
+            common.rounds.get(number?).filter(|round| round.is_settled && named_at(round) >= self.stored_search_ends())
         };
         let mut tally = settled(last).or(settled(before)).and_then(|round| round.tally.as_deref());
         // The last roll call has no time to wait out a stall. The one before serves, if nothing has been recorded since.
@@ -177,7 +178,13 @@ impl Collection {
 /// When a sound host will have answered a roll call that begins near the deadline. A seal that a giant has made late
 /// already can afford as long again.
 pub(super) fn answered_by(asked_at: Instant, deadline: Instant, common: &Common) -> Instant {
-    common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + (asked_at.max(deadline) - deadline)
+    let lateness = (asked_at - promised(deadline, &common.fleet)).max(Micros::ZERO);
+    common.fleet.prompt_by(asked_at) + Rounds::interval(&common.fleet) + lateness
+}
+
+/// The deadline as the longest rounds would have it. A small fleet's short rounds bring its own forward.
+fn promised(deadline: Instant, fleet: &Fleet) -> Instant {
+    deadline - Rounds::interval(fleet) + LONGEST_ROUND_INTERVAL
 }
 
 /// As [`answered_by`], and a host that has just changed its link has had time to be asked on the new one, within the
@@ -192,8 +199,7 @@ pub(super) fn round_answered_by(round: &Round, deadline: Instant, common: &Commo
     let usual = answered_by(round.asked_at, deadline, common);
     // Before then most of the fleet may be awaited.
     let late = round.tally.iter().filter(|_| *now >= usual).flat_map(|tally| tally.awaited());
-    // A small fleet's short rounds bring its deadline forward, and a new link may use that time too.
-    let at_most = deadline - Rounds::interval(fleet) + LONGEST_ROUND_INTERVAL + OVERTIME;
+    let at_most = promised(deadline, fleet) + OVERTIME;
     let relinked_by = |host: &Host| (host.link_changed_at() + SILENCE / 2).min(at_most);
     late.filter_map(|id| fleet.get(id)).map(relinked_by).fold(usual, Instant::max)
 }

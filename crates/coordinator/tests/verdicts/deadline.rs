@@ -126,7 +126,7 @@ fn a_running_host_that_gives_up_its_pin_during_the_commit_is_asked_again() {
 
 #[test]
 fn a_host_that_is_back_just_too_late_to_send_its_finished_visit_is_unreachable_and_not_running() {
-    let mut rig = Rig::new(8);
+    let mut rig = Rig::without_wait(8);
     let entry = rig.begin(0, 0, "");
     let trail = rig.send_call(entry, 2, Via::Queue);
     rig.end(&[entry], 0);

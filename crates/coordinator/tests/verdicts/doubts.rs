@@ -141,7 +141,7 @@ fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
 
 #[test]
 fn a_host_with_no_room_to_watch_is_asked_again_every_few_seconds_and_the_watch_stands() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::without_wait(4);
     rig.hosts[3].has_full_watch_table = true;
     rig.pair(Via::Queue);
     rig.collect(0, 70_000);

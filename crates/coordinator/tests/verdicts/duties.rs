@@ -63,7 +63,7 @@ fn a_host_that_is_back_after_it_has_expired_is_collected() {
 
 #[test]
 fn a_host_that_resumes_on_a_quiet_cluster_is_heard_at_once() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::without_wait(4);
     rig.pair(Via::Proxy);
     rig.hosts[3].stalled_until_ms = rig.now_ms + 2600;
     assert_eq!(rig.collect(0, 2500), ["2 spans, host-3 unverified"]);

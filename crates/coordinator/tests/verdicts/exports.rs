@@ -205,19 +205,24 @@ fn work_that_only_the_roll_call_after_the_wait_finds_is_waited_for_from_its_own_
     rig.end(&[entry], 0);
     rig.collect(0, 4300);
     rig.visit(2, entry, &trail);
-    rig.run(5900);
+    rig.run(5400);
     assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
-    rig.run(800);
+    rig.run(300);
     assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "2 spans"]);
 }
 
-pub fn verdict_after_ten_seconds(ends_at_ms: u64) -> String {
-    let mut rig = Rig::on_defaults(4);
-    let entry = rig.begin(0, 0, "");
-    rig.collect(0, ends_at_ms);
-    rig.end(&[entry], 0);
-    rig.run(10_000 - ends_at_ms);
-    rig.verdicts().pop().unwrap()
+#[test]
+fn a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
+    for ends_at_ms in (3000..=4400).step_by(200) {
+        let mut rig = Rig::on_defaults(4);
+        let entry = rig.begin(0, 0, "");
+        rig.collect(0, ends_at_ms);
+        rig.end(&[entry], 0);
+        rig.run(5400);
+        assert_eq!(rig.verdicts(), ["1 spans, ? unverified"], "{ends_at_ms} ms");
+        rig.run(4600 - ends_at_ms);
+        assert_eq!(rig.verdicts()[1..], ["1 spans"], "{ends_at_ms} ms");
+    }
 }
 
 #[test]

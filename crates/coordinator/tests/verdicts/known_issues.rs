@@ -1,7 +1,5 @@
 //! Bugs that are still open. Each test fails for its bug's reason, and is expected to.
 
-use backtrail_model::tier::{Identity, Tier};
-
 use crate::rig::{Rig, Via};
 
 #[test]
@@ -33,17 +31,6 @@ fn known_issue_a_finished_visit_can_be_called_running() {
         !rig.verdicts()[0].contains("running"),
         "KNOWN ISSUE: a finished visit is `running` until the next revision"
     );
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a needless wait")]
-fn known_issue_a_seal_can_wait_for_silent_hosts_twice() {
-    let mut rig = Rig::new(8);
-    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 30)] }.into();
-    rig.run(500);
-    rig.pair(Via::Direct);
-    rig.hosts[3].is_paused = true;
-    assert!(!rig.collect(0, 2500).is_empty(), "KNOWN ISSUE: a needless wait of over 2.5 s");
 }
 
 #[test]
@@ -80,14 +67,6 @@ fn known_issue_a_host_that_left_just_before_a_request_casts_no_doubt_on_it() {
     let verdicts = rig.collect(0, 7100);
     assert!(verdicts != ["2 spans, host-3 unverified"], "KNOWN ISSUE: a goodbye is dated after the request");
     assert_eq!(verdicts, ["2 spans"]);
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: the wait")]
-fn known_issue_a_request_that_ends_four_seconds_after_its_trigger_is_complete_within_ten() {
-    let verdict = crate::exports::verdict_after_ten_seconds(4200);
-    assert!(verdict != "1 spans, ? unverified", "KNOWN ISSUE: the wait for a first export passes the 10 s");
-    assert_eq!(verdict, "1 spans");
 }
 
 #[test]

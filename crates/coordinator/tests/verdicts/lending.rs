@@ -28,7 +28,7 @@ impl Lender {
     }
 
     fn tick(&mut self) {
-        self.rig.run(TICK_MS);
+        self.rig.pass(TICK_MS);
         for job in self.rig.core.poll_jobs().collect::<Vec<_>>() {
             match *self.part.get_or_insert(job.part()) == job.part() {
                 true => self.turn = Some(job.run()),
@@ -62,7 +62,7 @@ fn verdicts_after(turns: usize, meanwhile: impl Fn(&mut Lender)) -> Vec<String> 
     let mut lender = Lender::after_turns(turns);
     meanwhile(&mut lender);
     (0..20).for_each(|_| lender.tick());
-    lender.run(200);
+    lender.run(if lender.rig.sits_out_waits { 1200 } else { 200 });
     lender.rig.verdicts()
 }
 

@@ -29,6 +29,7 @@ mod silence;
 mod stalls;
 mod succession;
 mod timing;
+mod waiting;
 mod watch;
 mod witnesses;
 

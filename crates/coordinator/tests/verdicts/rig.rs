@@ -143,13 +143,22 @@ pub struct Rig {
     links: u64,
     /// For every coordinator process.
     export_delay: Duration,
+    pub sits_out_waits: bool,
     /// For each visit: its host, and the records that it has written.
     visits: BTreeMap<u64, (usize, u32)>,
 }
 
 impl Rig {
-    /// A fleet that is declared to have no new stock SDK, so that a trace is sealed as soon as all else allows.
+    /// A fleet for a case that holds both without the wait for a first export and [with it](crate::waiting).
     pub fn new(hosts: usize) -> Self {
+        match crate::waiting::is_on() {
+            true => Self { sits_out_waits: true, ..Self::on_defaults(hosts) },
+            false => Self::without_wait(hosts),
+        }
+    }
+
+    /// A fleet that is declared to have no new stock SDK, so that a trace is sealed as soon as all else allows.
+    pub fn without_wait(hosts: usize) -> Self {
         Self::with_export_delay(hosts, Duration::ZERO)
     }
 
@@ -170,6 +179,7 @@ impl Rig {
             now_ms: 0,
             trace: TRACE,
             export_delay,
+            sits_out_waits: false,
             hosts: (0..hosts).map(host).collect(),
             revisions,
             shard: Shard::default(),
@@ -462,6 +472,13 @@ impl Rig {
     }
 
     pub fn run(&mut self, ms: u64) {
+        self.pass(ms);
+        if self.sits_out_waits {
+            self.sit_out_wait();
+        }
+    }
+
+    pub fn pass(&mut self, ms: u64) {
         for _ in 0..ms / TICK_MS {
             self.now_ms += TICK_MS;
             self.core.tick(self.now());
@@ -699,10 +716,14 @@ impl Rig {
     /// Each revision as its number of spans and its gaps.
     pub fn verdicts(&self) -> Vec<String> {
         let verdict = |(_, seal): &(u64, Seal)| {
-            let gaps =
-                seal.gaps.iter().map(|gap| format!(", {} {}", gap.host.as_deref().unwrap_or("?"), gap.reason.name()));
+            let gaps = seal
+                .gaps
+                .iter()
+                .filter(|gap| !(self.sits_out_waits && gap.awaits_export()))
+                .map(|gap| format!(", {} {}", gap.host.as_deref().unwrap_or("?"), gap.reason.name()));
             format!("{} spans{}", seal.headline.spans, gaps.collect::<String>())
         };
-        self.revisions.iter().map(verdict).collect()
+        let is_shown = |&(place, _): &(usize, _)| !(self.sits_out_waits && self.only_ends_a_wait(place));
+        self.revisions.iter().enumerate().filter(is_shown).map(|(_, revision)| verdict(revision)).collect()
     }
 }

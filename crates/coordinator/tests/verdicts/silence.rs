@@ -93,7 +93,7 @@ fn dead_hosts_do_not_make_their_coordinator_seem_slow() {
 
 #[test]
 fn a_congested_coordinator_waits_for_a_queued_answer_before_a_later_revision() {
-    let mut rig = Rig::new(8);
+    let mut rig = Rig::without_wait(8);
     let (entry, trail) = rig.pair(Via::Queue);
     rig.collect(0, 500);
     rig.tier = Tier { version: 1, members: vec![(Identity::default(), 90)] }.into();

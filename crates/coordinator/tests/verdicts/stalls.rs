@@ -437,7 +437,7 @@ fn hosts_that_are_all_silent_past_the_deadline_are_named_and_collected_when_they
 #[test]
 fn a_host_that_has_just_changed_its_link_gets_the_rest_of_a_stall_to_answer_on_it() {
     for linked_at_ms in (1100..1700).step_by(10) {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::without_wait(4);
         rig.pair(Via::Proxy);
         (rig.hosts[2].delay_ms, rig.hosts[2].is_paused) = (30, true);
         rig.collect(0, linked_at_ms);

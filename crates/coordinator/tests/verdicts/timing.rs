@@ -163,7 +163,7 @@ fn the_callees_of_a_request_that_outlives_its_seal_are_found_without_their_calle
 #[test]
 fn a_coordinator_that_has_lost_weight_does_not_blame_a_host_whose_answers_queue() {
     for (weight, is_blamed) in [(100, true), (30, false)] {
-        let mut rig = Rig::new(8);
+        let mut rig = Rig::without_wait(8);
         rig.tier = Tier { version: 1, members: vec![(Identity::default(), weight)] }.into();
         rig.run(500);
         rig.hosts[3].delay_ms = 2300;
@@ -181,4 +181,14 @@ fn records_that_a_roll_call_finds_need_no_second_one_if_they_are_older_than_it()
     rig.run(100);
     assert_eq!(rig.collect(0, 200), ["3 spans"]);
     assert_eq!(rig.hosts[3].rolls_heard, 1);
+}
+
+#[test]
+fn a_coordinator_that_has_lost_weight_waits_only_once_for_a_host_that_sends_nothing() {
+    let mut rig = Rig::without_wait(8);
+    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 30)] }.into();
+    rig.run(500);
+    rig.pair(Via::Direct);
+    rig.hosts[3].is_paused = true;
+    assert_eq!(rig.collect(0, 2500), ["2 spans, host-3 unverified"]);
 }

@@ -57,7 +57,7 @@ fn a_new_pool_is_asked_about_a_watch_that_ended_while_its_host_was_away() {
 
 #[test]
 fn a_word_from_just_before_the_end_of_a_watch_does_not_spare_the_host_its_last_look() {
-    let mut rig = Rig::new(4);
+    let mut rig = Rig::without_wait(4);
     watched(&mut rig);
     rig.run(59_400);
     rig.visit(1, 0, "");
@@ -155,7 +155,7 @@ fn a_pool_lost_during_the_watch_is_noticed_though_its_host_outstays_both_the_wat
 #[test]
 fn a_revision_that_only_adds_a_doubt_states_no_more_watch_than_is_kept() {
     for wait_ms in [10_000, 20_000, 45_000, 55_000] {
-        let mut rig = Rig::new(4);
+        let mut rig = Rig::without_wait(4);
         watched(&mut rig);
         rig.run(35_000);
         rig.lose_pool(3);
