@@ -8,7 +8,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for encoding in [Encoding::Json, Encoding::Protobuf] {
         let (mut rest, mut out) = (bytes, Vec::new());
         while let Some(line) = encoding.take_line(&mut rest) {
-            encoding.source(line);
+            encoding.source(line, None);
             if let Some((source, span)) = encoding.split_number(line) {
                 encoding.append_records(span, source, &mut out);
             }

@@ -55,9 +55,15 @@ impl Encoding {
         Some((number, line))
     }
 
-    /// Reads a `ResourceSpans` that has one scope and no spans.
-    pub fn source(self, line: &[u8]) -> Option<Source> {
-        export::first_source(&self.to_protobuf(&RESOURCE_SPANS, line)?)
+    /// Reads a `ResourceSpans` that has one scope and no spans. In protobuf, one that begins with its scope has the
+    /// resource of the spool's `first` source: a JVM's may hold its whole class path, and it has dozens of scopes.
+    pub fn source(self, line: &[u8], first: Option<&Source>) -> Option<Source> {
+        const SCOPE_SPANS_TAG: u8 = 0x12;
+        let own = export::first_source(&self.to_protobuf(&RESOURCE_SPANS, line)?)?;
+        Some(match first.filter(|_| line.starts_with(&[SCOPE_SPANS_TAG])) {
+            Some(first) => Source { scope: own.scope, scope_schema_url: own.scope_schema_url, ..first.clone() },
+            None => own,
+        })
     }
 
     /// Appends the records of one stamped `Span`, under the number `source`. Any other line appends nothing.

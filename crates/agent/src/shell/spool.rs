@@ -5,12 +5,14 @@
 //! 8      writer: how many lines it has dropped, and how many of those were failed requests, u32 each
 //! 16     reader: the offset of the first unread line, and the drops that it has counted, u64 each
 //! 32     reader: a pool's epoch and a drain's sequence number, and those two figures once that drain is committed
+//! 64     writer: where its whole lines end, or zero if that is the end of the file
 //! 128    sources: a line with an OTLP `ResourceSpans` for each, then zeros
 //! ¾ MiB  open visits: 8,192 slots of 32 bytes, each with a trace ID and a visit's ID, or zeros
 //! 1 MiB  lines: a source's number and a stamped OTLP `Span`
 //! ```
 //!
 //! The magic number gives the lines' [`Encoding`]. A writer of protobuf writes a source's length after its bytes.
+//! A writer that maps the file makes it longer ahead of time, and stores the end of each line at 64 once that line is whole.
 //!
 //! Integers are little-endian. The file only grows, and a line counts once its last byte is there, so a writer needs
 //! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
@@ -42,14 +44,19 @@ pub const DRAFT_EXTENSION: &str = "draft";
 pub const SOCKET_EXTENSION: &str = "sock";
 
 const PLACE_AT: u64 = 16;
+const LINES_END_AT: u64 = 64;
 const SOURCES_AT: u64 = 128;
 const OPEN_VISITS_AT: u64 = 768 << 10;
 const SLOT_BYTES: usize = 32;
 const LINES_AT: u64 = 1 << 20;
 /// A writer drops lines rather than have more than this unread, and 4 MiB of failed requests.
 const MAX_UNREAD_BYTES: u64 = 32 << 20;
+/// Bounds the copies of the resource that a spool's sources share.
+const MAX_SHARED_BYTES: usize = 64 << 20;
 /// Lines are read, and holes are punched, this much at a time.
 const SLICE_BYTES: u64 = 128 << 10;
+/// Bounds the time that a very busy writer can cost the agent.
+const MOST_READS_OF_END: usize = 64;
 
 /// How far a spool has been read.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -75,6 +82,7 @@ pub struct Slice {
 pub struct Reader {
     file: File,
     encoding: Encoding,
+    is_mapped: bool,
     pub sources: Vec<Source>,
     sources_end: u64,
     /// The reader's place, the one that the pool has committed, and the writer's at the last [`Reader::look`].
@@ -96,8 +104,9 @@ impl Reader {
             Place { offset: offset.max(LINES_AT), dropped }
         };
         let (sources, sources_end, punched_to) = (Vec::new(), SOURCES_AT, LINES_AT);
+        let is_mapped = word(&file, LINES_END_AT)? != 0;
         let mut reader =
-            Self { file, encoding, sources, sources_end, place, committed: place, goal: place, punched_to };
+            Self { file, encoding, is_mapped, sources, sources_end, place, committed: place, goal: place, punched_to };
         // The staged drain is settled now, before its sequence number can be used again.
         reader.commit()?;
         Ok(reader)
@@ -106,10 +115,25 @@ impl Reader {
     /// Notes how far the writer has come.
     pub fn look(&mut self) -> io::Result<()> {
         let (_, [_, dropped, ..]) = header(&self.file)?;
-        self.goal = Place { offset: self.file.metadata()?.len(), dropped };
+        self.goal = Place { offset: self.lines_end()?, dropped };
         // A writer acts on an offset that may be one drain old, hence the factor.
         let unread = self.goal.offset.checked_sub(self.place.offset).filter(|&unread| unread <= 2 * MAX_UNREAD_BYTES);
         unread.map(drop).ok_or_else(|| damaged("its length is impossible"))
+    }
+
+    fn lines_end(&self) -> io::Result<u64> {
+        if !self.is_mapped {
+            return Ok(self.file.metadata()?.len());
+        }
+        // The kernel need not copy a word in one piece, so a value counts once two reads in a row have given it.
+        let mut last = word(&self.file, LINES_END_AT)?;
+        for _ in 0..MOST_READS_OF_END {
+            let end = word(&self.file, LINES_END_AT)?;
+            if std::mem::replace(&mut last, end) == end {
+                break;
+            }
+        }
+        Ok(last)
     }
 
     /// Reads on towards the last look. Returns false if there was nothing more.
@@ -181,7 +205,13 @@ impl Reader {
         while self.sources.len() <= last.into()
             && let Some(line) = self.encoding.take_line(&mut rest).filter(is_written)
         {
-            self.sources.push(self.encoding.source(line).ok_or_else(|| damaged("a source is malformed"))?);
+            if self.sources.first().is_some_and(|first| {
+                first.resource.len() + first.resource_schema_url.len() > MAX_SHARED_BYTES / self.sources.len()
+            }) {
+                return Err(damaged("its sources are too large"));
+            }
+            let source = self.encoding.source(line, self.sources.first());
+            self.sources.push(source.ok_or_else(|| damaged("a source is malformed"))?);
             self.sources_end = end - rest.len() as u64;
         }
         Ok(())
@@ -226,6 +256,11 @@ impl Reader {
 
 fn damaged(reason: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, reason)
+}
+
+fn word(file: &File, offset: u64) -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    file.read_exact_at(&mut bytes, offset).map(|()| u64::from_le_bytes(bytes))
 }
 
 fn header(file: &File) -> io::Result<(Encoding, [u64; 8])> {

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::sync::{RwLock, RwLockReadGuard};
 
 use backtrail_model::trail::KEY_FILE;
-use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason};
+use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason, proto};
 
 use super::*;
 use crate::{MIN_POOL_BYTES, Memory, Settings};
@@ -336,8 +336,10 @@ os.read(0, 1)";
     assert!(lifeline.is_cut());
 }
 
-fn field(number: u8, content: &[u8]) -> Vec<u8> {
-    [&[number << 3 | 2, u8::try_from(content.len()).unwrap()], content].concat()
+fn field(number: u32, content: &[u8]) -> Vec<u8> {
+    let mut out = Vec::new();
+    proto::write_field(&mut out, number, proto::Value::Bytes(content));
+    out
 }
 
 fn protobuf_line(trace: u128, stamp: &str, more_fields: &[u8]) -> Vec<u8> {
@@ -376,4 +378,37 @@ fn a_hook_that_does_not_fit_makes_the_host_one_with_an_exporter() {
     assert_eq!((host.drain(), host.agent.exported_ms()), ((0, 0), None));
     plugin.write(&protobuf_line(1, "unfit", &field(5, b"no propagator")));
     assert_eq!((host.drain(), host.agent.exported_ms()), ((0, 0), Some(NOW.ms)));
+}
+
+#[test]
+fn a_mapped_writers_line_counts_once_the_header_has_its_end() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut plugin = Plugin::start_protobuf(folder.path());
+    let publish = |plugin: &Plugin| plugin.file.write_all_at(&plugin.end.to_le_bytes(), 64).unwrap();
+    plugin.file.set_len(2 << 20).unwrap();
+    publish(&plugin);
+    let mut host = Host::start(folder.path());
+    plugin.write(&protobuf_line(1, "1 2a entry 0\nend 1\n.", &field(15, &[0x18, 2])));
+    assert_eq!(host.drain(), (0, 0));
+    publish(&plugin);
+    assert_eq!([host.drain(), host.drain()], [(1, 0); 2]);
+}
+
+#[test]
+fn sources_share_the_first_ones_resource_up_to_a_bound() {
+    for (scopes, service) in [(100_u16, Some("rates")), (1_000, None)] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut plugin, mut host) = (Plugin::start_protobuf(folder.path()), Host::start(folder.path()));
+        let pair = |key: &[u8], text: &[u8]| field(1, &[field(1, key), field(2, &field(1, text))].concat());
+        let resource = [pair(b"service.name", b"rates"), pair(b"class.path", &[b'x'; 100_000])].concat();
+        let framed = |line: &[u8]| [&(line.len() as u32).to_le_bytes(), line].concat();
+        let first = framed(&[field(1, &resource), field(2, b"")].concat());
+        plugin.file.write_all_at(&[first, framed(&field(2, b"")).repeat(scopes.into())].concat(), 128).unwrap();
+        let mut line = protobuf_line(1, "1 2a entry 0\nend 1\n.", &[]);
+        line[4..6].copy_from_slice(&scopes.to_le_bytes());
+        plugin.write(&line);
+        host.drain();
+        let reader = &host.spools.by_process[&0xa1].reader;
+        assert_eq!(reader.as_ref().map(|reader| &*reader.sources[100].service), service);
+    }
 }
