@@ -91,11 +91,10 @@ func (a *fakeAgent) spans() []*pb.Span {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	spans := slices.Clone(a.posted)
-	for lines := a.spool()[1<<20:]; len(lines) >= 4; {
+	spool := a.spool()
+	for lines := spool[1<<20 : max(binary.LittleEndian.Uint64(spool[64:]), 1<<20)]; len(lines) > 0; {
 		span, end := &pb.Span{}, 4+int(binary.LittleEndian.Uint32(lines))
-		if end > len(lines) {
-			break
-		}
+
 		assert.NoError(a.t, proto.Unmarshal(lines[6:end], span))
 		spans, lines = append(spans, span), lines[end:]
 	}

@@ -1,8 +1,11 @@
 package backtrail
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"regexp"
 	"runtime"
 	"strconv"
@@ -130,4 +133,31 @@ func TestAForgottenSpanEndsItsVisitOnceItIsFreedAndAHeldOneDoesNot(t *testing.T)
 	assert.NotContains(t, agent.log(), "end ")
 	held.End()
 	assert.Regexp(t, `\[held\] .* end 3`, agent.log())
+}
+
+func TestAnEmptiedSpoolCausesNoFaultAndIsReplacedWithALoss(t *testing.T) {
+	agent := start(t)
+	agent.record(t.Context(), codes.Ok)
+	paths, _ := filepath.Glob(agent.folder + "/*.spool")
+	require.NoError(t, os.Truncate(paths[0], 0))
+	agent.record(t.Context(), codes.Ok)
+	hasLoss := func() bool { return bytes.HasPrefix(agent.spool(), []byte("BTSPOOL2\x01")) }
+	require.Eventually(t, hasLoss, time.Minute, 10*time.Millisecond)
+}
+
+func TestARequestThatComesAfterTheShutdownIsALoss(t *testing.T) {
+	agent := start(t)
+	require.NoError(t, agent.provider.Shutdown(t.Context()))
+	Propagator().Extract(t.Context(), propagation.MapCarrier{"traceparent": "00-4bf92f3577b34da6a3ce929d0e0e4736-b7ac67aa0ba902b7-01"})
+	assert.EqualValues(t, 1, agent.spool()[8])
+}
+
+func TestACallToAWSIsAnsweredByItsStatus(t *testing.T) {
+	agent := start(t)
+	ctx, span := agent.tracer.Start(t.Context(), "S3.GetObject", clientKind)
+	Propagator().Inject(ctx, propagation.MapCarrier{})
+	span.SetAttributes(attribute.String("rpc.system", "aws-api"), attribute.Int("http.response.status_code", 404))
+	span.SetStatus(codes.Error, "")
+	span.End()
+	assert.Contains(t, agent.log(), "reply indirect 1 ; end 3")
 }

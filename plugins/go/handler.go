@@ -10,7 +10,6 @@ import (
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
-	"go.opentelemetry.io/otel/propagation"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -58,7 +57,7 @@ func startRequest(tracer trace.Tracer, r *http.Request, next http.Handler) conte
 		// A request that hangs or dies is known only by the name that it began with.
 		_, pattern = mux.Handler(r)
 	}
-	ctx = otel.GetTextMapPropagator().Extract(ctx, propagation.HeaderCarrier(r.Header))
+	ctx = otel.GetTextMapPropagator().Extract(ctx, &visits.Headers{Header: r.Header})
 	ctx, _ = tracer.Start(ctx, requestName(r.Method, pattern), serverKind, trace.WithAttributes(serverAttributes(r)...))
 	return ctx
 }

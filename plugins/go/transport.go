@@ -8,12 +8,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
-	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
 	"backtrail/internal/trail"
@@ -50,7 +50,7 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, span := processor.Tracer.Start(r.Context(), name, clientKind, trace.WithAttributes(clientAttributes(r)...))
 	r = r.WithContext(ctx)
 	r.Header = r.Header.Clone()
-	otel.GetTextMapPropagator().Inject(ctx, propagation.HeaderCarrier(r.Header))
+	otel.GetTextMapPropagator().Inject(ctx, &visits.Headers{Header: r.Header, Dialled: dialled(r.URL)})
 	response, err := t.send(processor, r)
 	if err != nil || response == nil {
 		fail(span, fmt.Sprintf("%T", err), fmt.Sprint(err))
@@ -83,6 +83,16 @@ func (t transport) send(processor *visits.Processor, r *http.Request) (*http.Res
 		processor.Replied(ctx, "", false)
 	}
 	return response, err
+}
+
+func dialled(target *url.URL) string {
+	switch {
+	case target.Port() != "":
+		return target.Host
+	case target.Scheme == "https":
+		return target.Host + ":443"
+	}
+	return target.Host + ":80"
 }
 
 // body ends its call's span once it has been read or closed.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"backtrail/internal/otlp"
@@ -16,6 +15,7 @@ const (
 	magic        = "BTSPOOL2"
 	droppedAt    = 8
 	readOffsetAt = 16
+	linesEndAt   = 64
 	sourcesAt    = 128
 	slotsAt      = 768 << 10
 	linesAt      = 1 << 20
@@ -27,13 +27,11 @@ const (
 // file is one spool file.
 type file struct {
 	*os.File
-	numbers    map[*otlp.Source]uint16
-	sources    []*otlp.Source
-	sourcesEnd int64
-	end        int64
-	readOffset int64
-	// unfinished is the rest of a line that a full file system has cut. No other line may come before it.
-	unfinished               []byte
+	numbers                  map[*otlp.Source]uint16
+	sources                  []*otlp.Source
+	sourcesEnd               int64
+	lines                    lines
+	readOffset               int64
 	dropped, droppedFailures uint32
 }
 
@@ -45,9 +43,9 @@ func createFile(stem string, old *file) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: draft, numbers: map[*otlp.Source]uint16{}, sourcesEnd: sourcesAt, end: linesAt, readOffset: linesAt}
+	f := &file{File: draft, numbers: map[*otlp.Source]uint16{}, sourcesEnd: sourcesAt, readOffset: linesAt}
 	// Writing the first page of slots now makes it work on a full file system too.
-	isWritten := f.Truncate(linesAt) == nil && f.put([]byte(magic), 0) && f.put([]byte{0}, slotsAt)
+	isWritten := f.Truncate(linesAt) == nil && f.put([]byte(magic), 0) && f.put([]byte{0}, slotsAt) && f.lines.start(draft)
 	for place := 0; old != nil && isWritten && place < len(old.sources); place++ {
 		_, isWritten = f.numberOf(old.sources[place])
 	}
@@ -55,7 +53,7 @@ func createFile(stem string, old *file) (*file, error) {
 		f.countDrop(false)
 	}
 	if !isWritten || shareWithAgent(draft.Name()) != nil || os.Rename(draft.Name(), stem+".spool") != nil {
-		return nil, errors.Join(errors.New("cannot write "+draft.Name()), draft.Close(), os.Remove(draft.Name()))
+		return nil, errors.Join(errors.New("cannot write "+draft.Name()), f.close(), os.Remove(draft.Name()))
 	}
 	return f, nil
 }
@@ -65,46 +63,29 @@ func (f *file) put(bytes []byte, offset int64) bool {
 	return err == nil
 }
 
-// append reports whether the whole line is in the file.
+// append reports whether the line is in the file.
 func (f *file) append(line Line) bool {
 	number, isKnown := f.numberOf(line.Source)
 	length := int64(len(line.Bytes))
-	fits := f.hasRoom(length) || f.hasRoom(length-failuresRoom) && line.isFailure()
-	if !isKnown || !fits || !f.finishLine() {
-		f.countDrop(line.isFailure())
-		return false
-	}
 	binary.LittleEndian.PutUint32(line.Bytes, uint32(length-4))
 	binary.LittleEndian.PutUint16(line.Bytes[4:], number)
-	rest := f.extend(line.Bytes)
-	if len(rest) == len(line.Bytes) {
-		f.countDrop(line.isFailure())
-	} else if len(rest) > 0 {
-		f.unfinished = slices.Clone(rest)
-		f.countDrop(false)
+	fits := f.hasRoom(length) || f.hasRoom(length-failuresRoom) && line.isFailure()
+	if isKnown && fits && f.lines.append(line.Bytes) {
+		return true
 	}
-	return len(rest) == 0
+	f.countDrop(line.isFailure())
+	return false
 }
 
-func (f *file) finishLine() bool {
-	if len(f.unfinished) > 0 {
-		f.unfinished = f.extend(f.unfinished)
-	}
-	return len(f.unfinished) == 0
-}
-
-// extend returns what could not be written. WriteAt does not count the bytes of a write that ends in an error.
-func (f *file) extend(bytes []byte) []byte {
-	written, _ := syscall.Pwrite(int(f.Fd()), bytes, f.end)
-	f.end += int64(max(written, 0))
-	return bytes[max(written, 0):]
+func (f *file) close() error {
+	return errors.Join(f.lines.unmap(), f.Close())
 }
 
 func (f *file) hasRoom(length int64) bool {
-	if f.end+length > f.readOffset+maxUnread {
+	if f.lines.end+length > f.readOffset+maxUnread {
 		f.readOffset = max(f.readOffset, int64(binary.LittleEndian.Uint64(f.word(readOffsetAt))))
 	}
-	return f.end+length <= f.readOffset+maxUnread
+	return f.lines.end+length <= f.readOffset+maxUnread
 }
 
 // word returns zeros for what cannot be read.
@@ -118,7 +99,10 @@ func (f *file) numberOf(source *otlp.Source) (uint16, bool) {
 	if number, found := f.numbers[source]; found {
 		return number, true
 	}
-	content := source.ResourceSpans()
+	content := source.WithoutResource().ResourceSpans()
+	if len(f.sources) == 0 {
+		content = source.ResourceSpans()
+	}
 	end, length := f.sourcesEnd+4+int64(len(content)), binary.LittleEndian.AppendUint32(nil, uint32(len(content)))
 	// The zeros end the table, whatever an earlier attempt has left there.
 	if end+4 >= slotsAt || !f.put(append(content, 0, 0, 0, 0), f.sourcesEnd+4) || !f.put(length, f.sourcesEnd) {
@@ -139,5 +123,5 @@ func (f *file) countDrop(isFailure bool) {
 // isSound reports that the file has been neither removed nor ruined.
 func (f *file) isSound() bool {
 	var stat syscall.Stat_t
-	return syscall.Fstat(int(f.Fd()), &stat) == nil && stat.Nlink > 0 && stat.Size == f.end && string(f.word(0)) == magic
+	return syscall.Fstat(int(f.Fd()), &stat) == nil && stat.Nlink > 0 && stat.Size >= f.lines.windowEnd() && string(f.word(0)) == magic
 }

@@ -92,7 +92,6 @@ func (s *spool) maintain() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.listVisits()
-	s.file.finishLine()
 	if _, err := os.Lstat(s.stem + ".sock"); err != nil {
 		if err := os.MkdirAll(filepath.Dir(s.stem), 0o700); err != nil {
 			return err
@@ -115,5 +114,5 @@ func (s *spool) maintain() error {
 	for visit, slot := range s.listed {
 		s.writeSlot(slot, visit)
 	}
-	return old.Close()
+	return old.close()
 }

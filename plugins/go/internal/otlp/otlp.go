@@ -24,6 +24,8 @@ const StampKey = "backtrail.visit"
 const (
 	maxSpanLen = 15 << 20
 	maxTextLen = 256 << 10
+	// A value that is nested deeper is written as empty. The agent would refuse the whole request.
+	maxDepth = 30
 )
 
 // Source is a resource and a scope.
@@ -47,6 +49,9 @@ func NewSource(from *resource.Resource, scope instrumentation.Scope) *Source {
 		scope:    appendBytes(appendBytes(nil, 1, ofScope), 3, scope.SchemaURL),
 	}
 }
+
+// WithoutResource returns the scope alone. In a spool, that has the resource of the first source.
+func (source *Source) WithoutResource() *Source { return &Source{scope: source.scope} }
 
 // ResourceSpans returns that message, with these encoded spans.
 func (source *Source) ResourceSpans(spans ...[]byte) []byte {
@@ -162,11 +167,18 @@ func appendPair(out []byte, field uint64, pair attribute.KeyValue) []byte {
 	if pair.Key == StampKey {
 		return out
 	}
-	out, start := open(out, field)
-	return finish(appendValue(appendBytes(out, 1, pair.Key), 2, pair.Value), start)
+	return appendNestedPair(out, field, pair, 0)
 }
 
-func appendValue(out []byte, field uint64, value attribute.Value) []byte {
+func appendNestedPair(out []byte, field uint64, pair attribute.KeyValue, depth int) []byte {
+	out, start := open(out, field)
+	return finish(appendValue(appendBytes(out, 1, pair.Key), 2, pair.Value, depth), start)
+}
+
+func appendValue(out []byte, field uint64, value attribute.Value, depth int) []byte {
+	if depth >= maxDepth {
+		value = attribute.Value{}
+	}
 	out, start := open(out, field)
 	switch value.Type() {
 	case attribute.EMPTY:
@@ -181,18 +193,21 @@ func appendValue(out []byte, field uint64, value attribute.Value) []byte {
 	case attribute.FLOAT64:
 		out = appendFixed(out, 4, math.Float64bits(value.AsFloat64()))
 	case attribute.BOOLSLICE:
-		out = appendArray(out, value.AsBoolSlice(), attribute.BoolValue)
+		out = appendArray(out, depth, value.AsBoolSlice(), attribute.BoolValue)
 	case attribute.INT64SLICE:
-		out = appendArray(out, value.AsInt64Slice(), attribute.Int64Value)
+		out = appendArray(out, depth, value.AsInt64Slice(), attribute.Int64Value)
 	case attribute.FLOAT64SLICE:
-		out = appendArray(out, value.AsFloat64Slice(), attribute.Float64Value)
+		out = appendArray(out, depth, value.AsFloat64Slice(), attribute.Float64Value)
 	case attribute.STRINGSLICE:
-		out = appendArray(out, value.AsStringSlice(), attribute.StringValue)
+		out = appendArray(out, depth, value.AsStringSlice(), attribute.StringValue)
 	case attribute.SLICE:
-		out = appendArray(out, value.AsSlice(), func(item attribute.Value) attribute.Value { return item })
+		out = appendArray(out, depth, value.AsSlice(), func(item attribute.Value) attribute.Value { return item })
 	case attribute.MAP:
 		pairs, list := open(out, 6)
-		out = finish(appendList(pairs, 1, value.AsMap(), appendPair, 0, math.MaxInt), list)
+		for _, pair := range value.AsMap() {
+			pairs = appendNestedPair(pairs, 1, pair, depth+1)
+		}
+		out = finish(pairs, list)
 	case attribute.BYTESLICE:
 		out = appendBytes(out, 7, value.AsByteSlice())
 	default:
@@ -201,10 +216,10 @@ func appendValue(out []byte, field uint64, value attribute.Value) []byte {
 	return finish(out, start)
 }
 
-func appendArray[T any](out []byte, items []T, toValue func(T) attribute.Value) []byte {
+func appendArray[T any](out []byte, depth int, items []T, toValue func(T) attribute.Value) []byte {
 	out, start := open(out, 5)
 	for _, item := range items {
-		out = appendValue(out, 1, toValue(item))
+		out = appendValue(out, 1, toValue(item), depth+1)
 	}
 	return finish(out, start)
 }

@@ -70,3 +70,15 @@ func TestWhatWouldMakeASpanTooLargeIsCountedAsDropped(t *testing.T) {
 	_, kept := encoded(t, span.(sdktrace.ReadOnlySpan))
 	assert.Equal(t, []any{1, uint32(1)}, []any{len(kept.Attributes), kept.DroppedAttributesCount})
 }
+
+func TestAValueIsNeverNestedDeeperThanTheAgentReads(t *testing.T) {
+	nested := attribute.Int("key", 1)
+	for range 200 {
+		nested = attribute.Map("key", nested)
+	}
+	_, span := sdktrace.NewTracerProvider().Tracer("").Start(t.Context(), "name")
+	span.AddEvent("event", trace.WithAttributes(nested))
+	data, _ := encoded(t, span.(sdktrace.ReadOnlySpan))
+	request, _ := proto.Marshal(data)
+	assert.NoError(t, proto.UnmarshalOptions{RecursionLimit: 100}.Unmarshal(request, data))
+}

@@ -15,6 +15,8 @@ import (
 	"backtrail/internal/trail"
 )
 
+const maxDialledLen = 255
+
 // readParentKey keeps the parent that Extract has read, since a later propagator may replace it.
 type readParentKey struct{}
 
@@ -32,6 +34,10 @@ func (stock Propagator) Extract(ctx context.Context, carrier propagation.TextMap
 	parent := trail.Read(allLines(carrier, "traceparent"), allLines(carrier, "tracestate"), p.Link.State().Key)
 	if !parent.IsValid() {
 		return ctx
+	}
+	if p.isShutDown.Load() {
+		// The SDK will make no span for this request, whose caller would take this process for an outside API.
+		p.Link.CountLoss()
 	}
 	return trace.ContextWithRemoteSpanContext(context.WithValue(ctx, readParentKey{}, parent), parent)
 }
@@ -55,14 +61,14 @@ func (stock Propagator) Inject(ctx context.Context, carrier propagation.TextMapC
 		return
 	}
 	state := p.Link.State()
-	next := from.inbound.Next(span.SpanID(), p.call(span), state.Crumb, state.Key.Sign(span.TraceID()))
+	next := from.inbound.Next(span.SpanID(), p.call(span, carrier), state.Crumb, state.Key.Sign(span.TraceID()))
 	flags := span.TraceFlags() & (trace.FlagsSampled | trace.FlagsRandom)
 	carrier.Set("traceparent", "00-"+span.TraceID().String()+"-"+span.SpanID().String()+"-"+flags.String())
 	carrier.Set("tracestate", trail.WriteState(next, span.TraceState()))
 }
 
 // call records a call from the span, and returns its number.
-func (p *Processor) call(span trace.SpanContext) uint32 {
+func (p *Processor) call(span trace.SpanContext, carrier propagation.TextMapCarrier) uint32 {
 	defer p.guard()
 	caller := p.places.get(span)
 	if caller == nil || !caller.visit.enter() {
@@ -72,7 +78,12 @@ func (p *Processor) call(span trace.SpanContext) uint32 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	open := caller.liveSpan()
-	caller.dialled, caller.hasCalled = dialledBy(open), true
+	if request, isOwn := carrier.(*Headers); isOwn {
+		caller.dialled = either(trail.IsWord(request.Dialled, maxDialledLen), request.Dialled, "")
+	} else {
+		caller.dialled = dialledBy(open)
+	}
+	caller.hasCalled = true
 	caller.awaited = v.addCall(span.SpanID(), open != nil && open.SpanKind() == trace.SpanKindProducer, caller.dialled)
 	v.leave()
 	v.write(roleNote, v.source, nil)
@@ -119,19 +130,23 @@ func (open *place) settleCalls(span sdktrace.ReadOnlySpan) {
 		return
 	}
 	var isRequest, isQuery bool
+	isAnswered := span.Status().Code != codes.Error
 	for _, pair := range span.Attributes() {
 		switch pair.Key {
 		case "http.request.method", "http.method":
 			isRequest = true
 		case "rpc.system", "rpc.system.name":
 			isRequest = isRequest || pair.Value.AsString() == "grpc"
+			isQuery = isQuery || pair.Value.AsString() == "aws-api"
+		case "http.response.status_code", "http.status_code":
+			isAnswered = true
 		case "db.system", "db.system.name":
 			isQuery = true
 		}
 	}
 	switch isMessage := kind == trace.SpanKindProducer; {
-	case isQuery && awaited != 0 && span.Status().Code != codes.Error:
-		// An SQL commenter makes a query a call.
+	case isQuery && awaited != 0 && isAnswered:
+		// Neither a database nor AWS sends a trail, though an SQL commenter or otelaws makes each query a call.
 		open.visit.addReply(awaited, trail.Back{}, false)
 	case !isQuery && !open.hasCalled && span.ChildSpanCount() == 0 && (isRequest || isMessage):
 		open.visit.addCall(open.key.span, isMessage, dialledBy(span))
@@ -157,5 +172,5 @@ func dialledBy(span sdktrace.ReadOnlySpan) string {
 	if port = cmp.Or(port, usualPort); address != "" && port != "" {
 		address = net.JoinHostPort(address, port)
 	}
-	return either(trail.IsWord(address, 255), address, "")
+	return either(trail.IsWord(address, maxDialledLen), address, "")
 }

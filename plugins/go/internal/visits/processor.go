@@ -31,9 +31,10 @@ type Processor struct {
 	own    *otlp.Source
 	places places
 	// sources has an *otlp.Source for each scopeKey.
-	sources sync.Map
-	boot    atomic.Pointer[time.Time]
-	stop    context.CancelFunc
+	sources    sync.Map
+	boot       atomic.Pointer[time.Time]
+	stop       context.CancelFunc
+	isShutDown atomic.Bool
 }
 
 type scopeKey struct {
@@ -125,6 +126,7 @@ func (p *Processor) ForceFlush(ctx context.Context) error {
 
 // Shutdown implements [sdktrace.SpanProcessor].
 func (p *Processor) Shutdown(ctx context.Context) error {
+	p.isShutDown.Store(true)
 	p.stop()
 	p.recordAbandoned()
 	return p.Link.Flush(ctx)
@@ -132,6 +134,9 @@ func (p *Processor) Shutdown(ctx context.Context) error {
 
 func (p *Processor) sourceOf(span sdktrace.ReadOnlySpan) *otlp.Source {
 	scope := span.InstrumentationScope()
+	if scope.Name == ScopeName {
+		return p.own
+	}
 	key := scopeKey{scope.Name, scope.Version, scope.SchemaURL, scope.Attributes.Equivalent()}
 	source, found := p.sources.Load(key)
 	if !found {
