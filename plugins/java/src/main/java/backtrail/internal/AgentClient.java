@@ -7,6 +7,8 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,7 +19,8 @@ import java.util.regex.Pattern;
  * @param endpoint the SDK's OTLP endpoint. Both of the agent's ports answer plain HTTP.
  */
 record AgentClient(String endpoint) {
-    static final int TIMEOUT_MS = 2000;
+    private static final int TIMEOUT_MS = 2000;
+    private static final Pattern FIELD = Pattern.compile("\"(\\w+)\"\\s*:\\s*\"([^\"\\\\\\x00]*)\"");
 
     /** Takes the method and the path, and returns the body of a 200. */
     String request(String target, byte[] body) throws IOException {
@@ -41,13 +44,12 @@ record AgentClient(String endpoint) {
         }
     }
 
-    /**
-     * A text field of the agent's introduction, or nothing. A path with an escape in it must be given as
-     * BACKTRAIL_DATA_DIR.
-     */
-    static String field(String introduction, String name) {
-        Matcher found = Pattern.compile("\"" + name + "\"\\s*:\\s*\"([^\"\\\\\\x00]*)\"")
-                .matcher(introduction);
-        return found.find() ? found.group(1) : "";
+    /** The text fields of the agent's introduction. A path with an escape in it must be given as BACKTRAIL_DATA_DIR. */
+    Map<String, String> introduction() throws IOException {
+        Map<String, String> fields = new HashMap<>();
+        for (Matcher found = FIELD.matcher(request("GET /api/v1/crumb", new byte[0])); found.find(); ) {
+            fields.put(found.group(1), found.group(2));
+        }
+        return fields;
     }
 }

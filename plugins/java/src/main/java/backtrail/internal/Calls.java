@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class Calls {
     private static final AttributeKey<String> ADDRESS = AttributeKey.stringKey("server.address");
     private static final AttributeKey<Long> PORT = AttributeKey.longKey("server.port");
+    private static final AttributeKey<Long> STATUS = AttributeKey.longKey("http.response.status_code");
     private static final AttributeKey<String> METHOD = AttributeKey.stringKey("http.request.method");
     private static final AttributeKey<String> ERROR_TYPE = AttributeKey.stringKey("error.type");
     private static final List<AttributeKey<String>> DATABASE =
@@ -43,7 +44,7 @@ final class Calls {
             return;
         }
         Attributes attributes = span.getAttributes();
-        boolean isQuery = first(attributes, DATABASE) != null;
+        boolean isQuery = first(attributes, DATABASE) != null || "aws-api".equals(first(attributes, RPC));
         if (!place.hasCalled
                 && !place.hasChildren
                 && !isQuery
@@ -58,8 +59,8 @@ final class Calls {
             List<String> trails = Objects.requireNonNullElse(attributes.get(CAPTURED.get(0)), List.of());
             place.replied(
                     trails.isEmpty() ? "" : trails.get(0), first(attributes, CAPTURED.subList(1, 3)) != null, own);
-        } else if (span.getStatus().getStatusCode() == StatusCode.ERROR ? neverConnected(span) : isQuery) {
-            // A call that never connected can have no receiver running on. An SQL commenter makes a query a call.
+        } else if (isUnanswered(span) ? neverConnected(span) : isQuery) {
+            // A call that never connected can have no receiver running on. Neither a database nor AWS sends a trail.
             place.replied("", false, own);
         }
     }
@@ -79,6 +80,11 @@ final class Calls {
         return port == null
                 ? host
                 : (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host) + ":" + port;
+    }
+
+    private static boolean isUnanswered(SpanData span) {
+        return span.getStatus().getStatusCode() == StatusCode.ERROR
+                && span.getAttributes().get(STATUS) == null;
     }
 
     private static boolean neverConnected(SpanData span) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The way to the agent: a spool if this process can reach the agent's folder, and otherwise OTLP. */
@@ -21,6 +22,8 @@ final class Link {
     static final int INTERVAL_MS = 200;
 
     private static final Logger LOG = Logger.getLogger("backtrail");
+    private static final Pattern CRUMB = Pattern.compile("[\\w-]{12}");
+    private static final Pattern KEY = Pattern.compile("[0-9a-f]{32}");
     private static final long INTRODUCTION_LIFE_NS = 1_000_000_000;
 
     /** A request to the agent times out far sooner. The rest is for a JVM that starts with little CPU. */
@@ -105,7 +108,7 @@ final class Link {
         try {
             // Spans go only to an endpoint that has just shown itself to be an agent.
             if (System.nanoTime() - askAgainNs >= 0) {
-                meetAgent(agent.request("GET /api/v1/crumb", new byte[0]));
+                meetAgent(agent.introduction());
             }
             isHurried.set(false);
             outbox.send(source, agent);
@@ -121,20 +124,20 @@ final class Link {
         }
     }
 
-    private void meetAgent(String introduction) throws IOException {
-        String crumb = AgentClient.field(introduction, "crumb");
-        if (!crumb.matches("[\\w-]{12}")) {
+    private void meetAgent(Map<String, String> introduction) throws IOException {
+        String crumb = introduction.getOrDefault("crumb", "");
+        if (!CRUMB.matcher(crumb).matches()) {
             throw new IOException("not an agent");
         }
         askAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
-        Path rings = Path.of(AgentClient.field(introduction, "rings"));
-        String id = AgentClient.field(introduction, "rings_id");
+        Path rings = Path.of(introduction.getOrDefault("rings", ""));
+        String id = introduction.getOrDefault("rings_id", "");
         Outlet outlet = Stream.of(folder, rings)
                 .filter(path -> !id.isEmpty() && Folder.identify(path).equals(id))
                 .findFirst()
                 .map(this::outletIn)
                 .orElse(outbox);
-        state = new State(crumb, checkedKey(AgentClient.field(introduction, "trail_key")), outlet);
+        state = new State(crumb, checkedKey(introduction.getOrDefault("trail_key", "")), outlet);
         String reason = outlet == outbox ? "this process cannot write to " + rings : unfit.get();
         warn(reason == null ? "" : "Backtrail cannot prove traces complete: " + reason);
         if (reason != null) {
@@ -179,6 +182,9 @@ final class Link {
 
     /** Tells the agent that some record may be missing. A process with no spool vouches for nothing as it is. */
     void countLoss(Throwable cause) {
+        if (cause instanceof LinkageError) {
+            reportUnfit("the plug-in does not fit this version of the SDK: " + cause);
+        }
         if (state.outlet() instanceof Spool spool) {
             spool.countLoss();
         }
@@ -194,7 +200,7 @@ final class Link {
     }
 
     private static String checkedKey(String key) {
-        return key.matches("[0-9a-f]{32}") ? key : "";
+        return KEY.matcher(key).matches() ? key : "";
     }
 
     private void warn(String text) {

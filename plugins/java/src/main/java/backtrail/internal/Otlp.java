@@ -27,6 +27,9 @@ final class Otlp {
 
     private static final int MAX_TEXT_LEN = 64 << 10;
 
+    /** A value that is nested deeper is written as empty. The agent would refuse the whole request. */
+    private static final int MAX_DEPTH = 30;
+
     private Otlp() {}
 
     /** A span that only carries a stamp. */
@@ -36,7 +39,7 @@ final class Otlp {
     }
 
     static Proto stamp(Proto out, String stamp) {
-        return stamp.isEmpty() ? out : pair(out, 9, STAMP.getKey(), stamp);
+        return stamp.isEmpty() ? out : pair(out, 9, STAMP.getKey(), stamp, 0);
     }
 
     /** The span with this stamp, if any, and without the attributes that only the plug-in has asked for. */
@@ -114,7 +117,7 @@ final class Otlp {
         attributes.forEach((key, value) -> {
             if (!hidden.contains(key.getKey())) {
                 int before = out.length;
-                dropped[0] += dropIfTooLong(pair(out, field, key.getKey(), value), before);
+                dropped[0] += dropIfTooLong(pair(out, field, key.getKey(), value, 0), before);
             }
         });
         countDropped(out, field + 1, dropped[0]);
@@ -134,14 +137,17 @@ final class Otlp {
         }
     }
 
-    private static Proto pair(Proto out, int field, String key, Object value) {
+    private static Proto pair(Proto out, int field, String key, Object value, int depth) {
         int start = out.open(field);
-        return value(out.text(1, key), 2, value).close(start);
+        return value(out.text(1, key), 2, value, depth).close(start);
     }
 
-    private static Proto value(Proto out, int field, Object given) {
+    private static Proto value(Proto out, int field, Object given, int depth) {
         int start = out.open(field);
         Object value = given instanceof Value<?> wrapped ? wrapped.getValue() : given;
+        if (depth >= MAX_DEPTH) {
+            return out.close(start);
+        }
         if (value instanceof String text) {
             out.text(1, text);
         } else if (value instanceof Long number) {
@@ -154,26 +160,25 @@ final class Otlp {
             items(
                     out,
                     given instanceof Value<?> wrapped && wrapped.getType() == ValueType.KEY_VALUE_LIST ? 6 : 5,
-                    items);
+                    items,
+                    depth + 1);
         } else if (value instanceof ByteBuffer buffer) {
             out.bytes(
                     7,
                     ByteBuffer.allocate(buffer.remaining())
                             .put(buffer.duplicate())
                             .array());
-        } else if (value instanceof Number other) {
-            out.text(1, other.toString());
         }
         return out.close(start);
     }
 
-    private static void items(Proto out, int field, List<?> items) {
+    private static void items(Proto out, int field, List<?> items, int depth) {
         int start = out.open(field);
         for (Object item : items) {
             if (item instanceof KeyValue entry) {
-                pair(out, 1, entry.getKey(), entry.getValue());
+                pair(out, 1, entry.getKey(), entry.getValue(), depth);
             } else {
-                value(out, 1, item);
+                value(out, 1, item, depth);
             }
         }
         out.close(start);

@@ -39,6 +39,7 @@ public final class Processor implements SpanProcessor {
     private final Source own;
     private final Link link;
     private final Watcher watcher;
+    private volatile boolean isShutDown;
 
     /**
      * Where the agent is, and what to leave out.
@@ -123,6 +124,10 @@ public final class Processor implements SpanProcessor {
     /** Makes this host stop vouching, because the plug-in cannot see all that this process does. */
     public void reportUnfit(String reason) {
         link.reportUnfit(reason);
+    }
+
+    boolean isShutDown() {
+        return isShutDown;
     }
 
     Link link() {
@@ -278,6 +283,7 @@ public final class Processor implements SpanProcessor {
 
     @Override
     public CompletableResultCode shutdown() {
+        isShutDown = true;
         watcher.close();
         return link.close();
     }

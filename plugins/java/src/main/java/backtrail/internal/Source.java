@@ -20,6 +20,11 @@ final class Source {
         scope = out.close(start).text(3, info.getSchemaUrl()).copyFrom(resource.length);
     }
 
+    /** A ResourceSpans with the scope alone. In a spool, that has the resource of the first source. */
+    byte[] withoutResource() {
+        return new Proto().bytes(2, scope).copyFrom(0);
+    }
+
     /** A ResourceSpans with these encoded spans. */
     byte[] resourceSpans(List<byte[]> spans) {
         Proto out = new Proto().raw(resource);

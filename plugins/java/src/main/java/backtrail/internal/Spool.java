@@ -85,7 +85,7 @@ final class Spool implements Outlet {
     synchronized void maintain() throws IOException {
         listVisits();
         file.finishLine();
-        if (!Files.exists(socket)) {
+        if (!socket.toFile().exists()) {
             Files.createDirectories(
                     socket.getParent(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -39,7 +39,7 @@ final class SpoolFile implements Closeable {
     private final Path path;
     private final Map<Source, Integer> numbers = new LinkedHashMap<>();
     private final RandomAccessFile file;
-    private final String identity;
+
     private long sourcesEnd = SOURCES_AT;
     private long end = LINES_AT;
     private long readOffset = LINES_AT;
@@ -61,7 +61,7 @@ final class SpoolFile implements Closeable {
         boolean hasLost = Folder.makeRoom(path.getParent()) || old != null;
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         file = new RandomAccessFile(draft.toFile(), "rw");
-        identity = Folder.identify(draft);
+
         try {
             fill(old == null ? Set.of() : old.numbers.keySet(), hasLost);
             Folder.shareWithAgent(draft);
@@ -133,7 +133,7 @@ final class SpoolFile implements Closeable {
         if (known != null) {
             return known;
         }
-        byte[] content = source.resourceSpans(List.of());
+        byte[] content = numbers.isEmpty() ? source.resourceSpans(List.of()) : source.withoutResource();
         byte[] length = littleEndian(new byte[4]).putInt(content.length).array();
         // The zeros end the table, whatever an earlier attempt has left there.
         byte[] ended = Arrays.copyOf(content, content.length + 4);
@@ -163,7 +163,7 @@ final class SpoolFile implements Closeable {
     /** Whether the file has been neither removed nor ruined. */
     boolean isSound() {
         isAtEnd = false;
-        return Folder.identify(path).equals(identity) && size() == end && Arrays.equals(word(file, 0), MAGIC);
+        return path.toFile().length() == end && Arrays.equals(word(file, 0), MAGIC);
     }
 
     private boolean hasRoom(int length) {

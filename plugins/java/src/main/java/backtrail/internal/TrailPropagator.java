@@ -41,11 +41,24 @@ public final class TrailPropagator implements TextMapPropagator {
         if (processor == null || context == null || getter == null) {
             return STOCK.extract(context, carrier, getter);
         }
+        try {
+            return read(processor, context, carrier, getter);
+        } catch (LinkageError misfit) {
+            processor.link().countLoss(misfit);
+            return STOCK.extract(context, carrier, getter);
+        }
+    }
+
+    private static <C> Context read(Processor processor, Context context, C carrier, TextMapGetter<C> getter) {
         String tracestate = allLines(getter.getAll(carrier, "tracestate"));
         SpanContext parent = Headers.read(
                 allLines(getter.getAll(carrier, "traceparent")),
                 tracestate,
                 processor.link().state().key());
+        if (parent.isValid() && processor.isShutDown()) {
+            // The SDK will make no span for this request, whose caller would take this process for an outside API.
+            processor.link().countLoss(null);
+        }
         Context noted = tracestate.isEmpty()
                 ? context
                 : context.with(EXTRACTED, new Extracted(parent, Headers.findTrail(tracestate)));

@@ -14,6 +14,7 @@ import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
@@ -30,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -275,5 +277,54 @@ class PluginTest {
         assertEquals(List.of(), agent.find("; end "));
         held.end();
         agent.waitFor("\\[held] .* end 3");
+    }
+
+    @Test
+    void aCallToAwsLeavesNoGap() throws Exception {
+        start(Map.of());
+        span(SpanKind.CLIENT)
+                .setAttribute("rpc.system", "aws-api")
+                .setAttribute("http.request.method", "GET")
+                .end();
+        agent.waitFor("entry 0; end 1");
+    }
+
+    private Context extract(TextMapGetter<Map<String, String>> getter) {
+        Map<String, String> headers = Map.of("traceparent", "00-" + "1".repeat(32) + "-" + "2".repeat(16) + "-01");
+        return Backtrail.propagator().extract(Context.root(), headers, getter);
+    }
+
+    @Test
+    void aRequestThatComesAfterTheShutdownIsALoss() {
+        start(Map.of());
+        sdk.close();
+        extract(new Getter());
+        assertEquals(1, agent.spool().getInt(8));
+    }
+
+    @Test
+    void anSdkThatLacksAMethodIsReportedAndKeepsItsTrace() throws Exception {
+        start(Map.of());
+        Context read = extract(new Getter() {
+            @Override
+            public Iterator<String> getAll(Map<String, String> headers, String key) {
+                throw new NoSuchMethodError("getAll");
+            }
+        });
+        assertTrue(Span.fromContext(read).getSpanContext().isValid());
+        agent.waitFor("does not fit this version.*] unfit");
+    }
+
+    private static class Getter implements TextMapGetter<Map<String, String>> {
+        @Override
+        @SuppressWarnings("deprecation")
+        public Iterable<String> keys(Map<String, String> headers) {
+            return headers.keySet();
+        }
+
+        @Override
+        public String get(Map<String, String> headers, String key) {
+            return headers.get(key);
+        }
     }
 }
