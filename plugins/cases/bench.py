@@ -22,12 +22,14 @@ from collections import deque
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import accumulate
 from pathlib import Path
 
 from fleet import Fleet, get
 from services import COMMANDS, JAVA, JAVA_AGENT, JAVA_EXTENSION, JAVA_WITH_PLUGIN, Service
 
+WARM_UP_ROUNDS = 3
 _GO, _PLAIN, _SPRING = COMMANDS["go"], [*JAVA_WITH_PLUGIN, "cases.PlainService"], "cases.SpringService"
 VARIANTS: dict[str, dict[str, Sequence[str | Path]]] = {
     "go": {
@@ -57,9 +59,17 @@ class Variant:
     p99: list[float] = field(default_factory=list)
 
 
+@cache
+def compilers(pid: int) -> list[Path]:
+    """A JVM's compiler threads. They take many minutes to settle, so they run on other cores and are not counted."""
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    return [thread for thread in threads if "CompilerThre" in (thread / "comm").read_text()]
+
+
 def cpu_seconds(pid: int) -> float:
+    compiling_ns = sum(int((thread / "schedstat").read_text().split()[0]) for thread in compilers(pid))
     # This is the clock that clock_getcpuclockid gives.
-    return time.clock_gettime(~pid << 3 | 2)
+    return time.clock_gettime(~pid << 3 | 2) - compiling_ns / 1e9
 
 
 class Load:
@@ -109,7 +119,12 @@ def measure(load: Load, variant: Variant, rounds: int, arrivals: list[float]) ->
     variant.p99.append(latencies[len(latencies) * 99 // 100])
 
 
-def summary(values: list[float]) -> str:
+def mean(values: list[float]) -> str:
+    """The mean, and its 95% interval. A median would leave out exports and collections that only some rounds have."""
+    return f"{statistics.mean(values):+.0f} ± {2 * statistics.stdev(values) / math.sqrt(len(values)):.0f}"
+
+
+def median(values: list[float]) -> str:
     """The median, and its 95% interval."""
     values = sorted(values)
     outside = max(math.floor(len(values) / 2 - 0.98 * math.sqrt(len(values))) - 1, 0)
@@ -117,19 +132,24 @@ def summary(values: list[float]) -> str:
 
 
 def report(variants: dict[str, Variant]) -> None:
+    for variant in variants.values():
+        del variant.cpu_us[:WARM_UP_ROUNDS], variant.agent_us[:WARM_UP_ROUNDS], variant.p99[:WARM_UP_ROUNDS]
     base = variants.pop("untraced")
     print(f"untraced: {statistics.median(base.cpu_us):.0f} µs of CPU, p99 {statistics.median(base.p99) * 1e3:.2f} ms")
     for name, variant in variants.items():
-        cpu = summary([own - other for own, other in zip(variant.cpu_us, base.cpu_us, strict=True)])
-        agent = summary([own - other for own, other in zip(variant.agent_us, base.agent_us, strict=True)])
-        p99 = summary([100 * (own / other - 1) for own, other in zip(variant.p99, base.p99, strict=True)])
+        cpu = mean([own - other for own, other in zip(variant.cpu_us, base.cpu_us, strict=True)])
+        agent = mean([own - other for own, other in zip(variant.agent_us, base.agent_us, strict=True)])
+        p99 = median([100 * (own / other - 1) for own, other in zip(variant.p99, base.p99, strict=True)])
         print(f"{name}: service {cpu} µs, agent {agent} µs, p99 {p99} %")
 
 
-def run(stack: ExitStack, language: str, handler_seconds: float, count: int, warm_up: int) -> None:
+def run(stack: ExitStack, given: argparse.Namespace) -> None:
+    language, handler_seconds = given.language, given.handler_us / 1e6
+    rate = given.rate or 0.5 / handler_seconds
     service_core, entry_core, load_core, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
     commands = {"control": VARIANTS[language]["untraced"], **VARIANTS[language]}
+    commands = {name: command for name, command in commands.items() if name not in given.without}
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     fleet = stack.enter_context(closing(Fleet(folder, len(commands) + 1)))
 
@@ -138,6 +158,9 @@ def run(stack: ExitStack, language: str, handler_seconds: float, count: int, war
         # An agent shares its service's core, as it would on a small host.
         for thread in os.listdir(f"/proc/{service.agent['pid']}/task"):
             os.sched_setaffinity(int(thread), {core})
+        get(f"{service}/ok")
+        for compiler in compilers(service.process.pid):
+            os.sched_setaffinity(int(compiler.name), others)
         return service
 
     load = Load(start(len(commands), "entry", COMMANDS["rust"], entry_core))
@@ -145,21 +168,22 @@ def run(stack: ExitStack, language: str, handler_seconds: float, count: int, war
     variants, rounds = {}, 0
     for host, (name, command) in enumerate(commands.items()):
         service = start(host, name, command, service_core)
-        load.cost(service, 1000, warm_up)
+        load.run(service, 1000, [0] * given.warm_up, most_open=16)
         least, more = load.cost(service, 1000, 2000), load.cost(service, 1_001_000, 300)
         rounds = rounds or max(round((handler_seconds - least) / (more - least) * 1e6), 1)
         service.process.send_signal(signal.SIGSTOP)
         variants[name] = Variant(service)
-    for _ in range(count):
+    for _ in range(WARM_UP_ROUNDS + given.rounds):
         # The first request waits for whatever the service has put off while it was stopped.
-        arrivals = list(accumulate((random.expovariate(0.5 / handler_seconds) for _ in range(249)), initial=0.05))
+        arrivals = list(accumulate((random.expovariate(rate) for _ in range(249)), initial=0.05))
         for variant in random.sample(list(variants.values()), len(variants)):
             measure(load, variant, rounds, arrivals)
     traced = variants["plug-in"].service
     traced.process.send_signal(signal.SIGCONT)
     trace = fleet.first(get(f"{load.entry}/call/{traced}/call/{load.entry}/fail"))
     # The stock service's host cannot vouch for any trace.
-    assert (trace.counts, trace.gaps) == ({"entry": 3, "plug-in": 2}, {"unverified"}), trace
+    assert trace.counts == {"entry": 3, "plug-in": 2}, trace
+    assert trace.gaps == ({"unverified"} if "stock" in variants else set()), trace
     report(variants)
 
 
@@ -167,8 +191,10 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("language", choices=VARIANTS)
     parser.add_argument("--handler-us", type=int, default=2000, help="an untraced request's CPU, back to back")
+    parser.add_argument("--rate", type=int, help="requests a second. With --handler-us 0, CPU figures are more exact")
+    parser.add_argument("--without", nargs="*", default=[], help="variants to leave out")
     parser.add_argument("--rounds", type=int, default=60, help="of 250 requests for each variant")
     parser.add_argument("--warm-up", type=int, default=40_000, help="requests, for the JVM's compilers")
     given = parser.parse_args()
     with ExitStack() as closers:
-        run(closers, given.language, given.handler_us / 1e6, given.rounds, given.warm_up)
+        run(closers, given)

@@ -54,10 +54,10 @@ def test_each_retry_is_in_the_trace(fleet, service, peer):
 
 
 def test_a_call_to_an_outside_api_leaves_no_gap_and_keeps_other_vendors_state(fleet, service, outside):
-    request = get(f"{service}/call/{outside}/api", tracestate="rojo=1,bt=junk")
+    request = get(f"{service}/call/{outside}/api", flags="00", tracestate="rojo=1,bt=junk")
     assert_complete(fleet.first(request), **{service.name: 2})
     parent, state = request.body.split()
-    assert parent.startswith(f"00-{request.trace_id}-b7ac")
+    assert parent.startswith(f"00-{request.trace_id}-b7ac") and parent.endswith("-01")
     assert state.startswith(f"bt=1{parent[36:52]}") and state.split(",")[1:] == ["rojo=1"]
 
 

@@ -1,6 +1,7 @@
 //! The Rust service of the cases that all languages share. plugins/cases/README.md says what it must do.
 
 use std::convert::Infallible;
+use std::sync::LazyLock;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -11,10 +12,13 @@ use backtrail_sdk::{InSpan, Inbound, Peer, Recorder, current, span};
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use tokio::sync::Notify;
 use tower::{Layer, ServiceExt};
 
+static CLIENT: LazyLock<Client<HttpConnector, Body>> =
+    LazyLock::new(|| Client::builder(TokioExecutor::new()).build_http());
 static RELEASED: Notify = Notify::const_new();
 
 async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
@@ -53,7 +57,7 @@ async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
 }
 
 async fn call(target: String) -> Response {
-    let client = ClientLayer::new().layer(Client::builder(TokioExecutor::new()).build_http());
+    let client = ClientLayer::new().layer(CLIENT.clone());
     let request = Request::get(format!("http://{target}")).body(Body::empty()).expect("the cases give valid URLs");
     let Ok(answer) = client.oneshot(request).await else { return StatusCode::BAD_GATEWAY.into_response() };
     (answer.status(), answer.into_body().collect().await.unwrap_or_default().to_bytes()).into_response()
