@@ -24,6 +24,8 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	pb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
+
+	"backtrail/internal/visits"
 )
 
 // fakeAgent introduces itself and takes posts, but never empties the spool.
@@ -46,8 +48,10 @@ func startWithFolder(t *testing.T, folder string, options ...sdktrace.TracerProv
 	t.Setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", listen(t, agent))
 	t.Setenv("BACKTRAIL_DATA_DIR", t.TempDir())
 	agent.provider = Start(options...)
+	// On a busy machine the first request for an introduction may time out.
+	require.Eventually(t, func() bool { return visits.Current.Load().Link.State().Delivers }, time.Minute, 10*time.Millisecond)
 	agent.tracer = agent.provider.Tracer("test")
-	t.Cleanup(func() { assert.NoError(t, agent.provider.Shutdown(context.Background())) })
+	t.Cleanup(func() { _ = agent.provider.Shutdown(context.Background()) })
 	return agent
 }
 

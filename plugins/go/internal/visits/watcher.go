@@ -9,7 +9,6 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
-	"golang.org/x/sys/unix"
 
 	"backtrail/internal/agent"
 )
@@ -85,16 +84,17 @@ func (p *Processor) addChild(parent trace.Span, name string, attributes ...attri
 
 // readBootClock notes when CLOCK_BOOTTIME was zero by Go's monotonic clock, which can be read with no system call.
 func (p *Processor) readBootClock() {
-	var up unix.Timespec
-	// Linux has had this clock since before Go supported it.
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
-	boot := time.Now().Add(-time.Duration(up.Nano()))
+	up := uptime()
+	boot := time.Now().Add(-up)
 	// A pause between the two readings makes the boot seem later. Only a suspension moves it, and that makes it earlier.
-	if known := p.boot.Load(); known == nil || boot.Before(*known) {
+	if known := p.boot.Load(); up > 0 && (known == nil || boot.Before(*known)) {
 		p.boot.Store(&boot)
 	}
 }
 
 func (p *Processor) bootMs() uint64 {
-	return uint64(time.Since(*p.boot.Load()).Milliseconds())
+	if boot := p.boot.Load(); boot != nil {
+		return uint64(time.Since(*boot).Milliseconds())
+	}
+	return 0
 }
