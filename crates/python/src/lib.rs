@@ -67,6 +67,12 @@ mod _native {
         Some((number(parent.trace), parent.span, parent.flags))
     }
 
+    /// Whether an environment variable has a value. `os.environ.get` raises and catches an error to say no.
+    #[pyfunction]
+    fn is_set(variable: &str) -> bool {
+        std::env::var_os(variable).is_some_and(|value| !value.is_empty())
+    }
+
     #[pyfunction]
     fn is_status_key(key: &Bound<'_, PyString>) -> bool {
         backtrail_plugin::is_status_key(key.to_string_lossy().as_bytes())

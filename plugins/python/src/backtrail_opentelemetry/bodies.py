@@ -202,21 +202,23 @@ class _Watcher:
 
     def _count_asgi(self, method: object, send: Any, spans: list[Span], reply: _Reply) -> Any:
         """Not every server refuses a short body. A middleware may end one early because its client has left."""
-        sent = promised = 0
+        sent, status = 0, None
+        # The response's headers, for as long as its body is being counted.
+        headers: list[Any] = []
 
         async def counting_send(message: Mapping[str, Any]) -> Any:
-            nonlocal sent, promised
-            kind, headers = message.get("type"), message.get("headers")
-            if kind == "http.response.start" and isinstance(headers, list):
-                texts = ((name.decode("latin1"), value) for name, value in headers)
-                promised = _promised(method, message.get("status"), texts)
-            elif kind != "http.response.body":
-                # An extension sends a file.
-                promised = 0
-            elif promised:
+            nonlocal sent, status, headers
+            kind = message.get("type")
+            if kind != "http.response.body":
+                # Any other message than the start may be an extension's, which sends a file.
+                given = message.get("headers") if kind == "http.response.start" else None
+                status, headers = message.get("status"), given[:] if isinstance(given, list) else []
+            elif headers:
                 sent += _size(message.get("body", b""))
-                if spans and not (message.get("more_body") or clients.has_left()):
-                    self._check_length(spans[0], sent, promised)
+                may_be_whole = message.get("more_body") or (b"content-length", b"%d" % sent) in headers
+                if spans and not (may_be_whole or clients.has_left()):
+                    texts = ((name.decode("latin1"), value) for name, value in headers)
+                    self._check_length(spans[0], sent, _promised(method, status, texts))
             # If `send` raises, the client may have left.
             reply.is_unfinished = False
             result = await send(message)
@@ -227,11 +229,12 @@ class _Watcher:
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
-        method, promised = environ.get("REQUEST_METHOD"), 0
+        method = environ.get("REQUEST_METHOD")
+        head: tuple[str, list[Any]] = "", []
 
         def start(status: str, response_headers: Any, *args: Any, **kwargs: Any) -> Any:
-            nonlocal promised
-            promised = _promised(method, status, response_headers if isinstance(response_headers, list) else ())
+            nonlocal head
+            head = status, response_headers[:] if isinstance(response_headers, list) else []
             span = environ.get(span_key)
             # Falcon encodes a response after its instrumentation has taken the status.
             is_error = str(status).startswith("5")
@@ -251,7 +254,8 @@ class _Watcher:
         if (span := environ.get(span_key)) is None:
             return body
         if (known := _known_chunks(body)) is not None:
-            self._check_length(span, sum(map(_size, known)), promised)
+            if ("Content-Length", str(sent := sum(map(_size, known)))) not in head[1]:
+                self._check_length(span, sent, _promised(method, *head))
             self._processor.release(span)
             return body
         file_wrapper = environ.get("wsgi.file_wrapper")
@@ -266,7 +270,7 @@ class _Watcher:
             self._processor.hold(span)
         else:
             release()
-        chunks = self._watch(body, span, lambda: promised, steps, is_streamed)
+        chunks = self._watch(body, span, lambda: _promised(method, *head), steps, is_streamed)
         return _Body(chunks, getattr(body, "close", lambda: None), steps, release)
 
     def patch_asgi(self, asgi: ModuleType) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import socket
+from types import CoroutineType
 
 from opentelemetry.trace import SpanKind, StatusCode
 
@@ -47,7 +48,8 @@ def ending_error(error: BaseException | None) -> BaseException | None:
     traceback = error.__traceback__
     with suppress(RuntimeError):
         task = asyncio.current_task()
-        frame = getattr(task and task.get_coro(), "cr_frame", None)
+        # In Python 3.10, the frame of a Cython coroutine, such as gRPC's, leads back to whoever asks for it.
+        frame = work.cr_frame if task and isinstance(work := task.get_coro(), CoroutineType) else None
         while frame and (frame := frame.f_back):
             if traceback and frame is traceback.tb_frame:
                 return None

@@ -27,7 +27,7 @@ def patch(asgi: Any) -> None:
         if not (tracer and (request := describe(scope, self._sem_conv_opt_in_mode))):
             return await stock_call(self, scope, receive, send)
         parent, url, attributes = request
-        if self.excluded_urls and self.excluded_urls.url_disabled(url):
+        if usual.exclusions(self.excluded_urls) and self.excluded_urls.url_disabled(url):
             return await self.app(scope, receive, send)
         name, further = self.default_span_details(scope)
         attributes.update(further)

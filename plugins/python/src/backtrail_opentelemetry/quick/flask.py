@@ -1,6 +1,5 @@
 """Flask's three hooks. They keep a request's state where the stock ones do, so each can give way by itself."""
 
-import os
 import time
 import weakref
 from collections.abc import Callable
@@ -39,7 +38,7 @@ def _application(module: Any, stock: _Hook, settings: dict[str, Any]) -> _Hook:
     histogram = settings["duration_histogram_old"] or settings["duration_histogram_new"]
 
     def application(environ: dict[str, Any], start_response: _Hook) -> Any:
-        if not usual.is_unread(histogram) or os.environ.get(
+        if not usual.is_unread(histogram) or _native.is_set(
             "OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_SERVER_RESPONSE"
         ):
             return stock(environ, start_response)

@@ -1,9 +1,9 @@
 """A WSGI request's attributes, for the instrumentations of WSGI itself, Flask, Django, Falcon and Pyramid."""
 
 import functools
-import os
 from typing import Any
 
+from .._native import is_set
 from . import usual
 from .attributes import add_client, add_target
 
@@ -20,7 +20,7 @@ _STEADY_KEYS = (
 
 
 def captures_request_headers() -> bool:
-    return bool(os.environ.get("OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_SERVER_REQUEST"))
+    return is_set("OTEL_INSTRUMENTATION_HTTP_CAPTURE_HEADERS_SERVER_REQUEST")
 
 
 def patch(wsgi: Any) -> None:
