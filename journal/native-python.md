@@ -1,0 +1,64 @@
+# Python records through the Rust SDK
+
+A span cost 53 µs with the plug-in of 0.5.0, and a Flask request 1,300 µs, which added 40% to the p99 of a 9 ms handler. A profile had no peak: the plug-in's logic took 32%,
+JSON and the spool 17%, the stock SDK 18%, the stock instrumentation 22% and the API 11%. So no one layer could be fixed alone. Trails, signatures, counts and the failure rule were also written again in Python.
+
+## What each change gained
+
+`plugins/python/benchmark/run.py` made the request figures: CPU added in µs, with its share of what the stock SDK added in the same run. The machine had 32 cores and a load of 25 to 100, so
+only the shares mean much, and their 95% intervals are about ±0.06. A span has ten attributes, and its figure is the best of 300 warm batches.
+
+| step | a span | Flask | FastAPI |
+| --- | --- | --- | --- |
+| 0.5.0, from an earlier experiment | 53 | 1,300 (1.29) | 1,660 (1.39) |
+| Native spans under the stock hooks, from that experiment's prototype | 0.9 | 450 (0.45) | 530 (0.45) |
+| Native spans, and hooks of our own | 1.8 | 325 (0.30) | 643 (0.37) |
+| Secrets looked for only in the query; a native first status | 1.9; with a status 3.0, from 6.1 | 370 (0.35) | 620 (0.38) |
+| Headers read only if a length differs; `getenv` for `os.environ.get` | | 345 (0.29) | 526 (0.34) |
+
+The last two steps are within the noise for a request. The earlier experiment turned off ASGI's spans for messages, and this benchmark leaves them on. The second row was not run again with the real module.
+
+A span with `with` takes 2.7 µs, with an event 3.2, with a link 8, and under the application's sampler 4.5. Links still go through the SDK's containers.
+
+**A wrong guess: that a warm loop predicts a request.** With no sockets, tracing added 68 µs to Flask and 104 to FastAPI. In a real server the same code adds five times that.
+`perf` showed no function of the native module above 0.1% of the process, and `py-spy` put 12 to 14% in the hooks with the spans that they make. The likely cause is that each line runs once a request, from cold caches.
+So the goal of 150 µs needs fewer lines of Python, and a quicker span will not reach it. The next step is to gather a request's attributes and wrap ASGI's `send` natively.
+
+## The span
+
+| option | for | against |
+| --- | --- | --- |
+| Keep the SDK's span, and write a binary spool | small | saves a fifth at most |
+| A provider of our own | quickest, 0.9 µs | the application's provider, samplers, limits and processors would each need a second implementation |
+| **A native base class under the SDK's own `Span`** | anything unusual runs the SDK's own method, so it has that version's behaviour | relies on the SDK's private fields, and checks the tracer's settings for each span |
+
+The plug-in compares its span with the SDK's at start-up. If a field is missing, it leaves the SDK alone and sends heartbeats, which make the host `unverified`.
+
+The Rust SDK's own `Span` did not fit. Python must read attributes back, choose IDs, and hold a span after its end. Also, a reference must not keep a visit open in a language with a collector.
+So `sdk::manual` takes a finished span whole, and the `plugin` crate counts who is inside a visit. The agent still judges each entry span. The process applies the failure rule itself only when the ring has dropped the span, or a hook asks.
+
+## The hooks
+
+Hooks beside the stock instrumentation would have had to suppress it, and to copy its settings. Ours replace functions inside it, and give any unusual request to the function that they replaced.
+The attributes that rarely change come from the stock function, through a cache. `tests/test_quick.py` compares 52 exchanges with the stock SDK's, under each of three conventions. It was first blind to logs, and so missed a
+warning on every ASGI request. The hooks apply only to the versions that were compared.
+
+Metrics, and the application's own hooks, are left to the stock code. Django and the plain WSGI middleware keep their stock flow, with our attributes and spans.
+
+## What a ring lacked
+
+| a spool could | so a ring now |
+| --- | --- |
+| take little memory in each of dozens of workers | can be sparse. A chunk is allocated by `MADV_POPULATE_WRITE`, since a plain write to a full tmpfs raises SIGBUS, and Python's `faulthandler` would get that first. A forked child's first span takes 3 to 4 ms. |
+| survive `os.closerange` | checks its descriptor before it uses or closes it |
+| name hundreds of scopes | leaves out a repeated resource once its table is a quarter full. Past that table, a span gets `otel.scope.name`. |
+| give way to OTLP | can be private. A relay reads it and stamps the spans, so there is one way to record. |
+
+One thing is worse. A full spool kept 4 MiB for failed requests' spans. A full ring keeps their triggers, and loses the spans.
+
+## Found on the way
+
+- **A daemon thread aborted the process at exit.** Python ends such a thread by `pthread_exit`, and glibc aborts when that unwinds a frame of Rust. PyO3 guards only its own requests for the GIL, and not a call back into Python. `crates/python/src/exit.rs` puts the thread to sleep instead.
+- Linux can keep a dead process's `flock` for up to 50 ms after `waitpid`, when only a mapping holds it. A test must wait for it.
+- The tests had never run on Python 3.10, where they found two older bugs. A Cython frame hid every failure of an asynchronous gRPC handler, and that Python's Tornado raised when the plug-in cleared a doubled header.
+  Python 3.10 still cannot tell a gRPC handler that cancels itself from one whose client left, so that fires `cancelled` and not `failed`.
