@@ -52,7 +52,9 @@ pub struct RosterEntry {
     pub may_be_serving: bool,
     /// It left in order, and told a coordinator what it held.
     pub has_said_goodbye: bool,
-    /// So did each of its earlier pools, as far back as a watch can matter.
+    /// With that goodbye someone said that its applications have exited, which a shutdown alone does not show.
+    pub has_left_for_good: bool,
+    /// Each of its earlier pools said goodbye, as far back as a watch can matter.
     pub follows_goodbye: bool,
     /// The [`HostStatus::sequence`] of its present pool's last report. A change in this alone makes no new roster.
     pub status_sequence: u64,

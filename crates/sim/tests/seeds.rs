@@ -78,7 +78,7 @@ fn every_promise_holds_while_links_stall() {
 
 #[test]
 fn every_promise_holds_while_hosts_come_and_go() {
-    holds((0..CHURNING_SEEDS).into_par_iter(), Scenario::churning, "--churning");
+    holds((0..CHURNING_SEEDS).into_par_iter().chain([267, 310000216]), Scenario::churning, "--churning");
 }
 
 #[test]

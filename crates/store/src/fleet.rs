@@ -91,6 +91,9 @@ struct Host {
     expired: bool,
     heard_clock_ms: u64,
     reported_unix_ms: Option<u64>,
+    /// As of its last goodbye.
+    #[serde(default, with = "backtrail_model::version::Since::<10>")]
+    has_left_for_good: bool,
 }
 
 impl Host {
@@ -133,7 +136,10 @@ impl Fleet {
         self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
         sync.statuses.iter().for_each(|report| self.report(report));
-        sync.departed.iter().for_each(|&id| _ = self.deregister(id));
+        for &id in &sync.departed {
+            self.deregister(id);
+            self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
+        }
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
         if self.clock_ms / 1000 != second {
             self.expire();
@@ -189,6 +195,7 @@ impl Fleet {
         let dated = |host: &Host| RosterEntry {
             departed_ms_ago: heard_ms_ago(host),
             has_said_goodbye: host.has_said_goodbye(&self.books),
+            has_left_for_good: host.has_left_for_good && host.has_said_goodbye(&self.books),
             status_sequence: host.status.sequence,
             follows_goodbye: !host.lost.is_empty() && self.recent_losses(host).next().is_none(),
             ..host.entry()

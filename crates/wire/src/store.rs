@@ -139,6 +139,9 @@ pub struct Sync {
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// Always `None`. It keeps a place in the fleet's log.
     pub reserved: Option<()>,
+    /// Those of `departed` whose machines were not merely shutting down.
+    #[serde(default, with = "backtrail_model::version::Since::<10>")]
+    pub left_for_good: Vec<HostId>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,

@@ -117,6 +117,8 @@ impl Report {
             tier: tier.clone(),
             thresholds: thresholds(),
         };
+        let has_left_for_good =
+            |&id: &HostId| fleet.get(id).and_then(|host| host.departure.as_ref()).is_some_and(|it| !it.is_powering_off);
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.identity.name.clone(),
             roster_version: common.fleet.roster_version,
@@ -126,6 +128,7 @@ impl Report {
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             reserved: None,
+            left_for_good: vitals.goodbyes.iter().map(|&(id, ..)| id).filter(has_left_for_good).collect(),
             vitals,
         })))
     }

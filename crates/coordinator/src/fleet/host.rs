@@ -95,6 +95,8 @@ pub(crate) struct Departure {
     pub farewell: Option<Box<Goodbye>>,
     /// It said goodbye, though perhaps to another coordinator.
     pub is_orderly: bool,
+    /// As in that goodbye.
+    pub is_powering_off: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -326,15 +328,15 @@ impl Host {
 
     /// The witness that stands in for a host that has left. What a stock SDK had yet to export went with it.
     pub(super) fn answer_in_absence(&self, departure: &Departure, asked_at: Instant) -> Answer {
-        // The roster does not say why a host said goodbye.
-        let is_powering_off = departure.farewell.as_ref().map_or(departure.is_orderly, |it| it.is_powering_off);
         match &departure.farewell {
             Some(goodbye) if !self.info.uncounted => self.answer(goodbye.losses, departure.at),
             _ => Answer {
                 pool_lost_at: None,
                 first_pool_at: None,
                 vanished_at: Some(departure.at),
-                has_stock_sdk: self.info.uncounted && is_powering_off && asked_at < departure.at + AFTER_GOODBYE,
+                has_stock_sdk: self.info.uncounted
+                    && departure.is_powering_off
+                    && asked_at < departure.at + AFTER_GOODBYE,
                 ..self.answer(Losses::default(), departure.at)
             },
         }

@@ -98,7 +98,12 @@ impl Fleet {
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
             let was_listed = std::mem::take(&mut host.is_registered);
             if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
-                let departure = host.departure.get_or_insert(Departure { at: now, farewell: None, is_orderly: false });
+                let departure = host.departure.get_or_insert(Departure {
+                    at: now,
+                    farewell: None,
+                    is_orderly: false,
+                    is_powering_off: false,
+                });
                 departure.at = departure.at.min(now);
                 host.is_forgotten = true;
             }
@@ -162,8 +167,10 @@ impl Fleet {
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
             // A declaration that the host exists is newer than its goodbye.
             let known = known.filter(|_| entry.info.name != RosterEntry::LEFT && !entry.is_declared);
+            let (is_orderly, is_powering_off) =
+                (entry.has_said_goodbye, entry.has_said_goodbye && !entry.has_left_for_good);
             host.departure =
-                stays.then(|| known.unwrap_or(Departure { at, farewell: None, is_orderly: entry.has_said_goodbye }));
+                stays.then(|| known.unwrap_or(Departure { at, farewell: None, is_orderly, is_powering_off }));
             // It is sent no rounds from now on, so its next link must get all that are still watched.
             host.linked_epoch.take_if(|_| stays);
             host.is_registered = true;
@@ -195,7 +202,8 @@ impl Fleet {
         if now - self[index].clock.earliest(goodbye.sent_at_ms, now).instant() > SILENCE {
             self.stalled_at = self.stalled_at.max(Some(now));
         }
-        let departure = Departure { at: now, farewell: Some(goodbye), is_orderly: true };
+        let departure =
+            Departure { at: now, is_powering_off: goodbye.is_powering_off, farewell: Some(goodbye), is_orderly: true };
         (self[index].departure, self.has_changed) = (Some(departure), true);
     }
 
