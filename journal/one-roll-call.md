@@ -35,3 +35,8 @@ a new link that stays covered, and a noted host that may forget.
 
 A host that was outside the roster at the first round casts no doubt for its young pool, unless the trace lacks its entry, a caller or a receiver. The same goes for a host that had said goodbye and
 boots again. Either would cast none on a seal made at once. Both still answer for what they hold.
+
+## What no checker found
+
+A seal is filed under its closing round, but a host with no room to watch is asked again only about the round that named the trace. If it forgot records between two such looks, the ruling
+went to that first round and reached no seal. I found this by reading; 9,000 seeds had passed, since the simulator excuses late work that a host may have evicted. The ruling now names the closing rounds too.

@@ -138,7 +138,7 @@ impl Rounds {
         if let Some(round) = self.get(sent.number) {
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now).instant());
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
-                self.doubt([sent.number], *id, &loss(Lost::Forgotten, at));
+                self.doubt(self.with_closing_rounds(sent.number), *id, &loss(Lost::Forgotten, at));
             } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
                 // A host's first look comes a whole interval after the first round that it declines.
                 watching.looked_at =

@@ -74,6 +74,8 @@ pub(crate) struct Round {
     named_in: Vec<u64>,
     /// From the first of those rounds to the last.
     pub(super) stands_on: Option<RangeInclusive<u64>>,
+    /// The later rounds in which its traces have stood.
+    pub(super) closed_by: Vec<u64>,
     /// Kept as long as the tickets. A round that was called without the roster has none.
     pub tally: Option<Box<Tally>>,
     /// Every host has answered, or is not worth waiting for.
@@ -242,7 +244,11 @@ impl Rounds {
             held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
         };
+        for &named in BTreeSet::from_iter(&named_in) {
+            self.get_mut(named).into_iter().for_each(|round| round.closed_by.push(number));
+        }
         let round = Round {
+            closed_by: Vec::new(),
             asked_at: now,
             watched_since,
             call,

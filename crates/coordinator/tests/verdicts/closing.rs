@@ -144,3 +144,14 @@ fn a_host_that_forgets_a_request_during_the_wait_for_a_first_export_casts_no_dou
     rig.run(20_000);
     assert_eq!(rig.verdicts(), ["2 spans"]);
 }
+
+#[test]
+fn a_host_that_had_no_room_to_watch_and_forgets_between_two_looks_casts_doubt_on_the_closed_trace() {
+    let mut rig = Rig::on_defaults(4);
+    rig.hosts[3].has_full_watch_table = true;
+    waiting_message(&mut rig);
+    rig.run(20_000);
+    rig.hosts[3].forgot_ms = Some(rig.now_ms);
+    rig.run(6000);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+}

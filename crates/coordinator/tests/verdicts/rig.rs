@@ -589,7 +589,7 @@ impl Rig {
                         notes,
                         hits,
                         losses,
-                        watch_ms: if is_full { 0 } else { 60_000 },
+                        watch_ms: if is_full && call.asked.iter().any(|batch| !batch.is_empty()) { 0 } else { 60_000 },
                         has_kept_watches,
                         is_short_of_pins,
                         dropped_links_at_ms,
