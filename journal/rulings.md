@@ -59,9 +59,9 @@ and a loss between the two would have named only that one.
 The traces that the host holds; partial and undated traces and crowds of over 64, when a silent host returns; every trace that
 a returning stock host missed; and a dead coordinator's traces that wait for a silent host. With calls declared direct it is every watched trace, as before.
 
-That last case was built, and is on the branch `rulings-direct`: open traces get rulings, and a Bloom filter of 128 bits picks the closed traces that may have run
-on the host. It passed 16,000 fresh seeds with no new kind of failure. But it moves the pinned seed 167894 onto an older fault. An agent dates a record by its block's
-last write, up to a second late. So a seal with no room to wait can say that a first export was not yet due, though it was. That needs mending first.
+In that last case open traces get rulings, and a Bloom filter of 128 bits picks the closed traces that may have run on the host. This was first left on a branch, because it moved
+the pinned seed 167894 onto an older fault: an agent dates a record by its block's last write, up to a second late, so a seal with no room to wait can say that a first export was not yet due.
+That fault remains, but after the coordinator's rewrite the seed no longer meets it.
 
 A ruling can repeat a doubt that the seal already has, since the index does not list a seal's doubts. That costs a revision number and no bytes.
 Forwarding sends only a changed verdict. At two resets a second it would otherwise send 120 markers for each trace.

@@ -5,7 +5,7 @@ use backtrail_wire::link::ToAgent;
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
 use crate::part::{Errand, Part};
-use crate::rulings::Silent;
+use crate::rulings::{Concerned, Silent};
 use crate::time::Instant;
 use crate::trace::{Common, Effect};
 
@@ -64,7 +64,10 @@ impl Coordinator {
                     }));
                     rounds.enter(entrant);
                 }
-                Effect::Watch(trace) => {
+                Effect::Unfiled(batch, trace) => rounds.rulings.unfiled.note_seal(batch, trace, Concerned::BY_ANY_HOST),
+                Effect::Watch(trace, concerned) => {
+                    let batch = rounds.next_number();
+                    rounds.rulings.unfiled.note_seal(batch, trace, concerned);
                     rounds.watch(trace, settings.cluster_key.fingerprint(trace), assumed.now);
                     if *has_missed_a_loss.get_or_insert_with(|| assumed.has_missed_a_loss(fleet, *now)) {
                         self.absences.put_off(trace, Revisit::Search, *now);

@@ -89,7 +89,7 @@ impl Coordinator {
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         let mut due = self.absences.take_due(fleet, *now, room);
-        due.extend(rounds.take_doubted(room - due.len()).into_iter().map(|trace| (trace, Revisit::Search)));
+        due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
         let exported = self.absences.take_exported(*now, room.saturating_sub(due.len()));
         for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));

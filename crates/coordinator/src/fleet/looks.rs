@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use backtrail_model::{HostId, TraceId};
+use backtrail_model::HostId;
 use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
@@ -200,13 +200,11 @@ impl Rounds {
 
     /// Gives the traces of these rounds the doubt of a loss that came during their watch.
     fn doubt(&mut self, numbers: impl IntoIterator<Item = u64>, host: HostId, loss: &Loss) {
-        if self.judges_each_again {
-            return self.in_doubt.extend(numbers);
-        }
         for number in numbers {
             let Some(round) = number.checked_sub(self.first).and_then(|place| self.log.get(place as usize)) else {
                 continue;
             };
+            self.rulings.unfiled.note_loss(number, host);
             // Where the host has yet to answer, the round's seals have its silence or will have its loss.
             let is_awaited = round.tally.as_ref().is_some_and(|tally| tally.awaits(host));
             if round.asked_at <= loss.at && !is_awaited {
@@ -214,16 +212,5 @@ impl Rounds {
                 self.rulings.doubt(batch, loss, round.traces.iter().flatten().copied());
             }
         }
-    }
-
-    /// Takes the traces of the rounds that are in doubt, until it has at least `count` or none is left.
-    pub(crate) fn take_doubted(&mut self, count: usize) -> Vec<TraceId> {
-        let mut traces = Vec::new();
-        while traces.len() < count
-            && let Some(number) = self.in_doubt.pop_first()
-        {
-            traces.extend(self.get(number).into_iter().flat_map(|round| round.traces.iter().flatten()));
-        }
-        traces
     }
 }

@@ -146,10 +146,6 @@ pub(crate) struct Rounds {
     pub(super) watched_from: u64,
     pub(super) next_look_at: Instant,
     pub rulings: Private<Rulings>,
-    /// Where all calls are declared direct, a host's loss concerns only some of a round's traces. So no ruling is made.
-    pub(super) judges_each_again: bool,
-    /// The rounds whose traces are then to be judged again.
-    pub(super) in_doubt: BTreeSet<u64>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
     next_at: Instant,
@@ -160,8 +156,8 @@ pub(crate) struct Rounds {
 }
 
 impl Rounds {
-    pub(crate) fn new(&Settings { sealer, all_calls_direct, .. }: &Settings) -> Self {
-        Self { sealer, rulings: Rulings::new(sealer).into(), judges_each_again: all_calls_direct, ..Self::default() }
+    pub(crate) fn new(&Settings { sealer, .. }: &Settings) -> Self {
+        Self { sealer, rulings: Rulings::new(sealer).into(), ..Self::default() }
     }
 
     /// The next decree for the store, if one is due.
@@ -311,7 +307,7 @@ impl Rounds {
             let unanswered = host.link.iter().flat_map(|link| &link.rounds).map(|sent| sent.number);
             unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round()).min()
         };
-        let cursors = fleet.iter().filter_map(|(_, host)| oldest(host)).chain(self.in_doubt.first().copied());
+        let cursors = fleet.iter().filter_map(|(_, host)| oldest(host));
         let needed_from = cursors.fold(self.watched_from, u64::min);
         while let Some(round) = self.log.front()
             && self.first < self.tallied_from
@@ -326,7 +322,6 @@ impl Rounds {
                 host.rounds_unsent = host.rounds_unsent.split_off(&self.first);
                 host.watching.forget_before(self.first);
             }
-            self.in_doubt = self.in_doubt.split_off(&self.first);
         }
     }
 

@@ -14,6 +14,7 @@
 
 mod decrees;
 mod silences;
+mod unfiled;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ use compact_str::format_compact;
 use self::decrees::{Decrees, Draft, Subject};
 use self::silences::Silences;
 pub(crate) use self::silences::Silent;
+pub(crate) use self::unfiled::Concerned;
+use self::unfiled::Unfiled;
 use crate::fleet::{Fleet, RemoteClock};
 use crate::time::Instant;
 
@@ -73,6 +76,7 @@ pub(crate) struct Rulings {
     overtaken: BTreeMap<u64, Vec<TraceId>>,
     decrees: Decrees,
     unsettled: Vec<Unsettled>,
+    pub unfiled: Unfiled,
 }
 
 impl Rulings {
@@ -137,6 +141,7 @@ impl Rulings {
             self.rule(draft, &[]);
         }
         self.standing = self.standing.split_off(&first_batch);
+        self.unfiled.forget_before(first_batch);
         self.decrees.take_due(self.sealer, clock, now)
     }
 

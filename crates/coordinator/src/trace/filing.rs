@@ -35,9 +35,18 @@ impl Collection {
         let common = shared.common();
         let ends_search = |number: &u64| common.rounds.get(*number).is_some_and(|round| round.asked_at == until);
         let unsearched = self.rolls.last.filter(|_| until <= LONG_AGO);
-        let batch = [self.rolls.last, self.rolls.before].into_iter().flatten().find(ends_search).or(unsearched);
-        // Where calls are declared direct a loss concerns only some traces, so each is judged again.
-        let batch = batch.filter(|_| !common.settings.all_calls_direct)?;
+        let batch = [self.rolls.last, self.rolls.before].into_iter().flatten().find(ends_search).or(unsearched)?;
+        // Where calls are declared direct, a partial trace may yet be closed, and a closed one may have to be searched for.
+        let may_close = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
+        let was_closed = self.base.as_ref().is_some_and(|base| base.search.is_none());
+        if common.settings.all_calls_direct && if self.rolls.is_watched { may_close } else { was_closed } {
+            shared.defer(Effect::Unfiled(batch, self.trace));
+            return None;
+        }
+        // A seal that begins no watch is reached through the one that began its trace's.
+        if !self.rolls.is_watched {
+            return None;
+        }
         let Some(hosts) = self.liftable(batch, since, gaps, common) else {
             return Some(Cohort { batch, silent: HostSum::default(), lacks_nothing_else: gaps.is_empty() });
         };

@@ -17,6 +17,7 @@ use super::verdict::Judged;
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::{Host, Revisit};
 use crate::routes::Sighting;
+use crate::rulings::Concerned;
 use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
@@ -182,10 +183,10 @@ impl Collection {
         let as_of = stored_as_of.unwrap_or_else(|| self.as_of(&verdict, shared.common()));
         if is_watched && searched.is_none() {
             self.rolls.enter(None, shared.common());
-            shared.defer(Effect::Watch(self.trace));
+            shared.defer(Effect::Watch(self.trace, Concerned::by(self.evidence.facts.hosts())));
         }
         self.make_seal(verdict, gaps, as_of, shared);
-        self.commit(sealed, searched.filter(|_| is_watched), shared);
+        self.commit(sealed, searched, shared);
         Next::Work(Alarm::NONE)
     }
 
@@ -231,7 +232,7 @@ impl Collection {
         named.map(|round| round.asked_at).or(searched_until).unwrap_or(common.now)
     }
 
-    /// Sends the seal that has been made to the store. One that begins a watch is given how far its search reached.
+    /// Sends the seal that has been made to the store. One with a new verdict is given how far its search reached.
     pub(super) fn commit(&mut self, mut sealed: Sealed, searched: Option<(Since, Instant)>, shared: &mut Shared) {
         let mut seal = self.spool.lent_to.take().expect("the seal has been made");
         let cohort = searched.and_then(|searched| self.file(searched, &seal.gaps, &mut sealed, shared));

@@ -11,7 +11,7 @@ use crate::admission::RENEW_HOLDS_EVERY;
 use crate::fleet::{Entrant, Fleet, RemoteClock, Revisit, Rounds};
 use crate::ids::HostIndex;
 use crate::routes::Routes;
-use crate::rulings::Silent;
+use crate::rulings::{Concerned, Silent};
 use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::time::{Instant, LONGEST_ROUND_INTERVAL, Micros, next_beat};
@@ -36,8 +36,10 @@ pub(crate) enum Effect {
     /// For the link of this generation.
     Send(HostIndex, u32, ToAgent),
     Roll(Entrant),
-    /// The trace needs no roll call, but is to be judged again if a host loses work during its watch.
-    Watch(TraceId),
+    /// The trace needs no roll call, but is to be judged again if one of its hosts loses work during its watch.
+    Watch(TraceId, Concerned),
+    /// A seal of this batch is in no cohort, and is to be judged again after a loss on any host.
+    Unfiled(u64, TraceId),
     /// The trace was sealed without these hosts, and is to be judged again when they are all back.
     Absent(Box<[HostId]>, TraceId),
     /// The same, where a ruling may settle it.

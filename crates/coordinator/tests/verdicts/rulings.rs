@@ -206,3 +206,15 @@ fn a_removed_host_that_returns_ends_its_doubt_though_the_ruling_was_slow_or_its_
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified", "2 spans"], "{has_died}");
     }
 }
+
+#[test]
+fn where_calls_are_declared_direct_a_bystanders_loss_reads_no_trace_and_is_ruled_only_on_an_open_one() {
+    for (via, last) in [(Via::Direct, "2 spans"), (Via::Proxy, "2 spans, host-3 unverified")] {
+        let mut rig = Rig::new(4).declaring_all_calls_direct();
+        rig.pair(via);
+        rig.collect(0, 2500);
+        rig.lose_pool(3);
+        rig.run(3000);
+        assert_eq!((rig.verdicts().pop().unwrap().as_str(), rig.prior_reads), (last, 0));
+    }
+}
