@@ -83,13 +83,16 @@ impl Evidence<'_> {
                 unless(holds, format!("{other:?} ms against {base:?} ms"))
             }
             Expect::KeepsUp(name) => {
-                let own = self.stream(name).1.stored_per_s;
-                let best = report.best_stored_per_s;
+                let StreamReport { from_s, until_s, .. } = *self.stream(name).1;
+                // A second's requests are stored once the wait for a first export has passed.
+                let lag = report.setting.export_wait_ms.div_ceil(1000) as usize;
+                let stored: Vec<u64> = report.by_second.iter().skip(lag).map(|second| second.work.stored).collect();
+                let (steady, own) = steady_and_overloaded(&stored, from_s.ceil() as usize..until_s as usize, lag);
                 // The rates are the coordinators' own, so they may not add up to more than the store has.
                 let counted: u64 = report.by_second.iter().map(|second| second.work.stored).sum();
                 let stored = report.figures.stored;
-                let holds = own > 0.0 && own >= 0.9 * best && (counted <= stored || !self.audited.is_whole);
-                unless(holds, format!("{own:.0} stored/s against {best:.0}; {counted} counted, and {stored} stored"))
+                let holds = own > 0.0 && own >= 0.95 * steady && (counted <= stored || !self.audited.is_whole);
+                unless(holds, format!("{own:.0} stored/s against {steady:.0}; {counted} counted, and {stored} stored"))
             }
             Expect::NoMoreTraffic(base, other) => {
                 // Status reports are seconds apart, so a short window may hold one more of them.
@@ -235,8 +238,23 @@ fn is_about_speed(expect: &Expect) -> bool {
     )
 }
 
+/// The best rate that was held for five seconds of the ramp, and the mean rate of the overload. Both leave out the calm,
+/// which stores traces whose admission was paid for earlier, and so the overload's last `lag` seconds.
+fn steady_and_overloaded(stored: &[u64], overload: std::ops::Range<usize>, lag: usize) -> (f64, f64) {
+    let mean = |seconds: &[u64]| seconds.iter().sum::<u64>() as f64 / seconds.len().max(1) as f64;
+    let ramp = stored.get(..overload.start).unwrap_or(stored);
+    let during = stored.get(overload.start..overload.end.saturating_sub(lag)).unwrap_or_default();
+    (ramp.windows(5).map(mean).fold(0.0, f64::max), mean(during))
+}
+
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn the_steady_rate_is_not_that_of_a_queue_which_drains_in_the_calm() {
+        let stored = [[50; 5], [100; 5], [90; 5], [150; 5]].concat();
+        assert_eq!(super::steady_and_overloaded(&stored, 10..17, 2), (100.0, 90.0));
+    }
+
     #[test]
     fn the_wait_for_a_first_export_is_not_doubled() {
         assert_eq!([super::doubled(600, 0), super::doubled(6000, 5400)], [1240, 6640]);

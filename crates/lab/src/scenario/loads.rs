@@ -9,7 +9,7 @@ use crate::load::{Mix, Shape, Stream};
 const WHOLE: (f64, f64) = (0.0, 1.0);
 const MIB: u64 = 1 << 20;
 const OVERLOAD: Scenario = Scenario {
-    seconds: 45.0,
+    seconds: 60.0,
     refuses: true,
     delays: true,
     // `backtrail up` gives a small fleet less than a coordinator's default, which is too little for thousands a second.
@@ -38,20 +38,24 @@ fn burst(size: &Size, name: &str, shape: Shape, at: f64, count: u32) -> Stream {
 }
 
 /// A ramp up to `times` the rate, beside a rare kind of error, and then calm. Waits count again 10 s into the calm.
+/// The ramp passes through the tier's capacity, which measures the steady rate.
 fn overload(size: &Size, flood: Mix, times: f64) -> Vec<Stream> {
     let mut streams: Vec<_> = [
-        ("before", Mix::USUAL, (0.0, 0.1), 0.1),
-        ("half", Mix::USUAL, (0.1, 0.2), 0.5),
-        ("storm", Mix::USUAL, (0.2, 0.3), 1.0),
-        ("overload", flood, (0.3, 0.65), times),
-        ("calming", Mix::USUAL, (0.65, 0.88), 0.1),
-        ("after", Mix::USUAL, (0.88, 1.0), 0.1),
+        ("before", Mix::USUAL, (0.0, 0.075), 0.1),
+        ("half", Mix::USUAL, (0.075, 0.15), 0.5),
+        ("storm", Mix::USUAL, (0.15, 0.225), 1.0),
+        ("first step", flood, (0.225, 0.31), times.powf(0.25)),
+        ("second step", flood, (0.31, 0.39), times.powf(0.5)),
+        ("third step", flood, (0.39, 0.475), times.powf(0.75)),
+        ("overload", flood, (0.475, 0.7375), times),
+        ("calming", Mix::USUAL, (0.7375, 0.91), 0.1),
+        ("after", Mix::USUAL, (0.91, 1.0), 0.1),
     ]
     .into_iter()
     .flat_map(|(name, mix, when, times)| size.traffic(name, mix, when, times))
     .collect();
     let rare = Shape::Lingering { spans: 3, work_us: 500 };
-    streams.push(Stream::flagged("rare", rare, size.window(0.3, 0.65), 5.0));
+    streams.push(Stream::flagged("rare", rare, size.window(0.475, 0.7375), 5.0));
     streams
 }
 

@@ -127,7 +127,7 @@ pub enum Expect {
     CompleteWithin(&'static str, u32),
     /// The second stream's p99 wait is at most twice the first's, beyond the wait for a first export.
     WaitAtMostDoubled(&'static str, &'static str),
-    /// While this stream runs, traces are stored within a tenth of the best rate that the run held for five seconds.
+    /// While this stream runs, traces are stored at 95% of the steady rate that the ramp before it measured.
     KeepsUp(&'static str),
     /// The second stream makes no more traffic between nodes than the first.
     NoMoreTraffic(&'static str, &'static str),
