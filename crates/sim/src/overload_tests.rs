@@ -52,8 +52,7 @@ fn stored_per_s(offered_per_s: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a long overload")]
-fn known_issue_a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate() {
+fn a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate() {
     let (usual, overloaded) = (stored_per_s(340), stored_per_s(1020));
     assert!(usual >= 280, "it cannot store the usual load: {usual}");
     assert!(overloaded * 10 >= usual * 9, "KNOWN ISSUE: a long overload lowers {usual} traces/s to {overloaded}");

@@ -27,7 +27,7 @@ impl Agent {
             self.reports.pins_given_up += 1;
             return self.links[link].out.push(ToCoordinator::GaveUp { trace, rank: trigger.rank() });
         }
-        let subscription = self.subscribe(link, hash, ticket, trigger);
+        let subscription = self.subscribe(link, hash, ticket, Some(trigger));
         subscription.asks += 1;
         subscription.allowed = subscription.allowed.max(allowance);
         subscription.owed = true;
@@ -43,15 +43,13 @@ impl Agent {
             .iter()
             .filter(|pending| pending.offered)
             .map(|pending| pending.trigger(self.totals.trigger_id(self.host, self.pool.epoch, pending.sequence)));
-        if let Some(trigger) =
-            pin.asked.map(|asked| asked.trigger).into_iter().chain(own).rev().max_by_key(|trigger| trigger.rank())
-        {
-            self.subscribe(link, hash, Subscription::QUEUED, trigger);
-            self.pins.changed(hash);
-        }
+        let triggers = pin.asked.map(|asked| asked.trigger).into_iter().chain(own);
+        let highest = triggers.rev().max_by_key(|trigger| trigger.rank());
+        self.subscribe(link, hash, Subscription::QUEUED, highest);
+        self.pins.changed(hash);
     }
 
-    fn subscribe(&mut self, link: usize, hash: u64, ticket: Ticket, trigger: Trigger) -> &mut Subscription {
+    fn subscribe(&mut self, link: usize, hash: u64, ticket: Ticket, trigger: Option<Trigger>) -> &mut Subscription {
         let pin = self.pins.get_mut(hash).expect("only a pinned trace is subscribed to");
         let fresh = Subscription { link: link as u16, ticket, ..Subscription::default() };
         let place = pin.subscription(link).unwrap_or_else(|| {
@@ -64,9 +62,9 @@ impl Agent {
             *subscription = fresh;
         }
         // An upgrade must not wait for its turn in the lower rank.
-        subscription.queued &= trigger.rank() <= pin.rank;
-        let asked = Asked::new(trigger, pin.asked.map_or(self.now.ms, |asked| asked.since_ms));
-        (pin.asked, pin.ending, pin.held) = (Some(asked), false, None);
+        subscription.queued &= trigger.is_none_or(|trigger| trigger.rank() <= pin.rank);
+        let since_ms = pin.asked.map_or(self.now.ms, |asked| asked.since_ms);
+        (pin.asked, pin.ending, pin.held) = (trigger.map(|trigger| Asked::new(trigger, since_ms)), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {
             self.links.set_offered(pin, Some(Offered { answered: true, ..offered }), self.now.ms);
         }

@@ -25,7 +25,7 @@ impl Crowding {
     ) -> [Option<ToAgent>; 2] {
         self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
         let is_busy = are_hosts_delayed || self.busy_until.is_some() && has_backlog;
-        let is_full = self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER);
+        let is_full = is_busy || self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER);
         [
             extend(&mut self.busy_until, is_busy.then_some(now + SILENCE), now).map(ToAgent::Busy),
             extend(&mut self.full_until, is_full.then_some(now + STAYS_FULL), now).map(ToAgent::Full),

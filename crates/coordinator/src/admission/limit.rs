@@ -106,6 +106,15 @@ impl Limit {
         self.round_trip.queueing.iter().all(|&queueing| queueing > ROUND_TRIP_TARGET)
     }
 
+    /// A review that comes late with much in hand shows a shortage of CPU, before any round trip can. The offers that
+    /// have piled up meanwhile must not all begin.
+    pub(crate) fn note_late_review(&mut self, late_by: Micros, in_hand_bytes: u64) {
+        if late_by > ROUND_TRIP_TARGET && in_hand_bytes > LEAST_BYTES {
+            let kept = (ROUND_TRIP_TARGET.0 as f64 / late_by.0 as f64).max(SHRINK.0);
+            self.bytes = self.bytes.min(((kept * in_hand_bytes as f64) as u64).max(LEAST_BYTES));
+        }
+    }
+
     pub(crate) fn end_period(&mut self, load: Load) {
         let least = LEAST_BYTES.min(self.resting_bytes());
         let is_unloaded = self.bytes == least && load.in_hand_bytes <= 2 * least;

@@ -27,6 +27,7 @@ impl Coordinator {
         self.ticked_at = now;
         self.common.fleet.refresh(self.common.settings.cluster_key);
         if now >= self.chores_at {
+            self.limit.note_late_review(now - self.chores_at, self.stats.in_hand_bytes);
             self.chores_at = now + PERIOD;
             self.do_chores();
             self.announce_load();

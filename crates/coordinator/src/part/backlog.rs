@@ -125,7 +125,7 @@ pub(super) struct Backlog {
     entries: Slab<Waiting>,
     seats: HashMap<TraceId, Seat>,
     pub queue: Queue,
-    /// The seats that have had a trigger in this turn. Most are begun in the same turn, and need no timer and no answer.
+    /// The seats of flagged traces that have had a claim in this turn. Most are begun in the same turn, and need no timer and no answer.
     newly_flagged: Vec<Seat>,
     /// A timer counts only while its time is its seat's `hold_at`.
     hold_timers: BinaryHeap<Reverse<(Instant, Seat)>>,
@@ -180,7 +180,7 @@ impl Backlog {
             admitted.hold_at = admitted.hold_at.min(admitted.first_hold_at());
         }
         waiting.rank = waiting.rank.max(rank);
-        if rank.is_some() {
+        if waiting.rank.is_some() {
             self.newly_flagged.push(seat);
             waiting.untold.extend(claim.sender());
         }

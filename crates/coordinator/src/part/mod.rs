@@ -16,7 +16,6 @@ use std::sync::Arc;
 use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
-use self::advance::DECISIONS_PER_TURN;
 use self::backlog::Backlog;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
@@ -46,6 +45,8 @@ impl Sender {
 /// For each read of a batch.
 pub(crate) type Senders = Arc<[Option<Sender>]>;
 
+/// A few milliseconds' work, which up to four parts share. An offer that is left unread has no pins.
+const OFFERS_PER_TURN: usize = 6000;
 /// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
 const USUAL_BYTES: u64 = 20_000;
 
@@ -209,7 +210,7 @@ impl Part {
     pub(crate) fn take_turn(&mut self, common: &Common, quota: Quota, decides: bool) {
         let Self { backlog, table, recently, budget, input, output, stats } = self;
         let (Quota { limit_bytes, most_queued }, shared) = (quota, Shared::new(common, stats, output));
-        let offers_left = DECISIONS_PER_TURN;
+        let offers_left = OFFERS_PER_TURN / common.settings.parts.min(4);
         let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
         input.errands.retain(|errand| !turn.renumber(errand));
         input.errands.retain(|errand| !turn.take_early_hit(errand));

@@ -136,3 +136,16 @@ fn a_queued_trace_ends_with_a_release_that_has_no_ticket_and_outlives_its_coordi
     rig.answer_offer(second, 1, Outcome::Refused { class: Class::Slow, reason: RefusalReason::Overload });
     assert_eq!((rig.refused(Class::Slow, RefusalReason::Overload), rig.is_pinned(1)), (1, false));
 }
+
+#[test]
+fn late_work_of_a_queued_trace_is_not_offered_again() {
+    let mut rig = with_one_coordinator();
+    rig.call_roll(0, &[1]);
+    rig.record(&[begin(1, 1, 0), end(1, 1)]);
+    rig.receive(0, queued(1));
+    rig.wait(40_000);
+    assert_eq!(rig.offered_to(), [0]);
+    rig.answer_offer(0, 1, Outcome::Later);
+    rig.wait(2_100);
+    assert_eq!(rig.offered_to(), [0]);
+}
