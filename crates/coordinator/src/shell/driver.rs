@@ -136,7 +136,7 @@ impl Driver {
             self.answer_questions();
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
-            self.core.poll_jobs().for_each(|job| workers.run(job));
+            workers.run(self.core.poll_jobs());
             self.send();
             let busy = woke.elapsed();
             metrics.update(self.core.stats(), busy);
