@@ -13,6 +13,7 @@ mod index;
 mod indexer;
 mod kinds;
 mod outdated;
+mod positional;
 mod ruled;
 mod run;
 mod scheduler;
