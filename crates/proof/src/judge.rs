@@ -77,6 +77,33 @@ impl Case<'_> {
             return Verdict::default();
         }
 
+        let (since, new_hosts) = self.owe_callers_and_callees(&shape, leads.clone(), &mut open);
+        open.extend(shape.missing_spans(self.facts).into_iter().map(|(span, host)| Obligation::Span(span, host)));
+        if !shape.has_root && shape.outside_parents.is_empty() {
+            open.push(Obligation::Entry);
+        }
+        // With all else accounted for, a further visit can only have come from one of the open edges.
+        let only_edges_are_open = open.is_empty() && has_entry && !has_loose_spans && shape.missing_hops.is_empty();
+        let mut stock_hosts: Vec<HostId> = self.facts.loose().map(|mark| mark.visit.host).collect();
+        stock_hosts.dedup();
+        open.extend(stock_hosts.into_iter().map(Obligation::Counts));
+
+        let evicting = leads.filter(|lead| lead.may_have_evicted).map(Lead::host);
+        let search = self.search_strangers(&shape, (since, new_hosts), evicting, only_edges_are_open, &mut open);
+        open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
+        open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
+        open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
+        Verdict { open, search: Some(search), since: Some(since) }
+    }
+
+    /// Adds the visits and calls that trails and replies point to, and that are missing. Returns the losses that can explain
+    /// those, and the hosts that may have lost one with a pool that no coordinator knew.
+    fn owe_callers_and_callees<'l>(
+        &self,
+        shape: &Shape<'_>,
+        leads: impl Iterator<Item = &'l Lead> + Clone,
+        open: &mut Vec<Obligation>,
+    ) -> (Since, Vec<HostId>) {
         let absent = leads.clone().flat_map(Lead::named).filter(|crumb| !self.facts.has_host(crumb.host));
         let callers = shape.orphans.iter().filter_map(|begin| begin.caller);
         open.extend(shape.unknown_callers().map(Obligation::UnknownCaller));
@@ -110,7 +137,7 @@ impl Case<'_> {
                 && answer.is_some_and(|it| it.epoch_tag != crumb.epoch_tag && it.first_pool_at >= Some(since.lost))
         };
         let named = callers.clone().chain(absent.clone()).filter(is_of_unknown_pool).map(|crumb| crumb.host);
-        let mut new_hosts: Vec<HostId> = named.collect();
+        let new_hosts: Vec<HostId> = named.collect();
         open.extend(shape.edges.iter().filter_map(missing_receiver));
         // A request that began here can have had a live pool's crumb only from that pool's own host.
         let is_live = |crumb: &Crumb| {
@@ -120,7 +147,7 @@ impl Case<'_> {
             callers.filter(|crumb| is_owned(crumb) || (shape.has_root && is_live(crumb))).map(Obligation::Caller),
         );
         // An ID that was made inside the fleet has one root, so a pool that has lost nothing since then had no part.
-        let is_dated = self.began_inside && shape.has_root && !has_loose_spans;
+        let is_dated = self.began_inside && shape.has_root && self.facts.loose().next().is_none();
         let had_no_part = |crumb: &Crumb| {
             let answer = fresh_roll.and_then(|roll| roll.answer(crumb.host)).filter(|_| is_dated && is_live(crumb));
             answer.is_some_and(|it| it.loss(since).is_none() && !it.has_stock_sdk) && !is_evicting(crumb.host)
@@ -130,16 +157,18 @@ impl Case<'_> {
         let disowned = shape.orphans.iter().filter(|begin| begin.caller.is_some_and(|crumb| !is_owned(&crumb)));
         let is_lost = |span: &u64| is_marked(*span) && shape.outside_parents.binary_search(span).is_ok();
         open.extend(disowned.map(|begin| begin.parent_span).filter(is_lost).map(Obligation::UnknownCaller));
-        open.extend(shape.missing_spans(self.facts).into_iter().map(|(span, host)| Obligation::Span(span, host)));
-        if !shape.has_root && shape.outside_parents.is_empty() {
-            open.push(Obligation::Entry);
-        }
-        // With all else accounted for, a further visit can only have come from one of the open edges.
-        let only_edges_are_open = open.is_empty() && has_entry && !has_loose_spans && shape.missing_hops.is_empty();
-        let mut stock_hosts: Vec<HostId> = self.facts.loose().map(|mark| mark.visit.host).collect();
-        stock_hosts.dedup();
-        open.extend(stock_hosts.into_iter().map(Obligation::Counts));
+        (since, new_hosts)
+    }
 
+    /// The search for visits that nothing names. It reaches further back where nothing dates the request.
+    fn search_strangers(
+        &self,
+        shape: &Shape<'_>,
+        (since, mut new_hosts): (Since, Vec<HostId>),
+        evicting: impl Iterator<Item = HostId>,
+        only_edges_are_open: bool,
+        open: &mut Vec<Obligation>,
+    ) -> Search {
         // A stock SDK marks no span, so a parent that seems to be from outside may be one that it dropped. A
         // broker that replaces the parent ID can likewise hide a sender of any age.
         let has_stock_sdks = self.roll.is_some_and(|roll| roll.stock_hosts().next().is_some());
@@ -161,7 +190,7 @@ impl Case<'_> {
         let mut search = self.search(if lists_all { Since::EVER } else { since }, lacks_a_part);
         search.doubts.extend(new_hosts.iter().map(|&host| (host, Doubt::Crashed)));
         search.doubt_for_good(evicting);
-        if only_edges_are_open && self.routes_answer_all(&search, &shape) {
+        if only_edges_are_open && self.routes_answer_all(&search, shape) {
             (search.doubts, search.has_many_stock_sdks) = (Vec::new(), false);
         }
         // What came before the records that are here may have been in a pool that no coordinator knew, on any host.
@@ -171,10 +200,7 @@ impl Case<'_> {
             let hosts: Vec<HostId> = first_pools.filter(is_unlisted).collect();
             open.extend((!hosts.is_empty()).then_some(Obligation::NoEarlierPool(hosts)));
         }
-        open.extend((search.until < self.changed_at).then_some(Obligation::RollCall));
-        open.extend(search.doubts.iter().map(|&(host, doubt)| Obligation::NoMore(host, doubt)));
-        open.extend(search.has_many_stock_sdks.then_some(Obligation::NoMoreFromStockSdks));
-        Verdict { open, search: Some(search), since: Some(since) }
+        search
     }
 
     fn closing(&self) -> Option<Closing<'_>> {

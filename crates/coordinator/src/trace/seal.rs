@@ -322,16 +322,7 @@ impl Collection {
         };
         let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
         let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at.instant(), as_of_unix_us, common, now);
-        let (mut headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
-        // The host's clock may have been set right since.
-        if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
-            headline.clock_ahead_ns = base.headline.clock_ahead_ns;
-        }
-        if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
-            let earlier = self.base.as_ref().and_then(|base| base.headline.cause.as_ref());
-            let earlier = earlier.filter(|it| it.basis == Basis::Missing).map(|it| &it.site);
-            common.fleet.name_callee(&mut cause.site, earlier);
-        }
+        let (headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
@@ -347,10 +338,6 @@ impl Collection {
             search: verdict.search,
             digest,
         };
-        let mut counts = (self.evidence.facts.spans(), self.evidence.facts.serving_hosts() as u32);
-        if let Some(base) = &self.base {
-            counts = ((counts.0 + base.unread_spans).max(base.headline.spans), counts.1.max(base.headline.hosts));
-        }
         let (skeleton, facts_from) =
             head.encode(common.cluster_version, &self.evidence.facts.above(Prior::parent(base + 1)));
         let seal = Arc::new(Seal {
@@ -360,7 +347,7 @@ impl Collection {
             class: self.triggers.class,
             chunks: self.spool.chunks,
             spans,
-            headline: Headline { spans: counts.0, hosts: counts.1, open_calls, ..self.with_unread_spans(headline) },
+            headline: Headline { open_calls, ..self.complete_headline(headline, common) },
             gaps,
             triggers: self.triggers.notes.clone(),
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
@@ -373,6 +360,24 @@ impl Collection {
         });
         self.spool.lent_to = Some(seal);
         facts_from
+    }
+
+    /// Adds what a digest does not know: the counts, a missing callee's name, and what the stored revision had found.
+    fn complete_headline(&self, mut headline: Headline, common: &Common) -> Headline {
+        // The host's clock may have been set right since.
+        if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
+            headline.clock_ahead_ns = base.headline.clock_ahead_ns;
+        }
+        if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
+            let earlier = self.base.as_ref().and_then(|base| base.headline.cause.as_ref());
+            let earlier = earlier.filter(|it| it.basis == Basis::Missing).map(|it| &it.site);
+            common.fleet.name_callee(&mut cause.site, earlier);
+        }
+        let mut counts = (self.evidence.facts.spans(), self.evidence.facts.serving_hosts() as u32);
+        if let Some(base) = &self.base {
+            counts = ((counts.0 + base.unread_spans).max(base.headline.spans), counts.1.max(base.headline.hosts));
+        }
+        Headline { spans: counts.0, hosts: counts.1, ..self.with_unread_spans(headline) }
     }
 
     fn open_leads(&self, open: &[Obligation]) -> Vec<Lead> {

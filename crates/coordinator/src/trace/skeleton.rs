@@ -206,20 +206,7 @@ impl Collection {
                 .collect(),
             spans_ahead: HashMap::default(),
         };
-        let whole = stored.whole_visits();
-        let unfinished = stored.visits.iter().filter(|visit| whole.binary_search(&visit.id).is_err());
-        base.spans_ahead.extend(unfinished.map(|visit| ((visit.id, visit.epoch_tag), visit.spans)));
-        for arrived in self.evidence.facts.visits.iter().filter(|visit| visit.layer == FRESH) {
-            base.reaches(arrived.id, arrived.epoch_tag, arrived.spans);
-        }
-        self.spool.sift(|visit, group| Base::unstored(Some(&base), &whole, visit, group), shared);
-        self.evidence.facts.tidy();
-        self.evidence.whole = self.evidence.facts.whole_visits();
-        for stream in self.walk.iter_mut().filter(|stream| base.has_host(stream.lead.host())) {
-            stream.is_stored = true;
-            stream.is_wanted &= stream.generation != 0 || stream.lead.unread().is_some();
-            stream.lead.excuse_eviction();
-        }
+        self.leave_out_stored(&stored, &mut base, shared);
         // No origin counts a trigger with this ID as the one that stored the trace.
         let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence: 0 };
         let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
@@ -236,6 +223,30 @@ impl Collection {
             base.heeded = prior.ruled_through;
         }
         self.base = Some(Box::new(base));
+        self.take_leads(leads, shared);
+        !is_closed
+    }
+
+    /// Drops the spans that have arrived again, and stops wanting the hosts whose pieces are stored.
+    fn leave_out_stored(&mut self, stored: &Facts, base: &mut Base, shared: &mut Shared) {
+        let whole = stored.whole_visits();
+        let unfinished = stored.visits.iter().filter(|visit| whole.binary_search(&visit.id).is_err());
+        base.spans_ahead.extend(unfinished.map(|visit| ((visit.id, visit.epoch_tag), visit.spans)));
+        for arrived in self.evidence.facts.visits.iter().filter(|visit| visit.layer == FRESH) {
+            base.reaches(arrived.id, arrived.epoch_tag, arrived.spans);
+        }
+        self.spool.sift(|visit, group| Base::unstored(Some(base), &whole, visit, group), shared);
+        self.evidence.facts.tidy();
+        self.evidence.whole = self.evidence.facts.whole_visits();
+        for stream in self.walk.iter_mut().filter(|stream| base.has_host(stream.lead.host())) {
+            stream.is_stored = true;
+            stream.is_wanted &= stream.generation != 0 || stream.lead.unread().is_some();
+            stream.lead.excuse_eviction();
+        }
+    }
+
+    /// Carries on the leads that the stored revision left open.
+    fn take_leads(&mut self, leads: Vec<Lead>, shared: &Shared) {
         for lead in leads {
             match shared.fleet.find(lead.host()) {
                 Some(index) => {
@@ -250,7 +261,6 @@ impl Collection {
                 None => self.base.iter_mut().for_each(|base| base.stray_leads.push(lead)),
             }
         }
-        !is_closed
     }
 
     /// Moves the head's moments onto this coordinator's clock, erring early, and returns its leads.
