@@ -72,7 +72,9 @@ impl Batch {
             }
         }
         let closing = Closing { named, last };
-        Some(if closing.is_quiet() { Fate::Quiet(closing) } else { Fate::Doubted(closing) })
+        // Declared routes clear a host by its stock services, which no tally shows and which may have changed.
+        let may_rest_on_routes = !common.settings.routes.is_empty() && last.stock_hosts().next().is_some();
+        Some(if closing.is_quiet() && !may_rest_on_routes { Fate::Quiet(closing) } else { Fate::Doubted(closing) })
     }
 }
 

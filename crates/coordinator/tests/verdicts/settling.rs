@@ -1,5 +1,6 @@
 //! A finished trace waits for a first export in a queue, where it is not judged.
 
+use backtrail_coordinator::Settings;
 use backtrail_model::Class;
 use backtrail_wire::link::{OfferReason, Outcome};
 use backtrail_wire::store::StoreReply;
@@ -155,4 +156,18 @@ fn a_trace_is_among_the_drafts_without_a_break_until_its_commit() {
     }
     spans.dedup();
     assert_eq!((spans, rig.held_seals.unwrap().len()), (vec![2, 3], 1));
+}
+
+#[test]
+fn routes_do_not_clear_a_host_that_gets_a_further_stock_service_during_the_wait() {
+    for (has_another, verdict) in [(false, "2 spans"), (true, "2 spans, host-2 unverified")] {
+        let mut rig = Rig::on_defaults(4);
+        rig.describe(2, |info| info.uncounted = true);
+        rig.replace_coordinator_with(Settings { routes: vec!["service-2".parse().unwrap()], ..Settings::default() });
+        rig.pair(Via::Proxy);
+        rig.collect(0, 3000);
+        rig.describe(2, |info| info.services.extend(has_another.then(|| "mirror".into())));
+        rig.run(4000);
+        assert_eq!(rig.verdicts(), [verdict]);
+    }
 }
