@@ -53,8 +53,8 @@ spec:
                     "https://kubernetes.default.svc/api/v1/nodes/$BACKTRAIL_NAME"
                     | grep -qE 'node is shutting down|"ToBeDeletedByClusterAutoscaler"|"karpenter.sh/disrupted"'
                     && kill -USR1 1 || true
-          # The default pool of 280 MiB, a quarter of that for its indexes, 144 MiB of OTLP requests, and the program.
-          resources: {requests: {cpu: 100m, memory: 552Mi}}
+          # The default pool of 300 MiB, a quarter of that for its indexes, 144 MiB of OTLP requests, and the program.
+          resources: {requests: {cpu: 100m, memory: 576Mi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

@@ -86,7 +86,7 @@ fn main() {
     let (name, addresses) = ("host".into(), Vec::new());
     let settings =
         Settings { name, addresses, key: KEY, coordinators, horizon_ms: 60_000, fresh_epoch: Epoch(1), boot: 0 };
-    let agent = Agent::open(settings, Memory::anonymous(280 << 20).unwrap(), now);
+    let agent = Agent::open(settings, Memory::anonymous(300 << 20).unwrap(), now);
     let mut host = Host { agent, now, random: SmallRng::seed_from_u64(rand::random()), application: vec![0; 6 << 20] };
     (0..LINKS).for_each(|link| host.agent.link_up(now, link));
     let (mut calm, mut stormy) = (Vec::from_iter((0..1_000).map(|_| host.serve(&[]))), Vec::new());

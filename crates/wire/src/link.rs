@@ -297,7 +297,7 @@ pub struct RollAnswer {
     pub watch_ms: u64,
     /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).
     pub has_kept_watches: bool,
-    /// Over half its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
+    /// Most of its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
     pub is_short_of_pins: bool,
     /// When a consumer's span last came without some of its links, whose messages then got no receipt.
     pub dropped_links_at_ms: Option<u64>,

@@ -57,6 +57,9 @@ use visits::Visits;
 
 use crate::pool::{Memory, Pool, Unusable};
 
+/// Sources and templates have their shares of this much of the journal. Only pins need more.
+const SHARED_JOURNAL_BYTES: usize = 10 << 20;
+
 /// Seeded by the cluster key, so that its order is repeatable and outsiders cannot choose keys that collide.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 
@@ -201,7 +204,8 @@ impl Agent {
     }
 
     fn new(settings: Settings, pool: Pool, replaced: Option<Unusable>, now: Now) -> Self {
-        let (key, journal) = (settings.key, pool.journal.capacity());
+        let (key, journal) = (settings.key, pool.journal.capacity().min(SHARED_JOURNAL_BYTES));
+        let for_pins = journal / 5 * 3 + (pool.journal.capacity() - journal) / 10 * 9;
         Self {
             host: HostId::of(&settings.name),
             now,
@@ -212,7 +216,7 @@ impl Agent {
             sources: Sources::new(key, journal / 5),
             templates: Learner::new(journal / 10),
             adopted: new_map(key),
-            pins: Pins::new(key, journal / 5 * 3, pool.log.most_carried()),
+            pins: Pins::new(key, for_pins, pool.log.most_carried()),
             visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),
             kind_turns: KindTurns::default(),

@@ -163,6 +163,12 @@ impl Pins {
         self.charged <= self.budget / 2 && self.carried.iter().sum::<usize>() <= self.most_carried / 2
     }
 
+    /// Whether traces may keep their pins only to wait for a first export. One that cannot wait is collected twice, so this
+    /// leaves no more room than the second or so in which coordinators hear of it needs.
+    pub fn has_room_to_wait(&self) -> bool {
+        self.charged <= self.budget / 4 * 3 && self.carried.iter().sum::<usize>() <= self.most_carried / 2
+    }
+
     /// Makes room for `charge` by giving up pins of a lower rank than `rank`, other than `spared`.
     pub fn make_room(&mut self, rank: Rank, charge: usize, spared: u64) -> bool {
         if rank == Rank::Related && charge > 0 && !self.has_spare_room() {

@@ -46,7 +46,7 @@ impl Agent {
             self.cursors.drain(..self.cursors.len().saturating_sub(MOST_CURSORS));
         }
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
-        let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_spare_room());
+        let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
         let answer = RollAnswer { dropped_links_at_ms: self.dropped_links_ms, ..answer };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));

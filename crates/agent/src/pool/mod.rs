@@ -61,8 +61,13 @@ fn evicted_bytes(pool_bytes: usize) -> usize {
     (pool_bytes / 32).min((8 << 20) - 1024).max(pool_bytes / 36)
 }
 
+/// In the default pool a half holds the pins of a host that is in 20,000 flagged traces a second, while those wait for a first export.
+fn journal_half_bytes(pool_bytes: usize) -> usize {
+    (pool_bytes / 12).min(10 << 20).max(pool_bytes / 15).min(20 << 20)
+}
+
 fn part_lens(size: usize) -> [usize; PARTS] {
-    let (journal, stored, hot) = (2 * (size / 12).min(10 << 20), size / 128, (size / 16).min(2 << 20));
+    let (journal, stored, hot) = (2 * journal_half_bytes(size), size / 128, (size / 16).min(2 << 20));
     [journal, evicted_bytes(size), stored, watch_bytes(size), hot].map(|len| len / 1024 * 1024)
 }
 

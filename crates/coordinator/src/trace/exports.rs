@@ -85,7 +85,7 @@ impl Collection {
         }
     }
 
-    /// Traces that only wait must leave room for new ones: half of their hosts' pins, and a quarter of this coordinator's
+    /// Traces that only wait must leave room for new ones: a quarter of their hosts' pins, and of this coordinator's
     /// memory and table.
     pub(super) fn has_room_to_wait(&self, shared: &Shared) -> bool {
         let (settings, stats) = (&shared.settings, &shared.stats);

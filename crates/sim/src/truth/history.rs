@@ -40,7 +40,7 @@ pub struct HostHistory {
     pub poolless: Periods,
     /// When its agent read in a ring that records had been dropped. The ring does not say when, or whose.
     pub drops_noticed: Periods,
-    /// When it told a coordinator that half its room for pins was taken.
+    /// When it told a coordinator that most of its room for pins was taken.
     pub short_of_pins: Periods,
     /// `(at, through)`, in order: at that time the pool had evicted records that arrived up to `through`.
     pub evictions: Vec<(Time, Time)>,

@@ -203,3 +203,16 @@ fn more_refusals_than_one_status_names_are_all_reported_and_none_is_counted_agai
         (REFUSED, REFUSED)
     );
 }
+
+/// The busiest of 2,000 hosts is in a seventh of the storm's traces, and each waits for over 6 s.
+#[test]
+fn a_default_pool_has_room_for_all_that_waits_on_the_busiest_host_in_twice_the_storm() {
+    let mut rig = Rig::new(300 << 20);
+    for trace in 1..=140_000 {
+        rig.ask(0, trace, Class::Slow);
+        rig.pieces();
+    }
+    assert!(rig.is_pinned(1) && rig.is_pinned(140_000));
+    assert!(!rig.call_roll(0, &[]).is_short_of_pins);
+    assert!(rig.restart().is_pinned(140_000));
+}
