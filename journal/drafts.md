@@ -1,0 +1,38 @@
+# Drafts
+
+**Problem.** Since 0.5.0 every trace waits 5.4 s for a stock SDK's first export. From trigger to shown, the p99 rose from 0.45 to 5.9 s, though the trace was in a coordinator's memory nearly all that time.
+
+**Options.**
+
+1. Commit the draft early, and settle it by a ruling. Search would need nothing new, but every reader would have to hide a stored entry from plain reads, and each late export would write the trace twice. Not built.
+2. Have coordinators push summaries to the store nodes. That costs something for each of 75,000 traces a second, of which people look at a few. Not built.
+3. Ask the coordinators when someone reads. Chosen: it costs nothing otherwise, and changes no stored format.
+
+**Coordinators poll for the questions.** Dialling them would have needed a new firewall rule and a new role on their port. The polls use the readers' connection, so a draft never waits behind a pack or delays one.
+Every coordinator is asked, since weights and manual triggers move traces between them.
+
+**The coordinator filters.** Sending all drafts to the store node would be hundreds of megabytes a search. So the conditions moved to a crate that both use, and the tests of each filter run on drafts too.
+A collecting thread only copies pointers. A rare attribute needs the OTLP of every draft, which a storm has no time for. Ending the page where the coordinator stopped would have given empty pages ahead of the stored results, so the search goes on and says `unsearched_drafts`.
+
+**A draft is `unverified`.** Its seal has no gaps, but showing that as `complete` would be a false `complete` for 5 s.
+
+## Three ways to skip or repeat a trace
+
+- The settling queue alone has holes: a trace leaves it to be committed, and when a hit reopens it. The drafts now include seals in flight, and a reopened trace keeps its former seal. That copies its spans, and `--memory` does not count the copy.
+- Pages saw the store as the first page had. A draft that was committed between two pages was then in neither place. Later pages now take first revisions from after that point.
+- A stock gateway's late export moves a trace's start earlier, onto a later page. The page token now has 4 bytes for each of the last 1,000 drafts listed.
+
+A start that moves *later* across a page's edge is still skipped. That needs a host's clock to be measured anew during the wait.
+
+## Wrong guesses
+
+Several browser tests took "the page shows it" for "it is stored". One then killed the store's quorum, and found no revision. That is the mistake that a script could make, so `--json` and the exit code of `trace` still mean stored.
+
+## Results
+
+`backtrail-lab run storm-drafts` polls one trace in each 30 ms, every 40 ms, as the page reads it. Each row is one run, on a machine whose 32 cores had a load average of 50 to 85.
+
+| Hosts, traces/s | p50; p99, ms | |
+| --- | --- | --- |
+| 6, 40 | 202; 291 | |
+| 200, 7,500, on ten cores | 764; 4,628 | The lab's own player fell 10 s behind, and plain reads had a p99 of 398 ms. |
