@@ -30,9 +30,12 @@ Several browser tests took "the page shows it" for "it is stored". One then kill
 
 ## Results
 
-`backtrail-lab run storm-drafts` polls one trace in each 30 ms, every 40 ms, as the page reads it. Each row is one run, on a machine whose 32 cores had a load average of 50 to 85.
+`backtrail-lab run storm-drafts` polls one trace in each 30 ms, every 40 ms, as the page reads it. Each row is one run, on a machine whose 32 cores had a load average of about 50 to 85.
 
 | Hosts, traces/s | p50; p99, ms | |
 | --- | --- | --- |
 | 6, 40 | 202; 291 | |
+| 120, 4,500, on ten cores, with `--threads 3` | 568; 950 | Plain reads had a p99 of 123 ms. |
 | 200, 7,500, on ten cores | 764; 4,628 | The lab's own player fell 10 s behind, and plain reads had a p99 of 398 ms. |
+
+So the second is shown only for the smaller storm, and half a second in none. The storm of 25,000 traces/s has not been run.
