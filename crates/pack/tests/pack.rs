@@ -550,13 +550,28 @@ fn spans_of_any_shape_are_read_as_they_were_recorded() {
 fn values_that_do_not_fit_their_template_are_kept_and_harm_no_other_span() {
     let (mut packer, random) = (Packer::default(), &mut StdRng::seed_from_u64(7));
     let sound = recurring_seals(random, 12).1.split_off(9);
-    for _ in 0..150 {
-        let mut damage = |(head, bytes): (&GroupHead, &[u8])| {
-            let mut bytes = bytes[..bytes.len() - random.random_range(0..2)].to_vec();
-            mutate(&mut bytes, random);
-            (head.clone(), bytes)
-        };
-        let damaged = Seal { spans: sound[1].spans.groups().map(&mut damage).collect(), ..sound[1].clone() };
+    let span = |_| {
+        field(
+            2,
+            Value::Bytes(&attribute(
+                b"id",
+                &field(1, Value::Bytes(format!("{:x}", random.random::<u128>()).as_bytes())),
+            )),
+        )
+    };
+    let plain =
+        SpanGroup { source: Source::default().into(), count: 8, bytes: Vec::from_iter((0..8).flat_map(span)).into() };
+    let mut link = Compactor::default();
+    let (_, (head, whole)) = (link.compact(&plain), link.compact(&plain));
+    let flipped = |place: usize| [&whole[..place], &[whole[place] ^ 1 << (place % 8)], &whole[place + 1..]].concat();
+    // A span's length is its second byte or its third. One of these gives the first span a byte too many.
+    let longer = |place: usize| {
+        let end = whole.len().min(place + 1 + usize::from(whole[place]));
+        [&whole[..place], &[whole[place].wrapping_add(1)], &whole[place + 1..end], &[0], &whole[end..]].concat()
+    };
+    let cuts = (0..whole.len()).step_by(29).map(|len| whole[..len].to_vec());
+    for bytes in (0..whole.len().min(200)).map(flipped).chain(cuts).chain([1, 2].map(longer)) {
+        let damaged = Seal { spans: SpanBuffer::from_iter([(head.clone(), bytes)]), ..sound[1].clone() };
         check(&mut packer, &[&sound[0], &damaged, &sound[2]].map(Item::Seal), Effort::Fast);
     }
 }
