@@ -74,3 +74,10 @@ I took the spans for zstd's main input, and it is the evidence.
 
 Seeded tests send spans of random shapes through a learner and a link. They compare what is read with what was recorded, and the terms of the filter and of the index with those in the OTLP.
 The fuzz target `rows` does the same for any template and values, and then damages the block. It ran 919,000 inputs with no failure.
+
+Two faults were planted to try the tests. They missed one, a span with a byte too many, since they damaged every group at once and another fault always sent the block to OTLP. They now damage one value at a time.
+
+## Memory
+
+A coordinator's resident memory grew by about 15 kB for each waiting trace in the first seconds of a storm, of which the spans were 5.5. That includes the templates that links define meanwhile, so the aim of 8 kB is not shown.
+Each prepared template had kept a second copy of itself, which is now made only when needed. A seal's skeleton and list of groups now lose their spare room. Neither gain was measured.

@@ -70,3 +70,5 @@ run, and the parent's 1.7 and 2.0 times in two, at different loads.
 
 The packer decodes values and splits them again, so a span is still encoded twice. Leaving the values uncompressed would give the third design the CPU that it was built
 for, at more disk. Idle links, the skeleton's 600-byte digest, and upload straight to the store were not worked on.
+
+[Format 7](values-in-packs.md) stores values after all, with no dictionary.

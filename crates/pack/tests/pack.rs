@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::after_steps;
 use backtrail_model::{
-    Attempt, Chunk, Class, Doubt, Gap, GapReason, GroupHead, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
+    Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
 };
 use backtrail_pack::{
     Block, Content, Directory, Effort, Entry, Evidence, Item, Note, Outline, PackError, Packer, Part, filter_of,

@@ -1,0 +1,48 @@
+# A cheaper term index
+
+## The problem
+
+The term index cost 85 µs of a store's CPU for a trace, and storing the trace 55. The aim was 0.65 of their sum, and the index's floor was put at 20 µs.
+
+**The index now takes 0.7 to 0.8 of its former time, and the sum 0.85 to 0.9. The aim is missed.**
+
+The first guess was that each of three replicas builds the index, so that two thirds could go. That was wrong: [followers already copied it](skipping-segments.md#building-it-once).
+
+## What changed
+
+1. **Terms come from [rows](values-in-packs.md).** The leader makes OTLP only of spans that may have failed. A template's constants and a source give their terms once a block.
+2. **A follower copies the run's file.** It had been sent the postings, which the leader decoded and encoded, and the follower decoded, sorted and encoded again.
+3. **A merge works a bucket at a time.** It had taken every posting through a heap of iterators. Shards merge only from 32 segments on, which no run here reached, so **this gain is not measured**.
+
+## Measurements
+
+Opening blocks and hashing their terms, in `cargo bench -p backtrail-pack --bench pack` on a storm's traces, took 24 to 28 µs a trace before the first change and 17 to 25 after it.
+
+`cargo bench -p backtrail-api --bench query -- --traces 200000 --index --rate 0`, with the store in memory. Version 0.5.0 was given the same benchmark, and each pair ran at the same time on the same three cores of
+a busy machine. CPU is of all three nodes, less their idling. The second change was not measured apart from the first.
+
+| a trace | 0.5.0 | now |
+| --- | --- | --- |
+| Storing, µs | 83, 64 | 85, 69 |
+| Indexing, µs | 71, 87 | 55, 60 |
+| Disk on all replicas, B | 19,968, 20,174 | 20,028, 19,989 |
+
+The disk's figure moves by a few hundred bytes with the search rows that are still in memory. In a run of 60,000 traces the logs alone took 15,571 B against 16,150, and three search rows take 96 B more than they did.
+This benchmark's spans all have one size, which suits the former format best.
+
+## What is left
+
+The leader's profile is flat. Of the indexing thread's samples, about a third open blocks, a quarter hash terms and drop repeats, a tenth sort, and a tenth sleep and wake for each block's read.
+
+| design, not built | why not |
+| --- | --- |
+| Coordinators send each pack's fingerprints, which they have hashed already | About 190 a trace at 3.5 B each would add a tenth to the log, unless they bypass it. Then a leader must keep them until its segment is full, and still read the traces after a restart or a change of leader. This is the only way that we know to the floor. |
+| Read a commit's blocks in one call | It would save at most the tenth that wakes threads. |
+
+## Reads and searches
+
+In six alternating pairs among 100,000 traces, a read by ID had a median of 2.2 to 3.1 ms against 0.5.0's 1.8 to 2.6. A search by host took 34 to 67 ms against 27 to 72, and a million spans as protobuf 2.6 to 3.3 s against 2.3 to 3.1.
+The machine was too busy to tell these apart.
+
+**Counting kinds is slower.** It took 65 to 74 ms against 42 to 58. Calls between store nodes had begun to name their fields, which was 3.9% of all searches' samples where postcard had been 0.5%. A shard's tallies now go without names.
+Kinds then took 42 to 77 ms against 30 to 46, so that was not the whole cause. Opening blocks takes no more of their time than it did. The rest is spread over the store's threads, and has not been found.
