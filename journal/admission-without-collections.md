@@ -1,0 +1,49 @@
+# An overload that keeps its errors in time
+
+## The problem
+
+At three times its capacity the tier had 95.8 to 99.6% of its errors whole in 10 s, and stored a quarter less than its steady rate. Each offer opened a whole collection, and was answered by an ask that drew an empty piece.
+In the simulator a coordinator that could store 330 traces/s stored 4 when it was offered 1,020.
+
+## A waiting trace is an entry
+
+An entry keeps the offers that came for its trace, and they are replayed into a collection when its turn comes. The origin hears `Queued`, in a batch, and sends nothing back.
+
+| the answer to an offer | verdict |
+| --- | --- |
+| None: the hold's fingerprint stands for it | Not built. It comes 350 ms later, and does not say whose offer arrived. |
+| `Queued`, as a third state of the agent's offer | Not built. The ledger relies on a refusal from one coordinator being ignored while another subscribes, and each such rule would have needed a twin. |
+| `Queued`, as a subscription that is sent nothing | Built. Those rules hold unchanged. |
+
+## That was not the main cause
+
+I expected the entry to end the trouble. With it alone, `fleet-overload` (120 hosts, 70 s, ten shared cores) still had 99.5% of its errors in time, and stored 6,059 traces/s against 8,550. Its seconds showed three causes.
+
+1. **The weights swung, and whole queues followed them.** Their sum went between 125 and 297 of 300. Coordinators read up to 78,000 offers a second for 33,000 triggers, and up to 3,500 seals a second were conflicts.
+   A delay counted the backlog over a rate of half a second, which is noise when every queue is full. Slow traces now count for at most 2 s, and a coordinator says when it is *full*, so that no waiting trace moves to it.
+2. **Newest first makes a passing burst late.** The errors at the bottom wait until the whole burst has drained. They now go oldest first for as long as all can be in time.
+3. **Sealing came 5.4 s after admission,** so pulling and sealing took turns, with a period of 7 to 10 s. Seals are now made before the wait. Packing still comes after it, and counts in the work in hand only then.
+
+The lab could not offer 27,000 traces/s on that crowded machine again. One run that seemed to pass had in fact been offered about 9,000. So the next runs hold three coordinators to one core, with 60 hosts and 14,850 traces/s.
+
+| one run each | the three changes, 43 s |
+| --- | --- |
+| Errors whole in 10 s; the slowest; refused | 100%; 7.4 s; none |
+| Stored a second: steady, overload | 4,450; 4,966 |
+| Conflicts a second after the first ten | Under 12 |
+| Stored traces that were in time | 74% |
+| Late pins | 124; the slowest 3.1 s |
+
+## The first second
+
+The late pins that the report showed were from the moment at which the core first ran short. One coordinator lost weight before its peers called themselves full, and its traces moved to them. A busy coordinator now counts as full.
+A coordinator with one part also read only 1,500 offers in a turn, and now reads 6,000.
+
+**The limit halved once a review, however late the review.** It rests at 256 MB, and in the simulator the reviews of an overloaded coordinator came a second apart. Six seconds of work had begun before it bound.
+A review that is 150 ms late now cuts the limit below the work in hand. With that commit the simulator's coordinator went from 4 traces/s to 395, where the entry alone had gained nothing.
+
+**Offers were still twice the triggers that agents passed on.** My reading is that the other hosts of a withdrawn trace offered it as late work, which got no answer while the trace waited. Those offers now get `Queued` too.
+
+## The lab's gate
+
+It asked for 90% of the run's best five seconds. Those are in the calm, when the queue drains with no offers to read: 7,173 a second above. It now asks for 95% of the best five seconds of a ramp that passes through the capacity.
