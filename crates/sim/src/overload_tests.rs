@@ -55,7 +55,20 @@ fn stored_per_s(offered_per_s: usize) -> usize {
 fn a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate() {
     let (usual, overloaded) = (stored_per_s(340), stored_per_s(1020));
     assert!(usual >= 280, "it cannot store the usual load: {usual}");
-    assert!(overloaded * 10 >= usual * 9, "KNOWN ISSUE: a long overload lowers {usual} traces/s to {overloaded}");
+    assert!(overloaded * 10 >= usual * 9, "a long overload lowers {usual} traces/s to {overloaded}");
+}
+
+/// The store could take any rate, but its commits are of traces that were admitted an export delay earlier.
+#[test]
+fn a_store_that_slows_down_does_not_stop_admission_for_an_export_delay() {
+    let mut scenario = Scenario { export_wait: true, ..storm(0, FaultKind::SlowStore { delay: 3_500 * MS }) };
+    scenario.faults[0].at = START + PERIOD;
+    let (requests, period) = (3_000, 2 * PERIOD);
+    scenario.workload = Workload { requests, period, visits: (1, 1), spans_per_visit: (100, 100), ..scenario.workload };
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 5 * PERIOD);
+    let wait = |trace: &crate::truth::Trace| world.oracle.revisions[&trace.id][0].committed - trace.flagged;
+    assert_eq!(world.truth.traces.iter().filter(|trace| wait(trace) > 10 * SECOND).count(), 0);
 }
 
 /// The `pin_space` refusals of two hosts with pools of 4 MiB, while their coordinator is paused. Each request has 45 kB of noise.

@@ -100,6 +100,15 @@ impl Limit {
         self.pressure() > 2.0 / 3.0
     }
 
+    /// Whether hosts answer well within their target, so that any pressure is the store's.
+    pub(crate) fn are_hosts_prompt(&self) -> bool {
+        self.round_trip.queueing.iter().all(|&queueing| queueing < ROUND_TRIP_TARGET.over(2))
+    }
+
+    pub(crate) fn is_store_delayed(&self) -> bool {
+        self.commit.least.is_some_and(|least| self.commit.latest - least > COMMIT_TARGET)
+    }
+
     /// Whether the round trips to hosts have been over their target for two periods in a row. Unlike a slow store, that
     /// need not be so for its peers. One period alone is a hiccup, which a loaded coordinator has every few seconds.
     pub(crate) fn are_hosts_delayed(&self) -> bool {

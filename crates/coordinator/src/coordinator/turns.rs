@@ -125,7 +125,14 @@ impl Coordinator {
 
     fn quota(&self) -> Quota {
         let parts = self.parts.len();
-        Quota { limit_bytes: self.limit.bytes() / parts as u64, most_queued: self.room.traces().div_ceil(parts) }
+        let follows_commits = self.limit.is_store_delayed()
+            && self.limit.are_hosts_prompt()
+            && !self.common.settings.export_delay.is_zero();
+        Quota {
+            limit_bytes: self.limit.bytes() / parts as u64,
+            most_queued: self.room.traces().div_ceil(parts),
+            follows_commits,
+        }
     }
 
     /// The part with all its input, unless it is lent.

@@ -117,11 +117,13 @@ impl Turn<'_> {
     }
 
     /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
-    pub(super) fn serve_backlog(&mut self) {
-        while let Some(lowest) = self.lowest_rank_to_begin()
+    /// The first `unlimited` traces begin even past the limit on work in hand.
+    pub(super) fn serve_backlog(&mut self, mut unlimited: u64) {
+        while let Some(lowest) = self.lowest_rank_to_begin(unlimited > 0)
             && let Some(seat) = self.backlog.queue.next(lowest, self.shared.now)
         {
             self.begin(seat);
+            unlimited = unlimited.saturating_sub(1);
         }
         self.budget.was_blocked |= self.backlog.len() > 0;
         self.backlog.end_turn(|origin, trace| {
@@ -135,11 +137,11 @@ impl Turn<'_> {
     /// Errors may take the work in hand to twice the limit. Otherwise slow traces that had begun would keep them waiting
     /// whenever the limit shrank. Half the room for traces stays for those that wait, so that one of a higher class can
     /// always displace another.
-    fn lowest_rank_to_begin(&self) -> Option<Rank> {
+    fn lowest_rank_to_begin(&self, is_unlimited: bool) -> Option<Rank> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
             && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
-        let limits_in_hand = stats.in_hand_bytes / self.limit_bytes.max(1);
+        let limits_in_hand = if is_unlimited { 0 } else { stats.in_hand_bytes / self.limit_bytes.max(1) };
         [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied().filter(|_| has_room)
     }
 

@@ -99,6 +99,9 @@ impl Input {
 pub(crate) struct Quota {
     pub limit_bytes: u64,
     pub most_queued: usize,
+    /// Every eight committed traces let seven begin, whatever the limit. A slow store is working through traces that were admitted
+    /// an export delay ago. If none began until it had, it would then have nothing to do for as long.
+    pub follows_commits: bool,
 }
 
 #[derive(Debug, Default)]
@@ -209,7 +212,9 @@ impl Part {
     /// Takes its input, and then if `decides` advances the collections that are due.
     pub(crate) fn take_turn(&mut self, common: &Common, quota: Quota, decides: bool) {
         let Self { backlog, table, recently, budget, input, output, stats } = self;
-        let (Quota { limit_bytes, most_queued }, shared) = (quota, Shared::new(common, stats, output));
+        let first_revisions = |stats: &Stats| stats.revisions() - stats.later_revisions;
+        let stored_before = first_revisions(stats);
+        let (Quota { limit_bytes, most_queued, follows_commits }, shared) = (quota, Shared::new(common, stats, output));
         let offers_left = OFFERS_PER_TURN / common.settings.parts.min(4);
         let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
         input.errands.retain(|errand| !turn.renumber(errand));
@@ -232,7 +237,8 @@ impl Part {
         );
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
-            turn.serve_backlog();
+            let committed = first_revisions(turn.shared.stats) - stored_before;
+            turn.serve_backlog(if follows_commits { committed - committed / 8 } else { 0 });
             turn.advance_settling();
             turn.advance_due();
             turn.grant_in_line();
