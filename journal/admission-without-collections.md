@@ -26,13 +26,13 @@ I expected the entry to end the trouble. With it alone, `fleet-overload` (120 ho
 
 The lab could not offer 27,000 traces/s on that crowded machine again. One run that seemed to pass had in fact been offered about 9,000. So the next runs hold three coordinators to one core, with 60 hosts and 14,850 traces/s.
 
-| one run each | the three changes, 43 s |
-| --- | --- |
-| Errors whole in 10 s; the slowest; refused | 100%; 7.4 s; none |
-| Stored a second: steady, overload | 4,450; 4,966 |
-| Conflicts a second after the first ten | Under 12 |
-| Stored traces that were in time | 74% |
-| Late pins | 124; the slowest 3.1 s |
+| one run each | the three changes, 43 s | with the next section's too, 60 s |
+| --- | --- | --- |
+| Errors whole in 10 s; the slowest; refused | 100%; 7.4 s; none | 91.6%; 23 s; 7 |
+| Stored a second: steady, overload | 4,450; 4,966 | 4,165; 4,557 |
+| The least sum of the weights, of 300 | 173 | 100 |
+| Stored traces that were in time | 74% | 78% |
+| Late pins | 124; the slowest 3.1 s | 132; 3.2 s |
 
 ## The first second
 
@@ -43,6 +43,20 @@ A coordinator with one part also read only 1,500 offers in a turn, and now reads
 A review that is 150 ms late now cuts the limit below the work in hand. With that commit the simulator's coordinator went from 4 traces/s to 395, where the entry alone had gained nothing.
 
 **Offers were still twice the triggers that agents passed on.** My reading is that the other hosts of a withdrawn trace offered it as late work, which got no answer while the trace waited. Those offers now get `Queued` too.
+
+## The second run was worse
+
+Two coordinators lost all their weight, and that still moved their queues: offers reached 59,000 a second. Many seals could not wait for a first export, and 55 of the traces that were checked kept that gap.
+The machine was more crowded, and two runs cannot show whether the cut for a late review contributed. A coordinator now keeps a weight of 5 while all its peers have 2 s of delay. **No storm has been run with that.**
+The late pins are not explained, and are open. Nor did the offers fall as my reading predicted.
+
+## A limit with a dead time of 5.4 s
+
+At 2,000 hosts each coordinator's traces in hand swung between 5,000 and 110,000, though round trips were mostly under 130 ms. My reading is that commits were slow. Those are of traces admitted an export delay earlier, which keep coming whatever the limit does.
+They fill it, nothing begins, and an export delay later the store is idle.
+
+While only the store is slow, seven traces now begin for every eight commits. So admission follows the store's own rate, and its queue still drains. In the simulator, with commits that slow to 3 s at 500 traces/s,
+1,514 of 8,000 traces were late before and none is now. With commits of 2 s none was late either way. The simulator's store has a delay and no limit on its rate, so the full size is still to be run.
 
 ## The lab's gate
 

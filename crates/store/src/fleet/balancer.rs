@@ -28,6 +28,9 @@ const KEPT: f64 = 0.8;
 /// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
 /// a twentieth of its share before it loses that again.
 const STEP: u8 = FULL_WEIGHT / 20;
+/// Beside peers with this much delay, a slow coordinator keeps a step of its weight. With none, its whole queue would move
+/// to theirs.
+const FULL_FROM_MS: u64 = 2_000;
 /// Long enough for a step's traces to show in the delay. The whole weight is back in 15 s.
 const STEP_MS: u64 = 750;
 /// The wait for the first step after a cut: the time in which a coordinator should have finished what it had.
@@ -91,7 +94,10 @@ impl Member {
             let traces_per_s = if self.lateness_ms(clock_ms) == 0 { self.traces_per_s } else { 0 };
             let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
             let cut = ((f64::from(self.capacity) / ratio).max(earned) as u8).min(self.capacity);
-            (self.capacity, self.step_ms) = (if cut < STEP { 0 } else { cut }, clock_ms + REST_MS);
+            let are_peers_full = peers.iter().all(|peer| peer.delay_ms >= FULL_FROM_MS);
+            let least =
+                if are_peers_full && self.lateness_ms(clock_ms) < REST_MS { STEP.min(self.capacity) } else { 0 };
+            (self.capacity, self.step_ms) = (if cut < STEP { least } else { cut }, clock_ms + REST_MS);
         } else if self.slow_rounds == 0 && clock_ms >= self.step_ms && self.lateness_ms(clock_ms) == 0 {
             self.capacity = self.capacity.saturating_add(STEP).min(FULL_WEIGHT);
             // Peers that are slower than this one need its help sooner.

@@ -120,6 +120,13 @@ fn an_overloaded_tier_keeps_every_coordinator_busy() {
 }
 
 #[test]
+fn a_slow_coordinator_keeps_some_weight_while_its_peers_are_full() {
+    let mut rig = Rig::new(900.0);
+    (rig.rates[0], rig.base_ms) = (20.0, 2_500.0);
+    assert_eq!(rig.run(6_000), [STEP, 100, 100]);
+}
+
+#[test]
 fn a_coordinator_owns_nothing_until_most_hosts_have_dialled_it() {
     let mut rig = Rig::new(100.0);
     rig.hosts[2] = 300;
