@@ -119,13 +119,16 @@ impl Case<'_> {
         match cause {
             "no_counts" if gap.awaits_export() => self.could_not_wait_for_export() && gap.hosts().next().is_none(),
             "no_counts" => has_plain_reply && gap.hosts().next().is_none(),
-            "crashed" => {
-                // The entry's spans can outlast the record of its beginning.
-                let is_entrys = |gap: &Gap| gap.reason != "unverified" && gap.names(&self.process(0).host_name);
-                !self.has_all_of(revision, 0) || revision.head.gaps.iter().any(is_entrys)
-            }
+            "crashed" => self.lacks_entry(revision),
+            "evicted" => self.lacks_entry(revision) && self.circumstances.lossy_hosts() > MOST_HOSTS_LISTED,
             _ => false,
         }
+    }
+
+    /// Nothing then dates the request, so a loss of any age counts. The entry's spans can outlast the record of its beginning.
+    fn lacks_entry(&self, revision: &Revision<'_>) -> bool {
+        let is_entrys = |gap: &Gap| gap.reason != "unverified" && gap.names(&self.process(0).host_name);
+        !self.has_all_of(revision, 0) || revision.head.gaps.iter().any(is_entrys)
     }
 
     fn could_not_wait_for_export(&self) -> bool {
@@ -144,8 +147,9 @@ impl Case<'_> {
                 self.is_doubt_of_the_fleet(revision, gap, cause)
             }
             ("unverified", Some(cause)) => {
-                let is_so =
-                    |name| host_number(name).is_some_and(|host| self.befell(self.circumstances.harm(host), cause));
+                let counts_old_pools = cause == "crashed" && self.lacks_entry(revision);
+                let is_in_doubt = |harm: Harm| self.befell(harm, cause) || counts_old_pools && harm.pool_lost;
+                let is_so = |name| host_number(name).is_some_and(|host| is_in_doubt(self.circumstances.harm(host)));
                 gap.hosts().all(is_so)
             }
             ("running", None) => on_host.any(|place| self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)),

@@ -142,4 +142,9 @@ impl Circumstances {
     pub fn mend(&mut self, host: u32, at_ms: u32) {
         self.harms.entry(host).and_modify(|harm| harm.until_ms = at_ms);
     }
+
+    /// How many hosts have lost a pool or records.
+    pub fn lossy_hosts(&self) -> usize {
+        self.harms.values().filter(|harm| harm.loses_data()).count()
+    }
 }

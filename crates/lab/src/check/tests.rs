@@ -352,6 +352,29 @@ fn a_doubt_of_the_whole_fleet_needs_a_reply_with_no_trail_or_a_missing_entry() {
 }
 
 #[test]
+fn pools_that_were_lost_long_before_a_request_count_only_if_its_entry_is_missing() {
+    let is_untrue = |missing: u32, wiped: u32, host: Option<&str>, cause: &str| {
+        let mut world = World::new().without(missing);
+        world.facts.iter_mut().for_each(|fact| (fact.began_ms, fact.ended_ms) = (30_000, 30_010));
+        for host in 7..7 + wiped {
+            world.circumstances.strike(host, 50, Harm { pool_lost: true, ..Harm::NONE });
+            world.circumstances.mend(host, 1000);
+        }
+        let (host, cause) = (host.map(Into::into), Some(cause.into()));
+        world.gaps.push(Gap { host, reason: "unverified".into(), cause, ..Gap::default() });
+        world.judged()[0].contains(&"untrue gap")
+    };
+    assert_eq!(
+        [(0, 1), (2, 1), (0, 0)].map(|(it, wiped)| is_untrue(it, wiped, Some("host-7"), "crashed")),
+        [false, true, true]
+    );
+    assert_eq!(
+        [(0, 65), (2, 65), (0, 64)].map(|(it, wiped)| is_untrue(it, wiped, None, "evicted")),
+        [false, true, true]
+    );
+}
+
+#[test]
 fn a_gap_for_a_first_export_needs_a_strained_cluster_or_a_request_that_ran_on() {
     let is_untrue = |edit: fn(&mut World)| {
         let mut world = World::new().edit(|world| world.circumstances.export_wait = true).edit(edit);
