@@ -3,12 +3,61 @@
 //! A record that waited in a ring or an exporter is older than its arrival shows. The difference matters: a request
 //! that seemed too young would be cleared of another host's loss.
 
-use backtrail_model::record::{Body, LOOSE_VISIT, Record};
+use std::collections::BTreeMap;
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag, records};
+use backtrail_wire::link::{Piece, SAME_WALL_TIME_US};
 
 use super::Now;
 use crate::pool::log::LONGEST_OPEN_MS;
 
+/// Records that waited for less are dated by their arrival, which costs nothing to find.
+const LONG_WAIT_MS: u64 = 300;
+
 impl Now {
+    /// When the piece's visits had all ended, if they had waited long for the agent when they came at `came_ms`. Their
+    /// arrival would make the request seem to have run on, and so put off the wait for a first export.
+    ///
+    /// Only the spans tell that, by the wall clock. So it is `None` unless each visit is here from its Begin to its End,
+    /// and the wall clock has not been stepped since it began.
+    pub(super) fn ended_in_ring_by(self, piece: &Piece, came_ms: u64) -> Option<u64> {
+        let boot_ms = |unix_ns: u64| (unix_ns / 1_000_000 + self.ms).checked_sub(self.unix_us / 1_000);
+        let (mut templates, mut decoded, error_ms) = (piece.templates.iter(), Vec::new(), SAME_WALL_TIME_US / 1_000);
+        // For each open visit: its start, and the latest end among its spans.
+        let (mut open, mut ended_ms) = (BTreeMap::new(), None);
+        for (Record { header, body }, _) in records(&piece.records).flatten() {
+            let span = match body {
+                Body::Begin { start_unix_ns, start_boot_ms: stamp @ 1.., .. } => {
+                    let is_unstepped =
+                        |ms: &u64| u64::from(((*ms as u32).wrapping_sub(stamp) as i32).unsigned_abs()) < error_ms;
+                    let start_ms =
+                        boot_ms(start_unix_ns).filter(is_unstepped).filter(|ms| ms + LONG_WAIT_MS < came_ms)?;
+                    open.insert(header.visit, (start_ms, None));
+                    continue;
+                }
+                Body::End { .. } => {
+                    let (_, end_ms) = open.remove(&header.visit).filter(|_| header.flags & flag::CRASHED == 0)?;
+                    ended_ms = ended_ms.max(Some(end_ms?));
+                    continue;
+                }
+                Body::Span(span) => Some(span),
+                Body::Templated { values, .. } => {
+                    decoded.clear();
+                    templates.next()?.decode(values, &mut decoded).ok()?;
+                    Some(&decoded[..])
+                }
+                _ => None,
+            };
+            let (start_ms, end_ms): &mut (u64, Option<u64>) = open.get_mut(&header.visit)?;
+            if let Some(span) = span {
+                *end_ms =
+                    (*end_ms).max(Some(boot_ms(SpanHead::scan_timing(span).end_unix_ns).filter(|ms| ms >= start_ms)?));
+            }
+        }
+        ended_ms.filter(|_| open.is_empty()).map(|ms| ms + error_ms)
+    }
+
     /// The age that a record gives its trace. It reached the pool at `came_ms`, or up to [`LONGEST_OPEN_MS`] later.
     #[inline]
     pub(super) fn age_of(self, record: &Record<'_>, came_ms: u64) -> u64 {

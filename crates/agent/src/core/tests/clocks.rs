@@ -1,5 +1,6 @@
 //! Records that are older than their arrival shows.
 
+use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::flag;
 
 use super::*;
@@ -43,6 +44,25 @@ fn no_step_of_the_wall_clock_changes_the_age_of_a_request() {
                 assert_eq!([age_ms(&mut rig, 1), age_ms(&mut rig, 2)], [23_000, 3_100]);
             }
         }
+    }
+}
+
+#[test]
+fn a_whole_visit_that_waited_for_its_agent_is_dated_by_its_spans_unless_the_clock_was_stepped() {
+    let mut span = Vec::new();
+    write_field(&mut span, 8, Value::Fixed64(at(5_200, LEAD_MS).unix_us * 1_000));
+    let (begin, span) = (begun(1, at(5_000, LEAD_MS)), record(1, 1, 0, Body::Span(&span)));
+    let newest_at_ms = |records: &[&[u8]], lead_ms| {
+        let mut rig = new_pool(at(9_000, lead_ms));
+        rig.record(&[records.concat()]);
+        rig.ask(0, 1, Class::Error);
+        rig.pieces().pop().unwrap().newest_at_ms.unwrap()
+    };
+    let (end, crash) = (end(1, 1), record(1, 1, flag::CRASHED, Body::End { records: 1 }));
+    assert_eq!(newest_at_ms(&[&begin, &span, &end], LEAD_MS), 5_300);
+    assert_eq!(newest_at_ms(&[&begin, &span, &end], LEAD_MS + 150), 9_000);
+    for records in [&[&begin[..], &span][..], &[&span, &end], &[&begin, &end], &[&begin, &span, &crash]] {
+        assert_eq!(newest_at_ms(records, LEAD_MS), 9_000);
     }
 }
 
