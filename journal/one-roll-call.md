@@ -40,3 +40,24 @@ boots again. Either would cast none on a seal made at once. Both still answer fo
 
 A seal is filed under its closing round, but a host with no room to watch is asked again only about the round that named the trace. If it forgot records between two such looks, the ruling
 went to that first round and reached no seal. I found this by reading; 9,000 seeds had passed, since the simulator excuses late work that a host may have evicted. The ruling now names the closing rounds too.
+
+## Results
+
+One run each of the lab at 120 hosts and 4,000 traces/s, with the rewritten coordinator:
+
+| scenario | 0.5.0 | now |
+| --- | --- | --- |
+| `fleet-churn`: `complete` in 10 s while a host joins and another leaves every 4 s | 0% | 92.7%, and all whole |
+| `fleet-resets`: whole in 10 s | 56 to 92% | 95.9% of all, and 100% of those on unharmed hosts |
+
+The second run failed its checks in two ways. One status read timed out. And 1,628 gaps were called untrue: the three that were printed gave old lost pools to a request whose entry was missing,
+which is the documented rule. The lab's checker has since learnt that rule.
+
+## Gaps for a first export
+
+A check of client histories flags each such gap on a revision that lacks nothing. With no fault it found 314 in 2,094 traces, and every one was of a request that had work over 0.8 s after its trigger.
+Those cannot be removed. The work may have called an unknown stock SDK, whose export is due 5 s later, and so after the last call. The seal would have to miss its deadline, leave out spans that it has, or say
+`complete` without knowing.
+
+With faults about 230 more were of requests that had ended in time. The three that I read had waited in a ring for an agent that was down or paused, which dated them by their arrival. The agent now dates a whole
+visit that waited by its spans' ends. Those are on the wall clock, so it does that only if the visit's two start stamps show that the clock has not been stepped since.
