@@ -47,7 +47,10 @@ A review that is 150 ms late now cuts the limit below the work in hand. With tha
 ## The second run was worse
 
 Two coordinators lost all their weight, and that still moved their queues: offers reached 59,000 a second. Many seals could not wait for a first export, and 55 of the traces that were checked kept that gap.
-The machine was more crowded, and two runs cannot show whether the cut for a late review contributed. A coordinator now keeps a weight of 5 while all its peers have 2 s of delay. **No storm has been run with that.**
+The machine was more crowded, and two runs cannot show whether the cut for a late review contributed. A coordinator now keeps a weight of 5 while all its peers have 2 s of delay. 
+
+A third run of 60 s, with that and the next section's change, had 99.5% of its errors whole in 10 s, the slowest after 11.6 s, and refused none. It stored 4,344 traces/s against 4,012, of which 62% were in time. One pin was late.
+So it misses the 99.9% and the 80%. The queues' least room, 20,000 each, is 14 s of such a small tier's work, and all of that is stored late. In all three runs the steady phase had a queue already, which flatters the comparison of rates.
 The late pins are not explained, and are open. Nor did the offers fall as my reading predicted.
 
 ## A limit with a dead time of 5.4 s

@@ -10,7 +10,7 @@ expected to fail, and its name begins with `known_issue_`.
 | Whoever can read can also trigger, and remove a silent host. | There is one API token. | `some_token_reads_traces_and_changes_nothing` |
 | Stored traces are not encrypted. | Not built. | `a_stored_span_cannot_be_read_from_the_disk` |
 | Python and Node add far more than 3% to a quick handler. | Most of it is the stock SDK's cost of a span. | `tracing_adds_at_most_three_percent_to_a_handler_of_600_microseconds`, in each plug-in |
-| A long overload lowers the rate that is stored. | [Waiting traces cost CPU too](../delay-before-refusing.md#sustained-overload-on-one-core). | `a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate` |
+| A long overload lowers the rate that is stored. | [Waiting traces cost CPU too](../delay-before-refusing.md#sustained-overload-on-one-core). [Since fixed](../admission-without-collections.md). | `a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_of_its_rate` |
 | A hot host keeps far less than a minute: 6.8 s at ten times the usual traffic, in 0.3.0. | The pool has a fixed size. | `a_host_with_ten_times_the_usual_traffic_keeps_a_minute_of_history` |
 
 The tests of the pool and of overload run on a simulated clock, and first show that the same case passes without its cause. The one of overload charges
