@@ -1,5 +1,20 @@
 //! What a coordinator counts.
 
+/// Why a revision did not wait for a first export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Skip {
+    Pins,
+    Memory,
+    MaxTraces,
+    LostPin,
+    SilentFleet,
+}
+
+impl Skip {
+    /// In the variants' order.
+    pub(crate) const NAMES: [&str; 5] = ["pins", "memory", "max_traces", "lost_pin", "silent_fleet"];
+}
+
 /// Cumulative counts, and present levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -17,6 +32,13 @@ pub struct Stats {
     pub unverified: u64,
     pub partial: u64,
     pub later_revisions: u64,
+    /// Those with the gap for a first export: they skipped the wait, or their request ran on.
+    pub first_export_gaps: u64,
+    /// By the reason.
+    pub skipped_waits: [u64; Skip::NAMES.len()],
+    /// Stored traces that it set out to judge again, and all its reads of stored traces.
+    pub revisits: u64,
+    pub prior_reads: u64,
     /// Sent to the store. One changes the gaps of many traces.
     pub rulings: u64,
     pub conflicts: u64,
@@ -58,6 +80,8 @@ impl Stats {
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
         sum!(verdicts, reopened, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
+        sum!(first_export_gaps, revisits, prior_reads);
+        self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());
     }
 }

@@ -176,6 +176,7 @@ impl Turn<'_> {
     }
 
     pub(super) fn handle_revisit(&mut self, trace: TraceId, revisit: Revisit) {
+        self.shared.stats.revisits += 1;
         if self.claim(trace, Claim::Revisit(revisit), self.shared.now).is_err() {
             self.shared.defer(Effect::Revisit(trace, revisit));
         }

@@ -87,6 +87,7 @@ impl Turn<'_> {
             false if seal.gaps.is_empty() => stats.complete += 1,
             false => stats.unverified += 1,
         }
+        stats.first_export_gaps += u64::from(sealed.awaits_export_until.is_some());
         stats.later_revisions += u64::from(seal.base > 0);
         if seal.base == 0 {
             let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));

@@ -7,11 +7,11 @@ use backtrail_model::Class;
 use backtrail_node::prometheus::Counter;
 use backtrail_node::{Metrics, throttled};
 
-use crate::Stats;
+use crate::stats::{Skip, Stats};
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 11] = [
+const COUNTERS: [(&str, &str, Reading); 14] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
@@ -20,6 +20,9 @@ const COUNTERS: [(&str, &str, Reading); 11] = [
     ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
     ("reopened_total", "Times that a settling trace had to be collected further.", |stats| stats.reopened),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
+    ("first_export_gaps_total", "Seals committed with the gap for a first export.", |stats| stats.first_export_gaps),
+    ("revisits_total", "Times that a stored trace was due to be judged again.", |stats| stats.revisits),
+    ("prior_reads_total", "Times that the store was asked for a trace's last revision.", |stats| stats.prior_reads),
     ("rulings_total", "Rulings sent to the store, each on the doubts of many traces.", |stats| stats.rulings),
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
@@ -54,6 +57,8 @@ impl CoreMetrics {
         let sealed = metrics.counter_vec("revisions_total", "Revisions committed.", &["verdict"]);
         let refused =
             metrics.counter_vec("refused_total", "Offers and traces that this coordinator refused.", &["class"]);
+        let skipped =
+            metrics.counter_vec("skipped_waits_total", "Waits for a first export that were given up.", &["reason"]);
         let busy = metrics
             .register(Counter::new("core_busy_seconds_total", "Time that ticks have taken, on however many threads."));
         let source = Arc::clone(&latest);
@@ -68,6 +73,9 @@ impl CoreMetrics {
             }
             for class in Class::ALL {
                 Metrics::advance(&refused.with_label_values(&[class.name()]), stats.refused[class as usize]);
+            }
+            for (reason, total) in Skip::NAMES.into_iter().zip(stats.skipped_waits) {
+                Metrics::advance(&skipped.with_label_values(&[reason]), total);
             }
             busy.inc_by((busy_for.as_secs_f64() - busy.get()).max(0.0));
         });

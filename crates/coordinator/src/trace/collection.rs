@@ -237,6 +237,7 @@ impl Collection {
         assert!(self.spool.lent_to.is_none(), "a seal that has lost gives its spans back first");
         self.phase = Phase::Reading { interrupted: self.phase.last_call() };
         self.history.read_at = Some(shared.now);
+        shared.stats.prior_reads += 1;
         shared.output.to_store.push(StoreRequest::Prior { trace: self.trace, ticket: self.attempt.ticket });
     }
 

@@ -25,7 +25,6 @@ use backtrail_proof::{Obligation, RollCall, Verdict};
 use backtrail_wire::link::ToAgent;
 
 use super::collection::{Collection, Phase, Walking};
-use super::exports::ExportWait;
 use super::finished::Terms;
 use super::seal::Sealed;
 use super::skeleton::Base;
@@ -34,6 +33,7 @@ use super::verdict::Judged;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
+use crate::stats::Skip;
 use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL};
 
 pub(crate) enum Next {
@@ -269,7 +269,7 @@ impl Collection {
         if let Err(until) = self.pace.take(self.evidence.facts.len(), common.now, NEVER) {
             return Next::Wait(Timer::Pace.at(until));
         }
-        self.export_wait = ExportWait::Skipped;
+        self.skip_export_wait(Skip::LostPin, shared);
         self.weigh();
         let judged = self.examine(self.roll(NEVER, common), shared);
         let findings = self.findings(&judged, common);

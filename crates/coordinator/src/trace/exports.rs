@@ -10,6 +10,7 @@ use backtrail_proof::{Obligation, Verdict};
 use super::collection::Collection;
 use super::{Common, Shared};
 use crate::fleet::Host;
+use crate::stats::Skip;
 use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, LONG_AGO, Latest, Micros, millis};
 
 /// A wait that would pass the last call ends this long before it, so that its round can stand in for a stalled one.
@@ -87,12 +88,21 @@ impl Collection {
 
     /// Traces that only wait must leave room for new ones: a quarter of their hosts' pins, and of this coordinator's
     /// memory and table.
-    pub(super) fn has_room_to_wait(&self, shared: &Shared) -> bool {
+    pub(super) fn lack_of_room(&self, shared: &Shared) -> Option<Skip> {
         let (settings, stats) = (&shared.settings, &shared.stats);
         let share_of = |all: u64| all / 4 * 3 / settings.parts as u64;
-        stats.held_bytes < share_of(settings.memory)
-            && stats.traces < share_of(settings.max_traces as u64)
-            && !self.walk.iter().any(|stream| wants_pins_back(&shared.fleet[stream.host]))
+        if stats.held_bytes >= share_of(settings.memory) {
+            Some(Skip::Memory)
+        } else if stats.traces >= share_of(settings.max_traces as u64) {
+            Some(Skip::MaxTraces)
+        } else {
+            self.walk.iter().any(|stream| wants_pins_back(&shared.fleet[stream.host])).then_some(Skip::Pins)
+        }
+    }
+
+    pub(super) fn skip_export_wait(&mut self, reason: Skip, shared: &mut Shared) {
+        let former = std::mem::replace(&mut self.export_wait, ExportWait::Skipped);
+        shared.stats.skipped_waits[reason as usize] += u64::from(former != ExportWait::Skipped);
     }
 
     /// When a trace that is sealed with the gap is to be judged again. One that lacked room leaves time for that to pass.

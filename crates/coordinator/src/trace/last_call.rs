@@ -17,6 +17,7 @@ use super::walk::Stream;
 use super::walking::running_visit;
 use super::{Common, Next, Shared};
 use crate::fleet::{Fleet, Host, Rounds};
+use crate::stats::Skip;
 use crate::time::{
     DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, SILENCE, STALL, millis, next_beat,
 };
@@ -72,7 +73,7 @@ impl Collection {
         }
         // When most hosts fall silent together the fault is more likely here, so the gap blames none of them.
         if common.fleet.is_mostly_mute(common.now) && self.is_closing_stalled(judged.roll, common) {
-            self.export_wait = ExportWait::Skipped;
+            self.skip_export_wait(Skip::SilentFleet, shared);
             self.rolls.drop_closing_rounds();
             let judged = self.examine(self.roll(times.deadline, common), shared);
             return self.seal(judged, shared);

@@ -6,7 +6,6 @@ use backtrail_proof::{Case, RollCall, Sent, Since, Verdict};
 
 use super::collection::Collection;
 use super::dates::Dates;
-use super::exports::ExportWait;
 use super::reasons::{Finding, Reasons};
 use super::rolls::Roll;
 use super::{Common, Shared};
@@ -69,8 +68,12 @@ impl Collection {
         shared.stats.verdicts += 1;
         let verdict = self.judge(roll.tally, common);
         let mut wait_ends = self.export_wait_ends(common).filter(|_| self.may_lack_an_export(&verdict));
-        if wait_ends > Some(common.now) && roll.tally.is_some() && !self.has_room_to_wait(shared) {
-            (self.export_wait, wait_ends) = (ExportWait::Skipped, None);
+        if wait_ends > Some(common.now)
+            && roll.tally.is_some()
+            && let Some(reason) = self.lack_of_room(shared)
+        {
+            self.skip_export_wait(reason, shared);
+            wait_ends = None;
         }
         Judged { verdict, roll, wait_ends }
     }

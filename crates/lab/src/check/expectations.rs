@@ -12,7 +12,7 @@ use crate::player::USUAL_RING_BYTES;
 use crate::report::{Report, StreamReport};
 use crate::scenario::Expect;
 use crate::usage::{LAB, ROLES, Timeline};
-use crate::watch::{Reads, Work};
+use crate::watch::{OwnWork, Reads};
 
 /// Two polls, by which two equal waits can differ.
 const POLLING_ERROR_MS: u32 = 40;
@@ -138,7 +138,7 @@ impl Evidence<'_> {
                 unless(holds, format!("shards led: {:?}", Vec::from_iter(nodes.into_iter().map(led))))
             }
             Expect::SharesAgain(_) => {
-                let lately = |seconds: &Vec<Work>| seconds.iter().rev().take(3).map(|work| work.stored).sum();
+                let lately = |seconds: &Vec<OwnWork>| seconds.iter().rev().take(3).map(|own| own.work.stored).sum();
                 let stored: Vec<u64> = report.by_coordinator.iter().map(lately).collect();
                 let holds = stored[0] > 0 && 2 * stored[0] * stored.len() as u64 >= stored.iter().sum();
                 unless(holds, format!("stored in the last 3 s: {stored:?}"))

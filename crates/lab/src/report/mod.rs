@@ -17,7 +17,7 @@ use crate::check::{Findings, Promise};
 use crate::scenario::REAL_RPS_PER_HOST;
 use crate::truth::NEVER;
 use crate::usage::{ROLES, Timeline, Usage};
-use crate::watch::{Polling, Work, is_finely_polled};
+use crate::watch::{OwnWork, Polling, Work, is_finely_polled};
 
 /// The best rate is the best that was held for so many seconds.
 const BEST_OF_S: usize = 5;
@@ -208,7 +208,7 @@ pub struct Report {
     pub misses: Misses,
     pub by_second: Vec<Second>,
     /// For each coordinator, each second.
-    pub by_coordinator: Vec<Vec<Work>>,
+    pub by_coordinator: Vec<Vec<OwnWork>>,
 }
 
 fn percentile(values: &mut [u32], share: f64) -> Option<u32> {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub use pins::PinProbe;
 pub use poller::{Polling, Sighting, Watched, Watcher, is_finely_polled};
 pub use readers::{Read, Reads};
-pub use tier::Work;
+pub use tier::{OwnWork, Work};
 
 use crate::api::{Api, Ledger, Refused, Stamp, Status};
 use crate::load::Schedule;

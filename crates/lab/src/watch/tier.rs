@@ -1,5 +1,6 @@
 //! What the nodes say of themselves during the load: the coordinators each second, and the pools at its end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join_all};
@@ -22,10 +23,47 @@ pub struct Work {
     pub deciding_thread: f64,
 }
 
+/// One second of one coordinator.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct OwnWork {
+    #[serde(flatten)]
+    pub work: Work,
+    /// The [`LEVELS`] and the [`RATES`], by their names in the report.
+    #[serde(flatten)]
+    pub causes: BTreeMap<&'static str, u64>,
+}
+
+/// Each gauge's name in the report, its series, and its unit.
+const LEVELS: [(&str, &str, f64); 7] = [
+    ("limit_mb", "limit_bytes ", 1e6),
+    ("in_hand_mb", "in_hand_bytes ", 1e6),
+    ("held_mb", "held_bytes ", 1e6),
+    ("commit_ms", "commit_microseconds ", 1e3),
+    ("delay_ms", "delay_microseconds ", 1e3),
+    ("weight", "weight ", 1.0),
+    ("settling", "settling ", 1.0),
+];
+const RATES: [(&str, &str); 14] = [
+    ("offers", "offers_total"),
+    ("refused", "refused_total"),
+    ("holds", "holds_total"),
+    ("reopened", "reopened_total"),
+    ("conflicts", "conflicts_total"),
+    ("revisits", "revisits_total"),
+    ("prior_reads", "prior_reads_total"),
+    ("later_revisions", "later_revisions_total"),
+    ("first_export_gaps", "first_export_gaps_total"),
+    ("skipped_for_pins", r#"skipped_waits_total{reason="pins"}"#),
+    ("skipped_for_memory", r#"skipped_waits_total{reason="memory"}"#),
+    ("skipped_for_max_traces", r#"skipped_waits_total{reason="max_traces"}"#),
+    ("skipped_for_lost_pin", r#"skipped_waits_total{reason="lost_pin"}"#),
+    ("skipped_for_silent_fleet", r#"skipped_waits_total{reason="silent_fleet"}"#),
+];
+
 #[derive(Clone, Debug, Default)]
 pub struct Tier {
     pub seconds: Vec<Work>,
-    pub by_coordinator: Vec<Vec<Work>>,
+    pub by_coordinator: Vec<Vec<OwnWork>>,
     pub pools: Vec<Pool>,
     /// Each shard's leader at the end of the load.
     pub leaders: Vec<String>,
@@ -35,16 +73,28 @@ fn of(metrics: &Metrics, name: &str) -> f64 {
     metrics.sum(&[&format!("backtrail_coordinator_{name}")])
 }
 
-fn totals(metrics: &Metrics) -> [f64; 2] {
-    let of = |name| of(metrics, name);
-    [of("revisions_total") - of("later_revisions_total"), of("core_busy_seconds_total")]
+/// The mean second between two readings. Before the first, every count was zero.
+fn work_between(before: Option<&Metrics>, metrics: &Metrics, seconds: usize) -> OwnWork {
+    let rate = |name| (of(metrics, name) - before.map_or(0.0, |before| of(before, name))).max(0.0) / seconds as f64;
+    let level = |name| of(metrics, name) as u64;
+    let work = Work {
+        stored: (rate("revisions_total") - rate("later_revisions_total")) as u64,
+        backlog: level("backlog "),
+        traces_in_hand: level("traces "),
+        round_trip_ms: level("round_trip_microseconds ") / 1000,
+        coordinators_shedding: level("shedding "),
+        deciding_thread: (100.0 * rate("core_busy_seconds_total")).round() / 100.0,
+    };
+    let levels = LEVELS.map(|(name, series, unit)| (name, (of(metrics, series) / unit) as u64));
+    let rates = RATES.map(|(name, series)| (name, rate(series) as u64));
+    OwnWork { work, causes: levels.into_iter().chain(rates).collect() }
 }
 
 pub async fn run(subject: Arc<Subject>) -> Tier {
     let load_s = subject.schedule.streams.iter().map(|stream| stream.until_s).fold(0.0, f64::max).ceil() as usize;
     let subject = &*subject;
     let follow = async |coordinator: &String| {
-        let (mut seconds, mut last) = (vec![Work::default(); load_s], (0, [0.0; 2]));
+        let (mut seconds, mut since, mut before) = (vec![OwnWork::default(); load_s], 0, None);
         for second in 1..=load_s {
             subject.clock.reach(second as f64).await;
             // A reading that is put off by the one before would count its time twice.
@@ -54,21 +104,15 @@ pub async fn run(subject: Arc<Subject>) -> Tier {
             else {
                 continue;
             };
-            let (since, before) = std::mem::replace(&mut last, (second, totals(&metrics)));
-            let [stored, busy] = [0, 1].map(|total| (last.1[total] - before[total]).max(0.0) / (second - since) as f64);
-            let [backlog, traces_in_hand, round_trip_us, coordinators_shedding] =
-                ["backlog ", "traces ", "round_trip_microseconds ", "shedding "].map(|name| of(&metrics, name) as u64);
-            let deciding_thread = (100.0 * busy).round() / 100.0;
-            let (stored, round_trip_ms) = (stored as u64, round_trip_us / 1000);
-            let work = Work { stored, backlog, traces_in_hand, round_trip_ms, coordinators_shedding, deciding_thread };
-            seconds[since..second].fill(work);
+            seconds[since..second].fill(work_between(before.as_ref(), &metrics, second - since));
+            (since, before) = (second, Some(metrics));
         }
         seconds
     };
     let mut seconds = vec![Work::default(); load_s];
     let by_coordinator = join_all(subject.coordinators.iter().map(follow)).await;
     for of_one in &by_coordinator {
-        for (sum, work) in seconds.iter_mut().zip(of_one) {
+        for (sum, OwnWork { work, .. }) in seconds.iter_mut().zip(of_one) {
             sum.stored += work.stored;
             sum.backlog += work.backlog;
             sum.traces_in_hand += work.traces_in_hand;
