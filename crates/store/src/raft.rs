@@ -46,6 +46,10 @@ impl Command {
         Some(Self { unix_us, note: version.stamp(note).ok()?.into(), pack })
     }
 
+    pub fn version(&self) -> Version {
+        Version::unstamp(&self.note).map_or_else(|too_new| too_new.0, |(version, _)| version)
+    }
+
     pub fn read_note(&self) -> io::Result<Note> {
         let (version, note) = Version::unstamp(&self.note).map_err(io::Error::other)?;
         version.scope(|| postcard::from_bytes(note)).map_err(io::Error::other)

@@ -97,20 +97,22 @@ pub struct FleetState {
     pub fleet: Fleet,
     pub thresholds: crate::fleet::Thresholds,
     layout: Option<Layout>,
+    /// The latest of any entry that was applied. A snapshot in this version keeps every field that those held.
+    version: Version,
 }
 
 impl FleetState {
-    /// A snapshot is in the cluster version, as the entries that it stands for were.
     fn encode(&self) -> Vec<u8> {
-        let (Self { fleet, layout, thresholds }, former, unzoned) = (self, None::<FormerLayout>, None::<UnzonedLayout>);
+        let (Self { fleet, layout, thresholds, version }, former, unzoned) =
+            (self, None::<FormerLayout>, None::<UnzonedLayout>);
         let parts = (fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory, thresholds);
-        let version = layout.as_ref().map_or(Version::FIRST, |layout| layout.cluster_version);
         version.stamp(&parts).expect("the state holds only what its entries held")
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (version, parts) = Version::unstamp(bytes).map_err(io::Error::other)?;
-        version.scope(|| Self::decode_parts(parts)).map_err(io::Error::other)
+        let state = version.scope(|| Self::decode_parts(parts)).map_err(io::Error::other)?;
+        Ok(Self { version: version.max(Version::FIRST), ..state })
     }
 
     /// Snapshots from before version 0.4.0 end before the books, and later ones may end after any further part.
@@ -205,6 +207,10 @@ impl Replica {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
         if let Some(command) = Command::of(entry) {
             let note = command.read_note()?;
+            if self.index.is_none() {
+                let state = &mut *self.fleet.lock();
+                state.version = state.version.max(command.version());
+            }
             is_kept = !command.pack.is_empty()
                 || matches!(note, Note::Refusals(_) | Note::Decree(..) | Note::Lost | Note::Refounded);
             self.apply_command(note, command, entry.log_id.index)?;
