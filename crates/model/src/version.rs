@@ -26,6 +26,10 @@
 //! - An earlier version leaves the field out, and every reader gets its default. The default must therefore mean "not known".
 //! - A new variant goes last. An earlier version refuses to write it, so its writer checks the version first.
 //! - Nothing is removed, renamed, reordered or given another type.
+//! - A type that is also written with no version gains nothing in this way: facts, digests, a ring's sources, the store's index
+//!   rows and its small files.
+//!
+//! The golden tests (`crates/golden`) fail on a change that breaks these rules.
 
 use std::cell::Cell;
 use std::fmt;

@@ -422,6 +422,11 @@ fn add(mut sum: Ledger, more: Ledger) -> Ledger {
     sum
 }
 
+#[test]
+fn golden_snapshot() {
+    backtrail_golden::versioned::<(Fleet, Books, unnamed::Unnamed, Inventory, Thresholds)>("fleet-snapshot");
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

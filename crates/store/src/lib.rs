@@ -12,6 +12,8 @@ mod config;
 mod disk;
 pub mod fleet;
 mod gathering;
+#[cfg(test)]
+mod golden;
 mod handshake;
 mod lineage;
 mod membership;

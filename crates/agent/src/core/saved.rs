@@ -332,3 +332,8 @@ fn pin_entry(pin: &Pin) -> Entry<'_> {
         bookmark: pin.revisions.bookmark.filter(|_| pin.is_late_work()),
     }
 }
+
+#[test]
+fn golden_journal() {
+    backtrail_golden::versioned::<Entry<'_>>("journal");
+}

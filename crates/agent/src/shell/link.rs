@@ -182,3 +182,16 @@ impl Link {
         Ok(())
     }
 }
+
+#[test]
+fn golden_link() {
+    use backtrail_model::tier::Identity;
+    use backtrail_model::version::Versions;
+    use backtrail_wire::{link, uplink};
+
+    backtrail_golden::fixed::<(Versions, link::Opening, Identity)>("greetings");
+    backtrail_golden::versioned::<ToAgent>("to-agent");
+    backtrail_golden::versioned::<uplink::Received<'_>>("to-coordinator");
+    backtrail_golden::fixed::<uplink::Group<'_>>("span-group");
+    backtrail_golden::fixed::<backtrail_model::Source>("ring-source");
+}

@@ -241,3 +241,9 @@ impl View {
         Ok(Candidates { found, floor, through, maybe_lost: self.may_have_lost(&seek.bounds) })
     }
 }
+
+#[test]
+fn golden_search() {
+    backtrail_golden::call::<(Duration, Question)>("search-question");
+    backtrail_golden::call::<(Candidates, super::tally::Tallies, super::share::Offer)>("search-answers");
+}

@@ -284,3 +284,8 @@ impl Collection {
         head.leads
     }
 }
+
+#[test]
+fn golden_skeleton() {
+    backtrail_golden::versioned::<Head>("skeleton");
+}

@@ -1,0 +1,37 @@
+//! The formats of the store's calls and files.
+
+use backtrail_api::{Absence, BlindSpots, Fleet, Glance, Unavailable};
+use backtrail_golden::{call, fixed, versioned};
+use backtrail_model::ruling::{Filing, Ruling};
+use backtrail_model::{StoredBy, ThresholdSummary, Watch};
+use backtrail_pack::{Entry, Evidence, Outline};
+use backtrail_wire::store::{Prior, SealResult, Synced, Watched};
+
+use crate::disk::log::Base;
+use crate::fleet::{Answer, Filed};
+use crate::handshake::Testimony;
+use crate::node::{Owner, TimeMemory};
+use crate::protocol::{Appended, Request, Status, Unread};
+use crate::raft::Note;
+use crate::shard::{History, Horizon, Placed};
+
+#[test]
+fn calls() {
+    call::<Request>("store-request");
+    call::<Result<Status, Unavailable>>("store-status");
+    call::<Synced>("synced");
+    call::<(Prior, Unread)>("prior");
+    call::<(SealResult, Watched, Appended)>("write-answers");
+    call::<(History, Glance, Absence, BlindSpots)>("read-answers");
+    call::<(Fleet, ThresholdSummary, Answer)>("fleet-answers");
+}
+
+#[test]
+fn files() {
+    versioned::<Note>("raft-note");
+    versioned::<Owner>("cluster-file");
+    versioned::<(Entry, StoredBy, Watch, Filing, Outline)>("pack-head");
+    versioned::<Evidence>("pack-evidence");
+    fixed::<(Placed, Filed, Ruling)>("index-rows");
+    fixed::<(Base, Horizon, Testimony, TimeMemory)>("small-files");
+}
