@@ -245,5 +245,6 @@ impl View {
 #[test]
 fn golden_search() {
     backtrail_golden::call::<(Duration, Question)>("search-question");
-    backtrail_golden::call::<(Candidates, super::tally::Tallies, super::share::Offer)>("search-answers");
+    backtrail_golden::call::<(Candidates, super::share::Offer)>("search-answers");
+    backtrail_golden::fixed::<super::tally::Tally>("search-tally");
 }
