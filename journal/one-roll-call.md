@@ -61,3 +61,4 @@ Those cannot be removed. The work may have called an unknown stock SDK, whose ex
 
 With faults about 230 more were of requests that had ended in time. The three that I read had waited in a ring for an agent that was down or paused, which dated them by their arrival. The agent now dates a whole
 visit that waited by its spans' ends. Those are on the wall clock, so it does that only if the visit's two start stamps show that the clock has not been stepped since.
+With the same seed and faults, one run each, those gaps fell from 231 to 55. The rest were not read.
