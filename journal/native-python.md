@@ -35,7 +35,7 @@ So the goal of 150 µs needs fewer lines of Python, and a quicker span will not 
 The plug-in compares its span with the SDK's at start-up. If a field is missing, it leaves the SDK alone and sends heartbeats, which make the host `unverified`.
 
 The Rust SDK's own `Span` did not fit. Python must read attributes back, choose IDs, and hold a span after its end. Also, a reference must not keep a visit open in a language with a collector.
-So `sdk::manual` takes a finished span whole, and the `plugin` crate counts who is inside a visit. The agent still judges each entry span. The process applies the failure rule itself only when the ring has dropped the span, or a hook asks.
+So `sdk::manual` takes a finished span whole, and the `plugin` crate counts who is inside a visit. The agent still judges each entry span. The process fires by itself only when the ring has dropped the span.
 
 ## The hooks
 
@@ -54,7 +54,8 @@ Metrics, and the application's own hooks, are left to the stock code. Django and
 | name hundreds of scopes | leaves out a repeated resource once its table is a quarter full. Past that table, a span gets `otel.scope.name`. |
 | give way to OTLP | can be private. A relay reads it and stamps the spans, so there is one way to record. |
 
-One thing is worse. A full spool kept 4 MiB for failed requests' spans. A full ring keeps their triggers, and loses the spans.
+A full spool also kept 4 MiB for failed requests' spans. At first a full ring kept their triggers and lost the spans. Now a sparse ring keeps one chunk of 4 MiB for those spans and their visits' Ends, which needs no change to its format.
+Trying the reserve only after a drop would have counted a loss that never was, so the process applies the failure rule to every entry span before it appends it.
 
 ## Found on the way
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use backtrail_model::record::SPAN_ID_STEP;
 use backtrail_model::{Class, TraceId};
-use backtrail_sdk::manual::{Beginning, Cause, Finished, OpenVisit, Passed, Status};
+use backtrail_sdk::manual::{Beginning, Cause, Finished, OpenVisit, Passed, Status, with_reserve};
 
 use crate::{Origin, Outlet, Role, has_failed, lock, unix_ns};
 
@@ -154,7 +154,8 @@ impl Visit {
 
     /// Records a span and leaves the visit. The agent judges an entry's span, unless the ring has no room for it.
     pub(crate) fn record(&self, span: &Finished<'_>, role: Role, origin: &Origin) {
-        self.write(true, |visit| {
+        let is_failure = matches!(role, Role::Entry | Role::Cancelled) && has_failed(span);
+        let record = |visit: &mut OpenVisit| {
             let is_written = match self.outlet.as_ref().and_then(|outlet| outlet.number_of(origin)) {
                 Some(source) => visit.span(span, source, role.flags()),
                 None => {
@@ -164,14 +165,15 @@ impl Visit {
             };
             match role {
                 _ if is_written => {}
-                Role::Entry | Role::Cancelled if has_failed(span) => {
+                _ if is_failure => {
                     let message = if let Status::Error(message) = span.status { message } else { "" };
                     visit.fire(Class::Error, "failed", span.name, message);
                 }
                 Role::Cancelled => visit.fire(Class::Slow, "cancelled", span.name, ""),
                 _ => {}
             }
-        });
+        };
+        with_reserve(is_failure || role == Role::Cancelled, || self.write(true, record));
     }
 }
 

@@ -12,6 +12,10 @@ use backtrail_plugin::{Attributes, Finished, Ids, Kind, Origin, Outlet, Place, R
 use backtrail_ring::{RINGS_FOLDER, Rings};
 use tempfile::TempDir;
 
+/// Sizes of spans and how many of each, which leave no room in a ring, and none in its reserve.
+const FILL_RING: [(usize, u64); 4] = [(1 << 20, 48), (1 << 15, 1024), (1 << 10, 2048), (0, 4096)];
+const FILL_RESERVE: [(usize, u64); 2] = [(1 << 15, 128), (0, 1024)];
+
 struct Process {
     data_dir: TempDir,
     origin: Arc<Origin>,
@@ -22,6 +26,9 @@ struct Process {
 #[derive(Default)]
 struct Found {
     span_sources: Vec<Source>,
+    /// The trace of each span, and of each End.
+    spans: Vec<u128>,
+    ends: Vec<u128>,
     dropped: u64,
     triggers: Vec<(u128, Class)>,
     open_at_death: Vec<u128>,
@@ -58,11 +65,11 @@ impl Process {
     }
 
     /// Returns the number of records written.
-    fn flood(&self) -> u64 {
-        let sizes = [(1 << 20, 48), (1 << 15, 1024), (1 << 10, 2048), (0, 4096)];
-        for (size, count) in sizes {
+    fn flood(&self, sizes: &[(usize, u64)], code: i64) -> u64 {
+        for &(size, count) in sizes {
             for number in 0..count {
-                self.end(self.start(1), &[("bytes", vec![number as u8; size].as_slice().into())]);
+                let bytes = vec![number as u8; size];
+                self.end(self.start(1), &[("bytes", bytes.as_slice().into()), ("http.status_code", code.into())]);
             }
         }
         sizes.iter().map(|(_, count)| 3 * count).sum()
@@ -77,9 +84,17 @@ impl Process {
         let (mut rings, mut found) =
             (Rings::open(self.data_dir.path(), "host", Epoch(1), 0).unwrap(), Found::default());
         rings.drain(Instant::now(), 1, |batch| {
-            let spans =
-                records(batch.records).flatten().filter(|(record, _)| matches!(record.body, Body::Templated { .. }));
-            found.span_sources.extend(spans.map(|(record, _)| batch.sources[record.header.source as usize].clone()));
+            for (record, _) in records(batch.records).flatten() {
+                let trace = u128::from_be_bytes(record.header.trace.0);
+                match record.body {
+                    Body::Templated { .. } => {
+                        found.span_sources.push(batch.sources[record.header.source as usize].clone());
+                        found.spans.push(trace);
+                    }
+                    Body::End { .. } => found.ends.push(trace),
+                    _ => {}
+                }
+            }
             found.dropped += batch.dropped_records;
             found.triggers.extend(batch.triggers.iter().map(|fired| (u128::from_be_bytes(fired.trace.0), fired.class)));
             found.open_at_death.extend(batch.open_visits.iter().map(|(trace, _)| u128::from_be_bytes(trace.0)));
@@ -90,19 +105,43 @@ impl Process {
 }
 
 #[test]
-fn a_full_ring_counts_its_drops_and_still_fires_for_failures_and_a_death() {
+fn a_full_ring_keeps_room_for_the_spans_and_ends_of_requests_that_fire() {
     let process = Process::new();
-    let written = process.flood();
+    process.flood(&FILL_RING, 200);
     for code in [200, 503] {
-        process.end(process.start(code as u128), &[("http.status_code", code.into())]);
+        let large = vec![code as u8; 3 << 20];
+        process.end(process.start(code as u128), &[("http.status_code", code.into()), ("bytes", large[..].into())]);
     }
     let cancelled = process.start(7);
     cancelled.marks().role = Role::Cancelled;
     process.end(cancelled, &[]);
+    process.end(process.start(8), &[]);
+    let mut found = process.die();
+    for traces in [&mut found.spans, &mut found.ends] {
+        traces.retain(|&trace| trace != 1);
+        assert_eq!(traces, &[503, 7]);
+    }
+    assert_eq!(found.triggers, [], "the agent judges the spans that it gets");
+}
+
+#[test]
+fn a_full_ring_counts_its_drops_and_still_fires_for_failures_and_a_death() {
+    let process = Process::new();
+    let written = process.flood(&FILL_RING, 200) + process.flood(&FILL_RESERVE, 500);
+    // A span that is smaller than the flood's last might still fit.
+    let padding = ("padding", [0u8; 256][..].into());
+    for code in [200, 503] {
+        process.end(process.start(code as u128), &[("http.status_code", code.into()), padding]);
+    }
+    let cancelled = process.start(7);
+    cancelled.marks().role = Role::Cancelled;
+    process.end(cancelled, &[padding]);
     process.start(9);
-    let found = process.die();
+    let mut found = process.die();
+    found.triggers.dedup();
     assert!((10..written).contains(&found.dropped), "{}", found.dropped);
-    assert_eq!((found.triggers, found.open_at_death), (vec![(7, Class::Slow), (503, Class::Error)], vec![9]));
+    assert_eq!(found.triggers, [(1, Class::Error), (7, Class::Slow), (503, Class::Error)]);
+    assert_eq!(found.open_at_death, [9]);
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Lane {
     position: Cell<u64>,
     chunk: Cell<usize>,
     home: Cell<usize>,
+    /// While it is set, records may take the 16th of a sparse ring that is kept for failed requests.
+    pub may_use_reserve: Cell<bool>,
 }
 
 /// Free bytes in one piece. Positions only grow, so they are still free if the chunk is still at the lane's position.
@@ -43,7 +45,13 @@ impl Lane {
 
     pub(crate) const fn at(chunk: usize) -> Self {
         let window = Window { ring: 0, end: 0, cursor: ptr::null(), origin: ptr::null_mut() };
-        Self { window: Cell::new(window), position: Cell::new(0), chunk: Cell::new(chunk), home: Cell::new(chunk) }
+        Self {
+            window: Cell::new(window),
+            position: Cell::new(0),
+            chunk: Cell::new(chunk),
+            home: Cell::new(chunk),
+            may_use_reserve: Cell::new(false),
+        }
     }
 
     /// The chunk to try first for `len` bytes. A lane whose window is used up looks from its home again, so that bursts

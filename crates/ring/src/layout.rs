@@ -31,6 +31,8 @@ pub const CHUNKS_OFFSET: usize = 64 << 10;
 pub const LANES: usize = Class::ALL.len();
 pub const SMALL_CHUNKS: usize = 43;
 pub const VISITS_CHUNK: usize = LANES + SMALL_CHUNKS - 1;
+/// In a sparse ring, this large chunk takes records only from a lane that [may use it](crate::Lane::may_use_reserve).
+pub const RESERVE_CHUNK: usize = LANES + SMALL_CHUNKS;
 const LARGE_UNITS: [usize; 5] = [8, 8, 16, 16, 32];
 pub const CHUNKS: usize = LANES + SMALL_CHUNKS + LARGE_UNITS.len();
 pub const ALL_CHUNKS: u64 = (1 << CHUNKS) - 1;

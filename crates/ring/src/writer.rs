@@ -17,7 +17,9 @@ use rand::rngs::OsRng;
 use crate::descriptor::Descriptor;
 use crate::fired::{self, Firing};
 use crate::lane::Lane;
-use crate::layout::{CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, SMALL_CHUNKS, Table, VISITS_CHUNK};
+use crate::layout::{
+    CHUNKS, COUNTERS, DROPPED_RECORDS, Geometry, LANES, MAGIC, RESERVE_CHUNK, SMALL_CHUNKS, Table, VISITS_CHUNK,
+};
 use crate::life::LifeLock;
 use crate::mapping::{Mapping, lock_for_reading};
 use crate::open_visits::{self, Owners, VisitSlot, Words};
@@ -479,8 +481,11 @@ impl Upkeep {
 fn append_anywhere(ring: &Mapping, lane: &Lane, parts: &[&[u8]], count: u64) -> bool {
     let from = if ring.is_sparse { LANES } else { lane.first_choice(parts.iter().map(|part| part.len() as u64).sum()) };
     let large = LANES + SMALL_CHUNKS;
+    let reserve = ring.is_sparse.then_some(RESERVE_CHUNK);
+    let unreserved = (large..CHUNKS).filter(|&chunk| Some(chunk) != reserve);
+    let large_chunks = unreserved.chain(reserve.filter(|_| lane.may_use_reserve.get()));
     // Its own chunk comes twice, since the reader may have freed it meanwhile.
-    match ring.append((from..large).chain(LANES..from + 1).chain(large..CHUNKS), parts) {
+    match ring.append((from..large).chain(LANES..from + 1).chain(large_chunks), parts) {
         // Staying in a large chunk would take the room of large spans.
         Some((chunk, _)) if chunk >= large => {}
         Some((chunk, position)) => lane.move_to(ring, chunk, position),

@@ -46,6 +46,14 @@ pub fn new_span_id() -> u64 {
     mark_span_id(Local::with(Local::random_id))
 }
 
+/// Runs `record`. If `is_wanted`, its records may take the room that a full ring keeps for failed requests.
+pub fn with_reserve<T>(is_wanted: bool, record: impl FnOnce() -> T) -> T {
+    Local::with(|local| local.lane.may_use_reserve.set(is_wanted));
+    let result = record();
+    Local::with(|local| local.lane.may_use_reserve.set(false));
+    result
+}
+
 /// The valid trail in a `tracestate`, with its signature.
 pub fn find_trail(tracestate: &str) -> Option<&str> {
     let value = split_tracestate(tracestate.as_bytes(), &mut Vec::new())?;

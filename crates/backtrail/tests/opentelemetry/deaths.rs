@@ -169,6 +169,20 @@ async fn a_death_fires_for_a_quiet_visit_that_began_and_died_in_a_full_spool() {
 }
 
 #[tokio::test]
+async fn a_job_that_fails_in_a_full_ring_is_stored_with_its_span_and_a_gap() {
+    let cluster = Cluster::up(&[]);
+    support::end(cluster.up.named("host-0"), Signal::KILL);
+    let (endpoint, data_dir) = (cluster.field("host-0", "otlp_http"), cluster.field("host-0", "data_dir"));
+    let settings = [("FLOODS_FIRST", "1"), ("THEN", "exit"), ("BACKTRAIL_DATA_DIR", &data_dir)];
+    let worker = Service::replica(Language::Python, Sdk::WithPlugin, &endpoint, &settings);
+    let (id, node) = (logged_trace(&worker, 0), cluster.up.named("host-0").clone());
+    let _agent = tokio::task::spawn_blocking(move || Process::restart(&node)).await.unwrap();
+    let trace = cluster.wait_for(&format!("/api/v1/traces/{id}"), |_| true).await;
+    assert_eq!((&trace["complete"], rules(&trace)), (&false.into(), ["failed host-0".into()].into()));
+    assert_spans_are_logged(&trace, "host-0", &worker, 1);
+}
+
+#[tokio::test]
 async fn a_worker_that_exits_right_after_its_work_loses_nothing() {
     let cluster = Cluster::up(&[]);
     for (language, _) in PAIRS {

@@ -48,6 +48,10 @@ class Server(BaseApplication):
         return app
 
 
+if THEN == "flood" or "FLOODS_FIRST" in os.environ:
+    # Ever smaller spans leave no room for any record, in a ring that no agent reads.
+    for size in [1 << 20] * 64 + [1 << 15] * 1024 + [1 << 10] * 2048 + [0] * 4096:
+        tracer.start_span("filler", attributes={"text": os.urandom(size)}).end()
 if THEN == "exit":
     print("listening nowhere", flush=True)
     job = tracer.start_span("job")
@@ -57,9 +61,6 @@ if THEN == "exit":
     # As the workers of multiprocessing and Celery do, it skips the SDK's shutdown.
     os._exit(0)
 if THEN in ("idle", "flood"):
-    # Ever smaller spans leave no room for any record, in a ring that no agent reads.
-    for size in [1 << 20] * 64 + [1 << 15] * 1024 + [1 << 10] * 2048 + [0] * 4096 if THEN == "flood" else []:
-        tracer.start_span("filler", attributes={"text": os.urandom(size)}).end()
     for span in (jobs := [tracer.start_span("dies"), tracer.start_span("ends")]):
         log(span)
     signal.signal(signal.SIGUSR2, lambda *_: (jobs[1].end(), os.kill(os.getpid(), signal.SIGKILL)))
