@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use backtrail_plugin::{Event, Finished, Kind, Link, Status, remote_flags};
+use backtrail_plugin::{Event, Finished, Kind, Link, Origin, Status, remote_flags};
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use pyo3::intern;
@@ -28,6 +28,8 @@ pub struct Content {
     pub events: Option<Py<PyList>>,
     /// Whether the span's first status is an error, and its message. Any details have the later word.
     pub status: Option<(bool, Option<Arc<str>>)>,
+    /// Without one, the span has its tracer's.
+    pub origin: Option<Arc<Origin>>,
     /// The `spans.Details` of a span that has needed the SDK's own containers.
     pub details: Option<Py<PyAny>>,
 }
@@ -51,6 +53,7 @@ impl Content {
             events: self.events.as_ref().map(|events| events.clone_ref(py)),
             details: self.details.as_ref().map(|details| details.clone_ref(py)),
             status: self.status.clone(),
+            origin: self.origin.clone(),
             ..*self
         }
     }
@@ -59,7 +62,8 @@ impl Content {
     pub fn record(&self, py: Python<'_>) -> PyResult<()> {
         let _guard = ExitGuard::new();
         let (tracer, place) = (self.tracer.get(), &self.place.get().inner);
-        let write = || self.with_finished(py, |span| place.record(span, &tracer.origin()));
+        let origin = self.origin.clone().unwrap_or_else(|| tracer.origin());
+        let write = || self.with_finished(py, |span| place.record(span, &origin));
         let written = write().or_else(|error| {
             if write().is_ok() {
                 return Err(error);

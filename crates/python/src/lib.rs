@@ -27,7 +27,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        activation::Activation, hub::Hub, outlet::Outlet, outlet::Relay, place::Place, span::Span, tracer::Tracer,
+        activation::Activation, hub::Hub, outlet::Outlet, outlet::Relay, place::Place, span::Span, tracer::OwnOrigin,
+        tracer::Tracer,
     };
 
     pub(crate) fn number(trace: TraceId) -> u128 {

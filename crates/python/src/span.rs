@@ -14,7 +14,7 @@ use crate::api::{Api, handled_exception};
 use crate::content::Content;
 use crate::exit::ExitGuard;
 use crate::place::Place;
-use crate::tracer::Tracer;
+use crate::tracer::{OwnOrigin, Tracer};
 use crate::values;
 
 type Object<'py> = Bound<'py, PyAny>;
@@ -256,6 +256,10 @@ impl Span {
     /// Gives the span these `Details` unless it has some, and returns the ones that it has.
     fn _keep_details(&self, details: &Object<'_>) -> Py<PyAny> {
         self.state().content.details.get_or_insert_with(|| details.clone().unbind()).clone_ref(details.py())
+    }
+
+    fn _set_origin(&self, origin: &OwnOrigin) {
+        self.state().content.origin = Some(origin.0.clone());
     }
 
     #[getter(_details)]

@@ -214,6 +214,7 @@ impl Tracer {
             values: values.unbind(),
             events: None,
             status: None,
+            origin: None,
             details,
         };
         let start_time = options.start_time.as_ref().map(|time| time.clone_ref(py));
@@ -276,6 +277,19 @@ impl Tracer {
     }
 }
 
+/// A resource and a scope that the application has given a span in place of its tracer's.
+#[pyclass(frozen)]
+pub struct OwnOrigin(pub Arc<Origin>);
+
+#[pymethods]
+impl OwnOrigin {
+    #[new]
+    fn new(span: &Object<'_>) -> PyResult<Self> {
+        Ok(Self(origin_of(span)?.1))
+    }
+}
+
+/// `stock` is the SDK's tracer or span.
 fn origin_of(stock: &Object<'_>) -> PyResult<(Py<PyAny>, Arc<Origin>)> {
     let _guard = ExitGuard::new();
     let (arena, resource, scope) = (Bump::new(), stock.getattr("resource")?, stock.getattr("_instrumentation_scope")?);

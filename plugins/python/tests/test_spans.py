@@ -13,8 +13,10 @@ from conftest import another_provider, outlines
 from opentelemetry import trace
 from opentelemetry.exporter.otlp.proto.common.trace_encoder import encode_spans
 from opentelemetry.proto.trace.v1.trace_pb2 import TracesData
+from opentelemetry.sdk.resources import Resource
 from opentelemetry.sdk.trace import ReadableSpan, Span, SpanLimits, SpanProcessor, TracerProvider
 from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
+from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import Link, SpanContext, Status, StatusCode
 
 VALUES = {
@@ -144,6 +146,27 @@ def test_what_the_applications_processor_changes_is_recorded(sdk, exporter):
     sdk.tracer.start_span("log in", attributes={"password": "secret"}).end()
     span = sdk.recorded()[-1]
     assert (span["name"], [pair["key"] for pair in span["attributes"]]) == ("renamed", ["tenant", "backtrail.visit"])
+
+
+@pytest.mark.parametrize("hook", ["on_start", "on_end"])
+def test_a_processor_may_change_a_spans_resource_scope_kind_times_and_links(sdk, exporter, hook):
+    def change(_, span, parent_context=None):
+        span._resource = span.resource.merge(Resource({"service.name": span.name, "key": b"\xff"}))
+        span._instrumentation_scope = InstrumentationScope("tenants", "2")
+        span._kind, span._start_time, span._links = trace.SpanKind.PRODUCER, 5, ()
+        span._status = Status(StatusCode.OK)
+        if span.end_time:
+            span._end_time = 6
+
+    sdk.provider.add_span_processor(type("Changing", (SpanProcessor,), {hook: change})())
+    for name in ["north", "south"] * 200:
+        sdk.tracer.start_span(name, links=[Link(SpanContext(1, 2, True), {"password": "secret"})]).end()
+    assert sdk.recorded()
+    recorded = TracesData.FromString(sdk.requests[-1]).resource_spans[0]
+    expected = encode_spans(exporter.get_finished_spans()[-1:]).resource_spans[0]
+    for each in (recorded, expected):
+        each.scope_spans[0].spans[0].attributes.pop()
+    assert recorded == expected
 
 
 def test_the_applications_own_trace_ids_are_kept_and_its_span_ids_are_marked(sdk):

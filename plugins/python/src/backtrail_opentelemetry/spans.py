@@ -17,11 +17,27 @@ from opentelemetry.trace import Span as AnySpan
 from . import _native, decisions
 from ._native import Place
 from .details import Details
+from .guard import suppress
 
 #: The attribute by which the agent knows the SDK's export of a span.
 STAMP = "backtrail.visit"
 _UNSET = Status()
 _UNSET_CODE, _OK, _ERROR = StatusCode.UNSET, StatusCode.OK, StatusCode.ERROR
+#: What a span processor may replace, besides the attributes, in the copy that its `on_end` gets.
+_REPLACEABLE = (
+    "_name",
+    "_kind",
+    "_start_time",
+    "_end_time",
+    "_status",
+    "_events",
+    "_links",
+    "_resource",
+    "_instrumentation_scope",
+)
+#: More than a ring's table can name.
+_MOST_ORIGINS = 1024
+_origins: dict[object, _native.OwnOrigin] = {}
 
 
 def place_of(context: SpanContext | None) -> Place | None:
@@ -43,6 +59,22 @@ def stray_reply_of(span: AnySpan) -> str | None:
 def _of_tracer(name: str) -> Any:
     """A field that is the tracer's until the application sets it."""
     return _Default(lambda span: getattr(span._tracer.stock, name))
+
+
+def _of_origin(name: str, tracers_name: str) -> Any:
+    """As `_of_tracer`, for a field that is recorded."""
+
+    def put(span: "Span", value: object) -> None:
+        vars(span)[name] = value
+        # The SDK takes any object here.
+        with suppress(Exception):
+            key = span._resource, span._instrumentation_scope
+            if (origin := _origins.get(key)) is None and len(_origins) < _MOST_ORIGINS:
+                origin = _origins[key] = _native.OwnOrigin(span)
+            if origin:
+                span._set_origin(origin)
+
+    return property(lambda span: vars(span).get(name, getattr(span._tracer.stock, tracers_name)), put)
 
 
 class _Default:
@@ -84,11 +116,11 @@ class Span(_native.Span, sdk._Span):
     _trace_config = None
     _ending_thread: int | None = None
     _sampler = _of_tracer("sampler")
-    _resource = _of_tracer("resource")
+    _resource = _of_origin("_resource", "resource")
     _span_processor = _of_tracer("span_processor")
     _limits = _of_tracer("_span_limits")
     _instrumentation_info = _of_tracer("instrumentation_info")
-    _instrumentation_scope = _of_tracer("_instrumentation_scope")
+    _instrumentation_scope = _of_origin("_instrumentation_scope", "_instrumentation_scope")
     _context: Any = _Default(_native.Span.get_span_context)
     _parent: Any = _Default(lambda span: span._given_parent)
     _lock: Any = _Default(lambda span: span._with_details().lock)
@@ -166,10 +198,13 @@ class Span(_native.Span, sdk._Span):
         # A stamp must not be cut or push out an attribute, as it could through `set_attribute`.
         if self._place.has_visit or self._place.role == "entry":
             self._values[STAMP] = "copy" if self._place.has_visit else "entry"
-        self._span_processor.on_end(readable := self._readable_span())
+        before = vars(readable := self._readable_span()).copy()
+        self._span_processor.on_end(readable)
         # Some processors rename or scrub a span at this point.
-        self._name, self._attributes, self._status = readable._name, readable._attributes, readable._status
-        self._events = readable._events
+        self._attributes = readable._attributes
+        for name in _REPLACEABLE:
+            if (value := getattr(readable, name)) is not before[name]:
+                setattr(self, name, value)
 
     _decide = staticmethod(decisions.decide)
 
