@@ -62,4 +62,5 @@ Trying the reserve only after a drop would have counted a loss that never was, s
 - **A daemon thread aborted the process at exit.** Python ends such a thread by `pthread_exit`, and glibc aborts when that unwinds a frame of Rust. PyO3 guards only its own requests for the GIL, and not a call back into Python. `crates/python/src/exit.rs` puts the thread to sleep instead.
 - Linux can keep a dead process's `flock` for up to 50 ms after `waitpid`, when only a mapping holds it. A test must wait for it.
 - The tests had never run on Python 3.10, where they found two older bugs. A Cython frame hid every failure of an asynchronous gRPC handler, and that Python's Tornado raised when the plug-in cleared a doubled header.
-  Python 3.10 still cannot tell a gRPC handler that cancels itself from one whose client left, so that fires `cancelled` and not `failed`.
+  Python 3.10 has no `Task.cancelling`, so a gRPC handler that awaited a cancelled future looked like one whose client had left. The plug-in counts the calls of that task's `cancel` itself.
+- **A span processor's changes were partly lost.** The native span kept its tracer's resource and scope, so a processor that named a service for each tenant had no effect. Links that `on_end` scrubbed were recorded too. A span can now have an origin of its own.

@@ -60,7 +60,7 @@ def is_abandoned(span: Span) -> bool:
     """For a request that ends in `CancelledError`. gRPC cancels a handler's own task when its client gives up."""
     if has_grpc_code_ok(span):
         with suppress(RuntimeError):
-            # Before Python 3.11, that cannot be told from awaiting some other task that was cancelled.
+            # In Python 3.10, only the tasks of gRPC's calls have this method, from `rpc`.
             return bool(getattr(asyncio.current_task(), "cancelling", lambda: True)())
     return False
 

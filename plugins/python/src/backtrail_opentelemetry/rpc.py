@@ -1,9 +1,11 @@
 """What gRPC's stock server instrumentation misses: a stream's start, an abort's code, bad messages or metadata."""
 
+import asyncio
 import contextlib
 import functools
 import importlib
 import re
+import weakref
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -76,6 +78,7 @@ def _watch_grpc_decoding(processor: Processor, grpc: ModuleType) -> None:
 
     async def intercept_aio(self: object, continuation: object, handler_call_details: object) -> Any:
         calls.set(_Call(self, handler_call_details, True, processor.count_loss))
+        _count_cancellations(asyncio.current_task())
         return await stock_aio(self, continuation, handler_call_details)
 
     @contextlib.contextmanager
@@ -106,6 +109,21 @@ def _watch_grpc_decoding(processor: Processor, grpc: ModuleType) -> None:
     plain.intercept_service, aio.intercept_service, plain._start_span = intercept_plain, intercept_aio, start_span
     for module in modules:
         module._wrap_rpc_behavior = wrap
+
+
+def _count_cancellations(task: Any) -> None:
+    """Gives a call's task the `cancelling` that Python 3.10 lacks. gRPC calls `cancel` when the client gives up."""
+    if task is None or hasattr(task, "cancelling"):
+        return
+    own, stock_cancel, count = weakref.ref(task), type(task).cancel, 0
+
+    def cancel(*args: Any, **kwargs: Any) -> Any:
+        nonlocal count
+        count += 1
+        return (alive := own()) is not None and stock_cancel(alive, *args, **kwargs)
+
+    with suppress(AttributeError):
+        task.cancel, task.cancelling = cancel, lambda: count
 
 
 def _can_be_sent(key: object, value: object) -> bool:
