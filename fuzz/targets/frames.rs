@@ -2,8 +2,8 @@
 //! panic the coordinator's readers.
 #![no_main]
 
-use backtrail_model::version::Version;
 use backtrail_digest::{Clocks, Merger};
+use backtrail_model::version::Version;
 use backtrail_model::{Crumb, HostId};
 use backtrail_wire::facts;
 use backtrail_wire::frame::Codec;
