@@ -91,9 +91,19 @@
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.16.0</version>
         <configuration>
-          <compilerArgs><arg>-Xlint:all,-classfile,-processing</arg></compilerArgs>
+          <compilerArgs><arg>-Xlint:all,-classfile,-options,-processing</arg></compilerArgs>
           <failOnWarning>true</failOnWarning>
         </configuration>
+        <executions>
+          <execution>
+            <id>loader</id>
+            <goals><goal>compile</goal></goals>
+            <configuration>
+              <release>8</release>
+              <compileSourceRoots><root>${project.basedir}/src/main/java8</root></compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

@@ -6,7 +6,6 @@ import backtrail.internal.TrailPropagator;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizer;
-import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizerProvider;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.common.CompletableResultCode;
 import io.opentelemetry.sdk.trace.ReadWriteSpan;
@@ -21,20 +20,13 @@ import java.util.Map;
 import java.util.Set;
 
 /** Adds Backtrail to an SDK that configures itself: the Java agent's, or the Spring Boot starter's. */
-public final class AutoConfiguration implements AutoConfigurationCustomizerProvider {
+final class AutoConfiguration {
     private static final String CAPTURE = "otel.instrumentation.http.client.capture-response-headers";
 
     /** The attributes of the headers that are captured for the plug-in alone. */
     private final Set<String> hidden = new HashSet<>();
 
-    /** The plug-in comes last, so that it wraps whatever sampler and ID generator the others have set. */
-    @Override
-    public int order() {
-        return Integer.MAX_VALUE;
-    }
-
-    @Override
-    public void customize(AutoConfigurationCustomizer sdk) {
+    void customize(AutoConfigurationCustomizer sdk) {
         sdk.addPropertiesCustomizer(this::captureHeaders);
         sdk.addPropagatorCustomizer(
                 (stock, config) -> stock instanceof W3CTraceContextPropagator ? new TrailPropagator() : stock);
