@@ -25,6 +25,7 @@ final class Calls {
     private static final List<AttributeKey<List<String>>> CAPTURED = Replies.CAPTURED_HEADERS.stream()
             .map(name -> AttributeKey.stringArrayKey(Replies.CAPTURED_PREFIX + name))
             .toList();
+    private static final Pattern CAUSE = Pattern.compile("\nCaused by: ([\\w.$]+)");
     private static final Pattern NEVER_CONNECTED =
             Pattern.compile(".*(Connect|ConnectTimeout|UnknownHost|NoRouteToHost)Exception");
 
@@ -88,11 +89,18 @@ final class Calls {
     }
 
     private static boolean neverConnected(SpanData span) {
-        Stream<String> thrown = span.getEvents().stream()
-                .map(event -> event.getAttributes().get(AttributeKey.stringKey("exception.type")));
+        Stream<String> thrown = span.getEvents().stream().flatMap(event -> typesOf(event.getAttributes()));
         return Stream.concat(thrown, Stream.of(span.getAttributes().get(ERROR_TYPE)))
                 .filter(Objects::nonNull)
                 .anyMatch(NEVER_CONNECTED.asMatchPredicate());
+    }
+
+    /** The types of an exception and of its causes. Spring's WebClient, for one, wraps what the socket threw. */
+    private static Stream<String> typesOf(Attributes event) {
+        String stack = Objects.requireNonNullElse(event.get(AttributeKey.stringKey("exception.stacktrace")), "");
+        return Stream.concat(
+                Stream.of(event.get(AttributeKey.stringKey("exception.type"))),
+                CAUSE.matcher(stack).results().map(cause -> cause.group(1)));
     }
 
     private static <T> T first(Attributes attributes, List<AttributeKey<T>> keys) {

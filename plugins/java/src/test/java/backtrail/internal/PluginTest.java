@@ -26,6 +26,7 @@ import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -277,6 +278,19 @@ class PluginTest {
         assertEquals(List.of(), agent.find("; end "));
         held.end();
         agent.waitFor("\\[held] .* end 3");
+    }
+
+    @Test
+    void aRefusedConnectionIsAnAnswerThoughItsClientWrapsTheException() throws Exception {
+        start(Map.of());
+        for (IOException cause : List.of(new IOException("reset"), new ConnectException("refused"))) {
+            assertEquals(List.of(), agent.find("reply"));
+            calling(span(SpanKind.CLIENT))
+                    .recordException(new IllegalStateException(cause))
+                    .setStatus(StatusCode.ERROR)
+                    .end();
+        }
+        assertEquals(1, agent.find("reply indirect 1 ; end 3").size());
     }
 
     @Test
