@@ -90,3 +90,13 @@ def test_a_request_that_hangs_fires_and_a_stream_does_not(own, tmp_path, languag
         [trigger] = fleet.first(Request(f"{service}/hang")).stored["triggers"]
     assert trigger["rule"] == "still_open" and "plan" in trigger["operation"]
     assert get(f"{fleet.nodes['store-0']['http']}/api/v1/traces/{stream.trace_id}").status == 404
+
+
+@pytest.mark.xdist_group("java_sdk")
+def test_a_request_that_outlasts_the_sdk_is_not_complete(own, tmp_path):
+    """The Java agent shuts its SDK down while a server that stops gracefully is still finishing its requests."""
+    fleet = own(Fleet(tmp_path, 2, NO_WAIT))
+    service = own(Service(fleet, 0, "java_sdk", COMMANDS["java_sdk"]))
+    other = own(Service(fleet, 1, "rust", COMMANDS["rust"]))
+    gaps = fleet.first(get(f"{other}/call/{service}/shutdown/call/{other}/fail")).stored["gaps"]
+    assert [(gap["reason"], gap["host"]) for gap in gaps] == [("evicted", "host-0")]

@@ -8,6 +8,7 @@ import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class Plans {
     final Semaphore released = new Semaphore(0);
     final Rpc rpc;
 
+    private final OpenTelemetry telemetry;
     private final Tracer tracer;
     private final TextMapPropagator propagator;
     private final ExecutorService pool;
@@ -34,6 +36,7 @@ final class Plans {
 
     /** The pool must carry the current context to its tasks. */
     Plans(OpenTelemetry telemetry, ExecutorService pool, Function<String, Answer> client, Rpc rpc) {
+        this.telemetry = telemetry;
         this.tracer = telemetry.getTracer("cases");
         this.propagator = telemetry.getPropagators().getTextMapPropagator();
         this.pool = pool;
@@ -57,6 +60,10 @@ final class Plans {
             }
             case "grpc" -> rpc.call(split(rest)[0], split(rest)[1]);
             case "publish" -> publish();
+            case "shutdown" -> {
+                ((OpenTelemetrySdk) telemetry).close();
+                yield run(rest);
+            }
             case "compute" -> {
                 long sum = compute(Integer.parseInt(split(rest)[0]));
                 yield new Answer(run(split(rest)[1]).status(), Long.toString(sum));

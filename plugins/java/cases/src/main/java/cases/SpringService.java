@@ -48,6 +48,17 @@ public class SpringService {
         plans.released.acquireUninterruptibly();
     }
 
+    @GetMapping("/relay/{address}")
+    void relay(@PathVariable("address") String address, HttpServletResponse response)
+            throws IOException, InterruptedException {
+        var request =
+                HttpRequest.newBuilder(URI.create("http://" + address + "/ok")).build();
+        client.send(request, HttpResponse.BodyHandlers.discarding())
+                .headers()
+                .map()
+                .forEach((name, values) -> response.setHeader(name, values.get(0)));
+    }
+
     private Plans.Answer call(String target) {
         try {
             var response = client.send(

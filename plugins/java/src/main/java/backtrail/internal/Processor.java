@@ -242,6 +242,10 @@ public final class Processor implements SpanProcessor {
             synchronized (ended.visit) {
                 Calls.settle(ended, data, link.state().crumb());
                 ended.awaited = 0;
+                if (isShutDown) {
+                    // The SDK has made no span since, and nothing shows whether the application asked for one.
+                    ended.visit.countMissingRecord();
+                }
                 ended.visit.endSpan(
                         isCancelled(ended, data.getAttributes()) ? Visit.Role.CANCELLED : ended.role,
                         ended.source,

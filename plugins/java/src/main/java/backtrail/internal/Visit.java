@@ -90,6 +90,11 @@ final class Visit {
         back.addTo(served, own);
     }
 
+    /** Leaves the visit short, which gives its trace a gap and puts no other trace in doubt. */
+    synchronized void countMissingRecord() {
+        records++;
+    }
+
     synchronized String served() {
         return String.join("", served);
     }
