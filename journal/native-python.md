@@ -64,3 +64,4 @@ Trying the reserve only after a drop would have counted a loss that never was, s
 - The tests had never run on Python 3.10, where they found two older bugs. A Cython frame hid every failure of an asynchronous gRPC handler, and that Python's Tornado raised when the plug-in cleared a doubled header.
   Python 3.10 has no `Task.cancelling`, so a gRPC handler that awaited a cancelled future looked like one whose client had left. The plug-in counts the calls of that task's `cancel` itself.
 - **A span processor's changes were partly lost.** The native span kept its tracer's resource and scope, so a processor that named a service for each tenant had no effect. Links that `on_end` scrubbed were recorded too. A span can now have an origin of its own.
+- SDK 1.45 drops a full span's oldest attributes, and later ones drop the newest. A gRPC handler that set 128 attributes and then raised had lost its code, and fired nothing. Running the tests on the oldest SDK that the plug-in allows found it.

@@ -11,6 +11,7 @@ from opentelemetry.instrumentation.grpc import (
     aio_server_interceptor,
     server_interceptor,
 )
+from opentelemetry.trace import get_current_span
 from servers import call_grpc
 
 
@@ -37,6 +38,14 @@ def test_a_grpc_abort_with_a_status_is_judged_by_its_code(sdk, code, status):
         yield context.abort_with_status(Mock(code=grpc.StatusCode[code], details="", trailing_metadata=()))
 
     assert (call_grpc(sdk, handler), sdk.recorded()[-1]["status"]["code"]) == (code, status)
+
+
+def test_a_grpc_handler_that_raises_has_failed_though_its_attributes_have_pushed_out_its_code(sdk):
+    def handler(*_):
+        get_current_span().set_attributes({f"parcel.{number}": number for number in range(128)})
+        yield {}["tariff"]
+
+    assert (call_grpc(sdk, handler), sdk.recorded()[-1]["status"]["code"]) == ("UNKNOWN", 2)
 
 
 def test_a_grpc_response_that_cannot_be_encoded_fails_its_request(sdk):

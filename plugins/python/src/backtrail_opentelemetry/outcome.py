@@ -9,6 +9,7 @@ from opentelemetry.trace import SpanKind, StatusCode
 
 from ._native import grpc_blames_server, grpc_code
 from .guard import suppress
+from .patches import STOCK
 from .spans import Span
 
 HTTP_STATUS_KEYS = ("http.response.status_code", "http.status_code")
@@ -31,7 +32,14 @@ _MAX_WRAPPERS = 16
 
 def grpc_codes(span: Span) -> list[int]:
     values = span._values
-    return [code for key in _RPC_STATUS_KEYS if key in values and (code := grpc_code(values[key])) is not None]
+    codes = [code for key in _RPC_STATUS_KEYS if key in values and (code := grpc_code(values[key])) is not None]
+    return codes or ([0] if _has_lost_first_code(span) else [])
+
+
+def _has_lost_first_code(span: Span) -> bool:
+    """A gRPC server's span begins with the code OK. SDK 1.45 drops the oldest attributes of a span that is full."""
+    is_cut = span.kind is SpanKind.SERVER and span._details and span.dropped_attributes
+    return bool(is_cut) and span._instrumentation_scope.name == f"{STOCK}.grpc"
 
 
 def has_grpc_code_ok(span: Span) -> bool:
