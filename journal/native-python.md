@@ -65,3 +65,5 @@ Trying the reserve only after a drop would have counted a loss that never was, s
   Python 3.10 has no `Task.cancelling`, so a gRPC handler that awaited a cancelled future looked like one whose client had left. The plug-in counts the calls of that task's `cancel` itself.
 - **A span processor's changes were partly lost.** The native span kept its tracer's resource and scope, so a processor that named a service for each tenant had no effect. Links that `on_end` scrubbed were recorded too. A span can now have an origin of its own.
 - SDK 1.45 drops a full span's oldest attributes, and later ones drop the newest. A gRPC handler that set 128 attributes and then raised had lost its code, and fired nothing. Running the tests on the oldest SDK that the plug-in allows found it.
+- **A truncated ring killed a process that had enabled `faulthandler`.** That handler restores ours and raises the signal again, with no address. Ours now returns from the first such signal, so the access faults once more. Python still prints "Fatal Python error", and goes on.
+- Under uWSGI an idle worker takes 30 s to exit, and under gevent the batch processor's thread prints a `KeyError` at exit. The stock SDK does both without the plug-in.

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::{io, ptr};
 
@@ -284,7 +284,13 @@ fn install_handler() -> libc::sigaction {
 
 extern "C" fn on_sigbus(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`.
-    let address = unsafe { (*info).si_addr() } as usize;
+    let (code, address) = unsafe { ((*info).si_code, (*info).si_addr() as usize) };
+    // A later handler, such as Python's `faulthandler`, puts this one back and raises the signal with no address. Once
+    // both have returned, the access faults again, with its address.
+    static WAS_RAISED: AtomicBool = AtomicBool::new(false);
+    if code == libc::SI_TKILL && !WAS_RAISED.swap(true, Ordering::Relaxed) {
+        return;
+    }
     for range in &GUARDED {
         let (start, len) = (range.start.load(Ordering::SeqCst), range.len.load(Ordering::SeqCst));
         let holds = start != 0 && address.wrapping_sub(start) < len && range.start.load(Ordering::SeqCst) == start;

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -216,3 +217,31 @@ def test_a_process_that_closes_its_descriptors_goes_on_in_its_ring_and_its_new_f
         daemon.communicate(b"\n\n")
     assert {path.read_bytes() for path in tmp_path.glob("*.csv")} == {b"row"}
     assert outlines(sdk) == [["note", "begin entry"], ["entry", "end 1"]] * 2
+
+
+EMPTIED_RING = """
+import faulthandler, mmap, os, pathlib, resource, sys, tempfile
+from opentelemetry.sdk.trace import TracerProvider
+import backtrail_opentelemetry
+backtrail_opentelemetry.install(provider := TracerProvider())
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+span = provider.get_tracer("test").start_span("job")
+faulthandler.enable()
+if sys.argv[1] == "ring":
+    os.truncate(*pathlib.Path(sys.argv[2]).glob("*.ring"), 0)
+    span.end()
+else:
+    with tempfile.TemporaryFile() as file:
+        file.truncate(1)
+        own = mmap.mmap(file.fileno(), 1)
+        file.truncate(0)
+        own[0]
+"""
+
+
+@pytest.mark.parametrize(("emptied", "status"), [("ring", 0), ("own file", -signal.SIGBUS)])
+def test_under_faulthandler_a_process_outlives_an_emptied_ring_but_no_fault_of_its_own(
+    agent, monkeypatch, emptied, status
+):
+    monkeypatch.setenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", agent.address)
+    assert subprocess.run([sys.executable, "-c", EMPTIED_RING, emptied, agent.rings], timeout=120).returncode == status

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import enum
+import gc
 import itertools
 import json
 import subprocess
@@ -198,3 +199,27 @@ inside.wait()
 
 def test_a_process_exits_cleanly_while_a_daemon_thread_is_inside_the_native_module(sdk):
     subprocess.run([sys.executable, "-c", DAEMON_THREADS], check=True, timeout=120)
+
+
+def test_a_usual_request_runs_none_of_the_sdks_or_the_plug_ins_python(sdk):
+    """Its low cost rests on that, and unlike a time it does not depend on the machine."""
+
+    def serve():
+        with sdk.tracer.start_as_current_span("GET /", kind=trace.SpanKind.SERVER):
+            for name in ("SELECT", "render"):
+                sdk.tracer.start_span(name, attributes={"rows": 1}).end()
+
+    serve()
+    modules = set()
+    # The collector may end an earlier test's span.
+    gc.disable()
+    try:
+        sys.setprofile(lambda frame, *_: modules.add(frame.f_globals.get("__name__", "")))
+        serve()
+    finally:
+        sys.setprofile(None)
+        gc.enable()
+    assert outlines(sdk)[-1] == ["entry", "end 3"] and __name__ in modules
+    # The only function there is a context variable's default.
+    modules.discard("backtrail_opentelemetry.api")
+    assert [name for name in modules if name.startswith(("backtrail", "opentelemetry.sdk"))] == []
