@@ -9,7 +9,9 @@ use backtrail_model::{Attempt, Chunk, Class, GroupHead, Source};
 use backtrail_pack::{Block, Directory, Effort, Item, LinkOrigin, Note, Packer, Templates, salted, term};
 use backtrail_span::{FIXED_LEN, group};
 
-libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Vec<(u16, u8)>)| {
+type Damage = Vec<(u16, u8)>;
+
+libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Damage)| {
     let (template, all_values, changes) = input;
     let (templates, mut writer, mut bytes) = (Arc::new(Templates::default()), group::Writer::default(), Vec::new());
     templates.define(&[&[0], template].concat()).ok();
