@@ -25,11 +25,15 @@ impl Crowding {
     ) -> [Option<ToAgent>; 2] {
         self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
         let is_busy = are_hosts_delayed || self.busy_until.is_some() && has_backlog;
-        let is_full = is_busy || self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER);
+        let is_full = is_busy || self.has_standing_backlog(now);
         [
             extend(&mut self.busy_until, is_busy.then_some(now + SILENCE), now).map(ToAgent::Busy),
             extend(&mut self.full_until, is_full.then_some(now + STAYS_FULL), now).map(ToAgent::Full),
         ]
+    }
+
+    pub(crate) fn has_standing_backlog(&self, now: Instant) -> bool {
+        self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER)
     }
 
     /// What a new link must be told.

@@ -86,12 +86,16 @@ impl Coordinator {
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
         let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;
-        let room = if has_room { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 };
+        // A request that ran on has its 10 s to keep, so its revisit gives way only to an overload.
+        let is_overloaded =
+            self.crowding.has_standing_backlog(*now) || self.limit.is_store_delayed() || self.is_draining;
+        let [room, export_room] = [has_room, has_room || !is_overloaded]
+            .map(|is_any| if is_any { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 });
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         let mut due = self.absences.take_due(fleet, *now, room);
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
-        let exported = self.absences.take_exported(*now, room.saturating_sub(due.len()));
+        let exported = self.absences.take_exported(*now, export_room.saturating_sub(due.len()));
         for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));
         }

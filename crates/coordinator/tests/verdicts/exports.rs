@@ -89,6 +89,26 @@ fn a_request_that_runs_on_for_three_seconds_is_complete_within_ten() {
 }
 
 #[test]
+fn a_request_that_runs_on_is_complete_within_ten_though_round_trips_are_near_their_target() {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 3000);
+    rig.end(&[entry], 0);
+    rig.pass(4000);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
+    rig.hosts.iter_mut().for_each(|host| host.delay_ms = 120);
+    for other in 1..=250 {
+        let trace = std::mem::replace(&mut rig.trace, other.into());
+        rig.fire(3, Class::Error);
+        rig.trace = trace;
+        rig.pass(20);
+    }
+    assert_eq!(rig.verdicts()[1..], ["1 spans"]);
+    let stats = rig.core.stats();
+    assert_eq!((stats.first_export_gaps, stats.revisits, stats.skipped_waits), (1, 1, [0; 5]));
+}
+
+#[test]
 fn a_stall_at_the_end_of_the_wait_casts_a_doubt_only_while_it_lasts() {
     for (stalled, stalls_at_ms) in (0..3).flat_map(|host| (4000..6000).step_by(100).map(move |ms| (host, ms))) {
         let mut rig = Rig::on_defaults(8);
