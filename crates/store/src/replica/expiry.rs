@@ -31,6 +31,9 @@ const REMEMBER_EXPIRED: Duration = Duration::from_secs(3600);
 /// Expired packs stay on disk for this long, for reads that are under way.
 const READ_GRACE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(1);
+/// The fleet's log grows to this many times its last snapshot before the next is made, or to this fraction of the disk.
+const LOG_PER_SNAPSHOT: u64 = 8;
+const DISK_PER_FLEET_LOG: u64 = 256;
 
 /// The time between a leader's looks for a new horizon.
 fn step(retention: Duration) -> Duration {
@@ -164,9 +167,16 @@ impl Replica {
     /// Only the saved index remembers an expired trace once its segment has gone.
     pub(super) fn spent(&self) -> Option<LogId> {
         if self.index.is_none() {
-            return self.log.last_closed(u64::MAX);
+            return self.log.last_closed(u64::MAX).filter(|_| self.is_worth_a_snapshot());
         }
         self.log.last_closed(self.last_deletable().min(self.saved_next.load(Relaxed).checked_sub(1)?))
+    }
+
+    /// In a storm the fleet's state is tens of megabytes, and its log fills several segments a second.
+    fn is_worth_a_snapshot(&self) -> bool {
+        let bytes = self.log.disk_bytes();
+        bytes >= LOG_PER_SNAPSHOT * self.log.base().state.len() as u64
+            || bytes >= self.context.disk().capacity / DISK_PER_FLEET_LOG
     }
 
     /// Whether a shard's segment could go, if the index were saved.
