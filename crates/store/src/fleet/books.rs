@@ -29,6 +29,9 @@ use super::{Fleet, close};
 pub(super) const API: Origin = (HostId::API, Epoch(0));
 /// The refusals that one tally hands to the shards, in equal shares.
 const MOST_HANDED: usize = 100_000;
+/// Yet a shard's share is at least this. A tally takes over 2 s while any shard is slow, and the others must keep up with a
+/// storm in which every trigger is refused.
+const LEAST_SHARE: usize = 32_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -245,7 +248,8 @@ impl Fleet {
         let (asked_at, queue) = (self.books.progress.clone(), &self.books.refused);
         let cursors: Vec<Cursor> = (0..shards).map(|shard| asked_at.get(&shard).copied().unwrap_or_default()).collect();
         let mut by_shard: Vec<_> = cursors.iter().map(|at| Question { after: at.position, ..<_>::default() }).collect();
-        let (mut ends, share) = (vec![queue.next_number(); by_shard.len()], MOST_HANDED.div_ceil(by_shard.len()));
+        let mut ends = vec![queue.next_number(); by_shard.len()];
+        let share = MOST_HANDED.div_ceil(by_shard.len()).max(LEAST_SHARE);
         for (number, row) in queue.since(0) {
             let shard = row.trace.shard(shards) as usize;
             if by_shard[shard].refused.len() == share {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use backtrail_model::{Class, Epoch, HostId, Refusal, RefusalReason, TraceId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// The refusals that can wait for a shard: about half a minute of a storm in which every trigger is refused.
+/// The refusals that can wait for a shard: about 12 s of a storm in which every trigger is refused.
 const MOST_QUEUED: usize = 1_800_000;
 /// A snapshot holds this many of the newest, in about 3 MB.
 const MOST_SAVED: usize = 65_536;
