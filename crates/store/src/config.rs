@@ -54,8 +54,7 @@ pub struct Config {
     #[arg(value_parser = at_least_a_second)]
     pub rebuild_after: Duration,
 
-    /// Threads for Raft and ingest. The API has as many again and at least four, and disk work has its own [default: 2,
-    /// or 1 with six --peers or more]
+    /// Threads for Raft and ingest. The API has as many again and at least four, and disk work has its own [default: 2]
     #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT")]
     pub threads: Option<std::num::NonZeroUsize>,
 
@@ -67,9 +66,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Threads wake each other, which costs more than it saves on a node that holds only some of the shards.
+    /// In a storm the fleet's group keeps one thread for tens of milliseconds at a time. With no second, polls would wait
+    /// for that, and the node would be taken for slow (journal/full-size-runs.md).
     pub fn worker_threads(&self) -> usize {
-        self.threads.map_or(if self.peers.len() < 6 { 2 } else { 1 }, usize::from)
+        self.threads.map_or(2, usize::from)
     }
 }
 

@@ -293,6 +293,7 @@ impl View {
             let id = node_id(&peer.advertised());
             peer.lagging.lock().update(slow.get(&id) == Some(&true));
             if peer.slowness.lock().update(slow.contains_key(&id)) {
+                *peer.slow_since.lock() = Instant::now();
                 self.found_slow.notify_waiters();
             }
         }
@@ -311,7 +312,7 @@ impl View {
         pack: Option<Bytes>,
         patience: Duration,
     ) -> Result<T, Unavailable> {
-        let is_question = matches!(request, RequestOf::Inner(_));
+        let is_question = matches!(request, RequestOf::Inner(_) | RequestOf::Priors(..));
         // A pack that fails on a detour stays on the direct path, so that neither keeps cutting the other short.
         let mut may_detour = pack.as_ref().is_some_and(|pack| pack.len() <= detour::MOST_BYTES);
         let (is_bulk, request) = (pack.is_some(), Message::new(request, pack));

@@ -13,7 +13,7 @@ use crate::addressee::Addressee;
 use crate::beat::BEAT;
 use crate::bulk::Bulk;
 use crate::catch_up::CatchUp;
-use crate::delays::Trouble;
+use crate::delays::{Kind, Trouble};
 use crate::protocol::Status;
 use crate::rpc::{Dialer, Link, Message, outcome};
 use crate::unavailable;
@@ -24,6 +24,8 @@ const LATE: Duration = Duration::from_millis(600);
 const FRESH: Duration = Duration::from_millis(1500);
 /// A node's round trip is the median of its last few, of which at most one is taken in each beat.
 const ROUND_TRIPS_KEPT: usize = 5;
+/// A busy node's round trips are long for a second or two now and then, which delays its writes less than a takeover would.
+const PASSING_SLOWNESS: Duration = Duration::from_secs(3);
 
 /// What a process has heard from an address since it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +52,7 @@ pub struct Peer {
     /// For small calls, which never wait behind a pack.
     pub control: Link,
     pub(super) bulk: Bulk,
-    /// For the API's questions, and for the bytes that it reads.
+    /// For the API's questions and coordinators' reads, and for the bytes that the API reads.
     pub questions: Link,
     pub extents: Link,
     pub catch_up: CatchUp,
@@ -58,6 +60,8 @@ pub struct Peer {
     /// When each recent poll began, and how long it took.
     round_trips: Mutex<VecDeque<(Instant, Duration)>>,
     pub(super) slowness: Mutex<Trouble>,
+    /// When that last began.
+    pub(super) slow_since: Mutex<Instant>,
     /// It is slow, and falls behind on writes.
     pub(super) lagging: Mutex<Trouble>,
     /// When this process last found its own packs to the node to be slow.
@@ -118,6 +122,7 @@ impl Peer {
             seen,
             round_trips,
             slowness,
+            slow_since: asked.into(),
             lagging,
             slow_path_since,
         }
@@ -178,6 +183,12 @@ impl Peer {
 
     pub fn is_slow(&self) -> bool {
         self.slowness.lock().is_present()
+    }
+
+    /// Whether it is slow in a way that holds up writes, or has been for a while.
+    pub fn is_too_slow_to_lead(&self) -> bool {
+        let delays_writes = || self.write_share() == 0.0 || self.round_trip() > Kind::Replication.slack();
+        self.is_slow() && (delays_writes() || self.slow_since.lock().elapsed() > PASSING_SLOWNESS)
     }
 
     /// Whether it is slow, or was too lately to be relied on.

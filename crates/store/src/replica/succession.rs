@@ -18,7 +18,10 @@ impl Replica {
         let (raft, vote) = (self.raft.get()?, self.log.vote().filter(|vote| vote.committed)?);
         let membership = self.log.membership_at(u64::MAX);
         let leader = self.context.view.peer(&membership.get_node(&vote.leader_id.node_id)?.addr);
-        if !leader.is_slow() || self.successor()? != self.context.id || !raft.runtime_config().is_elect_enabled() {
+        if !leader.is_too_slow_to_lead()
+            || self.successor()? != self.context.id
+            || !raft.runtime_config().is_elect_enabled()
+        {
             return None;
         }
         throttled!(warn, group = self.group, leader = leader.address, "the leader is slow, so this node takes over");
