@@ -118,7 +118,11 @@ impl Deserializer<'static> for &mut Sampler<'_> {
         visitor.visit_unit()
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'static>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_newtype_struct<V: Visitor<'static>>(self, name: &str, visitor: V) -> Result<V::Value, Error> {
+        // An empty list. Its items have golden bytes of their own.
+        if name == "Positional" {
+            return visitor.visit_newtype_struct(serde::de::value::BytesDeserializer::new(&[0]));
+        }
         visitor.visit_newtype_struct(self)
     }
 

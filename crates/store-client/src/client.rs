@@ -314,9 +314,8 @@ impl Shared {
         if !is_urgent && sync.roster_version > 0 && self.coordinators(fleet) > 1 {
             beat::next(SYNC_PERIOD).await;
         }
-        let vitals = std::mem::take(&mut sync.vitals);
-        let id = vitals.identity.id();
-        let synced: Box<Synced> = self.insist(fleet, Request::Sync(sync, vitals), None).await;
+        let id = sync.vitals.identity.id();
+        let synced: Box<Synced> = self.insist(fleet, Request::Sync(sync.into()), None).await;
         self.weight.store(synced.tier.weight(id), Relaxed);
         self.replies.send(vec![StoreReply::Sync(synced)]).ok();
     }

@@ -1,11 +1,13 @@
 //! What store nodes are asked, by coordinators and by each other. Each request's comment names its answer.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::time::Duration;
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::version::{Build, Version};
-use backtrail_model::{Class, Refusal, Text, TraceId, Unavailable};
+use backtrail_model::{Class, PendingTrigger, Refusal, RefusedTriggers, Text, TraceId, Unavailable};
+use backtrail_wire::positional;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,9 +39,12 @@ pub enum RequestOf<Inner> {
     /// For each of a shard's traces, a `Result<Option<Prior>, Unread>`.
     Priors(Group, Vec<TraceId>),
     /// `Synced`.
-    Sync(Box<Sync>, Vitals),
+    Sync(SyncCall),
     /// Nothing. It goes to every node, which keeps it in memory.
-    Notes { refusals: Vec<Refusal> },
+    Notes {
+        #[serde(with = "positional")]
+        refusals: Vec<Refusal>,
+    },
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
     AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8, build: Build },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
@@ -56,6 +61,33 @@ pub enum RequestOf<Inner> {
     AwaitDraftQuestions { client: u64 },
     /// With the answer as a pack, unless the coordinator was too busy: nothing.
     DraftAnswer { client: u64, number: u64 },
+}
+
+/// A [`Sync`] as it is sent. In a storm the statuses list nearly a million triggers a second, so those go without names.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SyncCall {
+    sync: Box<Sync>,
+    vitals: Vitals,
+    /// For each status.
+    #[serde(with = "positional")]
+    triggers: Vec<(Vec<PendingTrigger>, Vec<RefusedTriggers>)>,
+}
+
+impl From<Box<Sync>> for SyncCall {
+    fn from(mut sync: Box<Sync>) -> Self {
+        let lists = sync.statuses.iter_mut().map(|it| (take(&mut it.open.pending), take(&mut it.open.refused)));
+        Self { triggers: lists.collect(), vitals: take(&mut sync.vitals), sync }
+    }
+}
+
+impl From<SyncCall> for Box<Sync> {
+    fn from(SyncCall { mut sync, vitals, triggers }: SyncCall) -> Self {
+        for (status, lists) in sync.statuses.iter_mut().zip(triggers) {
+            (status.open.pending, status.open.refused) = lists;
+        }
+        sync.vitals = vitals;
+        sync
+    }
 }
 
 /// What a caller says of the members with each poll.
@@ -191,4 +223,20 @@ pub struct Lead {
     pub admits: Option<Class>,
     /// The membership in the testimony is committed, and is the one that the layout asks for.
     pub is_settled: bool,
+}
+
+#[test]
+fn a_pending_trigger_takes_little_more_than_its_trace_id() {
+    use backtrail_model::OpenTriggers;
+    use backtrail_wire::store::HostReport;
+    use backtrail_wire::tagged;
+
+    let pending = |sequence| PendingTrigger { trace: u128::MAX.into(), sequence, class: Class::Error, count: 1 };
+    let open = OpenTriggers { pending: (0..1000).map(pending).collect(), ..OpenTriggers::default() };
+    let (host, epoch, status, unix_ms) = Default::default();
+    let sync =
+        Sync { statuses: vec![HostReport { host, epoch, status, unix_ms, open: open.clone() }], ..Sync::default() };
+    let bytes = tagged::encode(&SyncCall::from(Box::new(sync)));
+    assert!(bytes.len() < 25_000, "{}", bytes.len());
+    assert_eq!(Box::<Sync>::from(tagged::decode::<SyncCall>(&bytes).unwrap()).statuses[0].open, open);
 }

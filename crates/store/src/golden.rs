@@ -3,7 +3,7 @@
 use backtrail_api::{Absence, BlindSpots, Fleet, Glance, Unavailable};
 use backtrail_golden::{call, fixed, versioned};
 use backtrail_model::ruling::{Filing, Ruling};
-use backtrail_model::{StoredBy, ThresholdSummary, Watch};
+use backtrail_model::{PendingTrigger, Refusal, RefusedTriggers, StoredBy, ThresholdSummary, Watch};
 use backtrail_pack::{Entry, Evidence, Outline};
 use backtrail_wire::store::{Prior, SealResult, Synced, Watched};
 
@@ -18,6 +18,7 @@ use crate::shard::{History, Horizon, Placed};
 #[test]
 fn calls() {
     call::<Request>("store-request");
+    fixed::<(PendingTrigger, RefusedTriggers, Refusal)>("store-request-lists");
     call::<Result<Status, Unavailable>>("store-status");
     call::<Synced>("synced");
     call::<(Prior, Unread)>("prior");

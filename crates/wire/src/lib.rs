@@ -5,6 +5,7 @@ pub mod fingerprints;
 pub mod frame;
 pub mod in_flight;
 pub mod link;
+pub mod positional;
 pub mod store;
 pub mod tagged;
 pub mod uplink;

@@ -13,7 +13,6 @@ mod index;
 mod indexer;
 mod kinds;
 mod outdated;
-mod positional;
 mod ruled;
 mod run;
 mod scheduler;

@@ -91,7 +91,7 @@ impl Tally {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tallies {
     /// The tally under `None` has the traces of the kinds that were forgotten.
-    #[serde(with = "super::positional")]
+    #[serde(with = "backtrail_wire::positional")]
     pub kinds: HashMap<Option<u64>, Tally>,
     /// The most traces of any one kind that are under `None`.
     pub short_by: u64,

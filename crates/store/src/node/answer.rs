@@ -67,7 +67,7 @@ impl Context {
             Request::Watched { shard, live, during_unix_us, from } => {
                 plain(Box::pin(self.watched(shard, live, during_unix_us, from)).await?)
             }
-            Request::Sync(sync, vitals) => plain(Box::pin(self.sync(Box::new(Sync { vitals, ..*sync }))).await?),
+            Request::Sync(call) => plain(Box::pin(self.sync(call.into())).await?),
             Request::Notes { refusals } => {
                 self.notes.add_refusals(&refusals);
                 plain(())
