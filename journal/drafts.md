@@ -18,11 +18,14 @@ A collecting thread only copies pointers. A rare attribute needs the OTLP of eve
 
 ## Three ways to skip or repeat a trace
 
-- The settling queue alone has holes: a trace leaves it to be committed, and when a hit reopens it. The drafts now include seals in flight, and a reopened trace keeps its former seal. That copies its spans, and `--memory` does not count the copy.
+- The settling queue alone has holes: a trace leaves it to be committed, and when a hit reopens it. The drafts now include seals in flight, and a reopened trace keeps its former seal. That copies its spans, which `--memory` at first did not count.
 - Pages saw the store as the first page had. A draft that was committed between two pages was then in neither place. Later pages now take first revisions from after that point.
 - A stock gateway's late export moves a trace's start earlier, onto a later page. The page token now has 4 bytes for each of the last 1,000 drafts listed.
 
-A start that moves *later* across a page's edge is still skipped. That needs a host's clock to be measured anew during the wait.
+A start that moves *later* across a page's edge is still skipped. That needs a host's clock to be measured anew during the wait, a clock that is too far ahead to be believed, or new work in a trace over a minute old.
+It is a known issue, and no fix was built. Taking unlisted traces from above the edge would fill a storm's later pages with newer traces, and repeat them past 1,000. Holding the listed time at the draft's would need a further stored field.
+
+With every coordinator paused for over 3 s, a search asked none and said that no draft was unsearched. It now says that some were.
 
 ## Wrong guesses
 

@@ -27,8 +27,15 @@ These shares of near traces are computed from the lab's traffic, for one dead ho
 **A stock SDK's calls leave no call record,** only client spans. Without them a stock service that called a dead one read "all known calls accounted for". The coordinator now reads those spans, in traces that have stock spans only. That cost was not measured.
 
 **Silence teaches nothing.** After a restart, a route to a dead host looks exactly like one to an outside API: it never has a receiver. So a route keeps the hosts that were silent in every one of its traces.
-Taken strictly, one dead host would make every database call near until its removal. A host is therefore let off if it has no stock SDK and each of its services has a peer that answers.
-That is wrong for a route that is pinned to the dead instance, strips trails, and names neither its service nor its host. It is also wrong for a stock SDK that stays alive and never exports. Both then read `remote`.
+So one host that is dead across a restart makes every database call near until its removal. In `fleet-dead-host`'s traffic that would be a third of the traces.
+At first a host was let off if each of its services had a peer that answered. But a balancer may send everything to the dead instance, and the third such trace after a restart then read `remote` without its callee.
+A wrong `remote` is worse than a needless `near`, so that exception is gone. Saving the routes in the store would end most of the cost, and has not been built.
+
+The same rule was weighed for a stock SDK whose host answers, and that exports nothing. It leaves the records that an idle one does, and its host stays marked for a week. One nightly job would then make
+every database call near all day, and `fleet-stock-sdk` plays just that case. So this false `remote` remains, as a known issue. Saved routes would end it for an SDK that once exported.
+
+**Forwarding missed a doubt that an earlier seal's ruling changed.** A ruling on a trace's first seal carries over to its second, but was matched only with the first one's suspects. The ruling on the second then changed nothing,
+so the backend kept `remote` while reads said `near`. Every decree is now also matched with the suspects of later seals, whichever batch they are in.
 
 **A seal is made before it settles.** At first a trace with no gaps proved at once that its unreceived calls had left the fleet. Once seals were made 5 s earlier, a new stock SDK could still hold the receiver. Such a route now stays new until that wait is over.
 

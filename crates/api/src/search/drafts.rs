@@ -92,13 +92,16 @@ impl Api {
         let question = tagged::encode(&DraftQuestion::Search(search.into()));
         let mut answers = self.store.ask_coordinators(question.into(), PATIENCE);
         let (mut gathered, mut found, reader) = (Gathered::default(), Vec::new(), self.reader());
+        let mut has_asked = false;
         while let Some(answer) = answers.next().await {
+            has_asked = true;
             let matches = answer.and_then(|answer| tagged::decode::<Matches>(&answer).ok());
             gathered.is_partial |= matches.as_ref().is_none_or(|it| it.ran_out_of_time);
             let matches = matches.unwrap_or_default();
             gathered.floor = gathered.floor.max(matches.found.last().filter(|_| matches.has_more).map(|&(key, _)| key));
             found.extend(matches.found);
         }
+        gathered.is_partial |= !has_asked;
         // A coordinator may not know yet that the trace is stored. A shard that cannot say leaves its drafts in the list.
         let traces: Vec<TraceId> = found.iter().map(|(key, _)| key.trace).collect();
         let mut revisions = tokio::time::timeout(PATIENCE, reader.revisions(&traces)).await.into_iter().flatten();

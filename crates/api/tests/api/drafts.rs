@@ -71,6 +71,30 @@ async fn paging_lists_each_trace_once_though_drafts_are_stored_meanwhile_with_an
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: it is on no page")]
+async fn known_issue_paging_lists_a_draft_that_moves_onto_a_page_that_has_been_read() {
+    let node = Node::start().await;
+    let mut moved = plain(1, 0);
+    node.put(&[plain(2, 0)]);
+    node.store.state().drafts = vec![Some(vec![moved.clone()])];
+    let first = node.ok("/api/v1/traces?draft=true&limit=1").await;
+    assert_eq!(numbers(&first), [2]);
+    moved.headline.start_unix_ns = plain(3, 0).headline.start_unix_ns;
+    node.put(&[moved]);
+    assert_eq!(numbers(&node.ok("/api/v1/traces?draft=true").await), [1, 2]);
+    let second = node.ok(&format!("/api/v1/traces?draft=true&page={}", first["next"].as_str().unwrap())).await;
+    assert_eq!(numbers(&second), [1], "KNOWN ISSUE: it is on no page");
+}
+
+#[tokio::test]
+async fn a_search_that_reaches_no_coordinator_says_so() {
+    let node = Node::start().await;
+    for draft in [true, false] {
+        assert_eq!(node.ok(&format!("/api/v1/traces?draft={draft}")).await["unsearched_drafts"], draft);
+    }
+}
+
+#[tokio::test]
 async fn a_coordinator_that_runs_out_of_time_costs_no_stored_trace_and_says_so() {
     let node = Node::start().await;
     node.put(&[seal(1, 0, vec![group("h", "rare", [span(1, 0, "work")])])]);

@@ -170,7 +170,7 @@ impl<'a> Survey<'a> {
         let mut hosts: Vec<HostTag> = dialled.filter(|_| is_short).map(HostTag::from).collect();
         let lacking: SmallVec<[&Text; 2]> = route.receivers.beyond(received).collect();
         if !may_reach_any_host {
-            let unheard = route.unheard().filter(|&host| is_short && !self.has_stand_ins(host));
+            let unheard = route.unheard().filter(|_| is_short);
             let doubted = self.trace.doubts().map(|(host, _)| host).take_while(|_| !lacking.is_empty());
             hosts.extend(unheard.chain(doubted.filter(|&host| self.has_unknown_services(host))).map(HostTag::from));
             if hosts.is_empty() && lacking.is_empty() {
@@ -228,21 +228,9 @@ impl<'a> Survey<'a> {
         host.is_none_or(|it| it.info.services.is_empty() || it.info.uncounted && it.all_stock_services().is_empty())
     }
 
-    /// Whether a route to the host would have shown itself without it: its replies have trails, and each of its services
-    /// also runs on a host that answers.
-    fn has_stand_ins(&self, host: HostId) -> bool {
-        let is_seen = |service: &Text| self.any_host(service, |peer| !self.trace.blind_spots().any(|it| it == peer));
-        !self.has_unknown_services(host)
-            && self.fleet.get(host).is_some_and(|it| !it.info.uncounted && it.info.services.iter().all(is_seen))
-    }
-
     fn is_partly_unseen(&self, service: &str) -> bool {
-        self.any_host(service, |host| self.trace.blind_spots().any(|it| it == host))
-    }
-
-    fn any_host(&self, service: &str, is_wanted: impl Fn(HostId) -> bool) -> bool {
         let mut is_found = false;
-        self.known.directory.each_host(service, |host, _| is_found = is_found || is_wanted(host));
+        self.known.directory.each_host(service, |host, _| is_found |= self.trace.blind_spots().any(|it| it == host));
         is_found
     }
 }
