@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use backtrail_model::TraceId;
 
-use super::unsettled::{Unsettled, once_doubted_for_good, suspects_of};
+use super::unsettled::{Unsettled, inherited_suspects, may_concern, once_doubted_for_good, suspects_of};
 use crate::{Commit, Docket, Entered, Revision, Store, Unavailable};
 
 const COMMITS_AT_ONCE: usize = 32;
@@ -67,7 +67,7 @@ pub(super) struct Parts<'a> {
 
 impl<'a> Parts<'a> {
     pub fn of(commit: &'a Commit, unsettled: &Unsettled) -> Self {
-        let of_decree = |entered: &Entered| (entered.after, unsettled.concerned_by(&entered.decree));
+        let of_decree = |entered: &Entered| (entered.after, unsettled.concerned_by(entered));
         let (after, concerned) = commit.decree.as_deref().map(of_decree).unwrap_or_default();
         Self { commit, after, scanned_through: unsettled.known_after, concerned, later_seals: <_>::default() }
     }
@@ -118,7 +118,10 @@ fn named_in(
     entered: &Entered,
     docket: &Docket,
 ) -> Result<impl Iterator<Item = (TraceId, bool)>, Unavailable> {
-    Ok(commit.seals()?.into_iter().filter_map(|(entry, _)| {
+    Ok(commit.seals()?.into_iter().filter_map(|(entry, number)| {
+        if may_concern(&entered.decree, inherited_suspects(commit, &entry, number)) {
+            return Some((entry.trace, true));
+        }
         let (trace, sealer, cohort) = (entry.trace, entry.attempt.sealer, entry.filing.cohort?);
         let own = || entered.decree.rulings.iter().filter(|ruling| ruling.names(trace, sealer, cohort));
         own().next()?;

@@ -131,12 +131,34 @@ async fn a_ruling_that_makes_a_remote_doubt_near_is_forwarded() {
     for (serial, host) in (1..).zip(["stranger", "other stranger", "callee", "last stranger"]) {
         node.store.rule(&decree(serial, [lost(1..=1, host)]));
     }
-    node.put(&[one(1, 1, "z")]);
+    assert_eq!(doubts_through(one(1, 1, "z"), &node, &backend).await, ["", "remote", "near", "near"]);
+}
+
+#[tokio::test]
+async fn a_ruling_on_an_earlier_seal_that_makes_the_latest_ones_doubt_near_is_forwarded() {
+    for restarts in [false, true] {
+        let (mut node, config, backend) = start().await;
+        node.put(&[filed(reaching(one(1, 0, "a"), &[]), 1, &[])]);
+        node.store.rule(&decree(1, [lost(1..=1, "stranger")]));
+        let position = node.put(&[filed(reaching(one(1, 1, "b"), &["callee"]), 2, &[])]);
+        if restarts {
+            until(async || node.store.state().forwarded.contains(&position)).await;
+            node = node.restart(config).await;
+        }
+        for (serial, (batch, host)) in (2..).zip([(1, "other stranger"), (1, "callee"), (2, "callee")]) {
+            node.store.rule(&decree(serial, [lost(batch..=batch, host)]));
+        }
+        assert_eq!(doubts_through(one(1, 2, "z"), &node, &backend).await, ["", "remote", "remote", "near", "near"]);
+    }
+}
+
+/// Stores a last seal, whose span is "z". Returns the doubt of each span that the backend has taken by then.
+async fn doubts_through(last: Seal, node: &Node, backend: &Mutex<Backend>) -> Vec<&'static str> {
+    node.put(&[last]);
     until(async || backend.lock().unwrap().taken.iter().any(|(name, _)| name == "z")).await;
     let doubt =
         |labels: &[KeyValue]| ["near", "remote"].into_iter().find(|it| labels.contains(&text("backtrail.doubt", it)));
-    let doubts = Vec::from_iter(backend.lock().unwrap().taken.iter().map(|(_, labels)| doubt(labels)));
-    assert_eq!(doubts, [None, Some("remote"), Some("near"), Some("near")]);
+    backend.lock().unwrap().taken.iter().map(|(_, labels)| doubt(labels).unwrap_or_default()).collect()
 }
 
 #[tokio::test]
