@@ -68,6 +68,7 @@ impl Collection {
     pub(crate) fn decide(&mut self, shared: &mut Shared) -> Next {
         self.assert_invariants();
         self.schedule.is_pulling = false;
+        self.spool.count_former_draft(shared);
         self.place_triggers(shared);
         let crumbs = std::mem::take(&mut self.walk.unplaced_crumbs);
         self.follow(&crumbs, shared);

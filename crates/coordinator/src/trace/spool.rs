@@ -23,6 +23,8 @@ pub(crate) struct Spool {
     pub lent_to: Option<Arc<Seal>>,
     /// The seal of a trace that was reopened. Readers are shown it until the next one is made.
     former_draft: Option<Arc<Seal>>,
+    /// The memory of its spans, once that is counted.
+    former_memory: u32,
     /// The memory of the spans that are lent.
     lent_memory: u64,
     /// The length as OTLP of `spans` and of the spans that are lent.
@@ -45,7 +47,7 @@ struct SentChunk {
 impl Spool {
     /// The memory of the spans that have not left in chunks.
     pub(crate) fn memory(&self) -> u64 {
-        self.lent_memory + self.spans.memory() as u64
+        self.lent_memory + self.spans.memory() as u64 + u64::from(self.former_memory)
     }
 
     /// The length as OTLP of the chunks that the store has not acknowledged.
@@ -56,6 +58,14 @@ impl Spool {
     /// A seal of the first revision that holds all of its own spans.
     pub(crate) fn draft(&self) -> Option<&Arc<Seal>> {
         self.lent_to.as_ref().filter(|seal| seal.base == 0 && seal.chunks == 0).or(self.former_draft.as_ref())
+    }
+
+    /// A trace is reopened where its part's counts are out of reach, so its next decision calls this.
+    pub(crate) fn count_former_draft(&mut self, shared: &mut Shared) {
+        let memory = self.former_draft.as_ref().map_or(0, |seal| seal.spans.memory() as u32);
+        if memory != self.former_memory {
+            self.counted(shared, |spool| spool.former_memory = memory);
+        }
     }
 
     pub(crate) fn is_flushed(&self) -> bool {
@@ -102,6 +112,7 @@ impl Spool {
     /// The buffered spans, for a seal that must then be put in `lent_to`.
     pub(crate) fn lend(&mut self, shared: &mut Shared) -> SpanBuffer {
         self.former_draft.take_if(|_| self.chunks == 0);
+        self.count_former_draft(shared);
         self.counted(shared, |spool| spool.spans.shrink_to_fit());
         self.lent_memory += self.spans.memory() as u64;
         std::mem::take(&mut self.spans)

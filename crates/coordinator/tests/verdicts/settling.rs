@@ -159,6 +159,20 @@ fn a_trace_is_among_the_drafts_without_a_break_until_its_commit() {
 }
 
 #[test]
+fn the_draft_that_a_reopened_trace_keeps_counts_as_memory() {
+    let (mut rig, entry, trail) = settling();
+    let settled_bytes = rig.core.stats().held_bytes;
+    rig.visit(5, entry, &trail);
+    rig.offer(5, OfferReason::Late);
+    rig.hosts[5].stalled_until_ms = rig.now_ms + 500;
+    rig.run(100);
+    assert_eq!((work(&rig).2, rig.core.drafts().count()), (0, 1));
+    assert_eq!(rig.core.stats().held_bytes, 2 * settled_bytes);
+    rig.run(20_000);
+    assert_eq!((rig.core.drafts().count(), rig.core.stats().held_bytes), (0, 0));
+}
+
+#[test]
 fn routes_do_not_clear_a_host_that_gets_a_further_stock_service_during_the_wait() {
     for (has_another, verdict) in [(false, "2 spans"), (true, "2 spans, host-2 unverified")] {
         let mut rig = Rig::on_defaults(4);
