@@ -120,6 +120,7 @@ test("a gap for a pool that was lost after the request says when", async () => {
   await page.goto(`${site}/trace/${id}`);
   await page.locator(".bystanders summary").click();
   const text = await page.locator(".bystanders li", { hasText: "host-2" }).innerText();
+  assert.match(text, /^host-2: .*This host lost its pool, so it cannot say/);
   const lost = Date.parse(/lost its pool by (\S+Z)/.exec(text)?.[1]);
   assert.ok(before <= lost && lost <= Date.now() + 1000, text);
 });

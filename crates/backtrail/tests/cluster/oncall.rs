@@ -15,7 +15,8 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let up = Up::start(dir.path(), &["--demo"]);
     let id = up.failing_request();
-    let waterfall = up.ask(&["trace", &id.to_uppercase(), "--wait", "60s"]).unwrap();
+    // No draft is shown for a numbered revision, so all of this text is of the stored trace.
+    let waterfall = up.ask(&["trace", &id.to_uppercase(), "--revision", "1", "--wait", "60s"]).unwrap();
     assert_shows(
         &waterfall,
         &["revision 1: complete", "customs load tariff table on host-5: no tariff table for atlantis"],
@@ -25,10 +26,7 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
         lines[2..].sort();
         lines
     };
-    assert_eq!(
-        failures(&up.ask(&["trace", &id, "--limit", "1"]).unwrap()),
-        failures(&up.ask(&["trace", &id]).unwrap())
-    );
+    assert_eq!(failures(&up.ask(&["trace", &id, "--limit", "1"]).unwrap()), failures(&waterfall));
     let search =
         ["search", "--service", "customs", "--attribute", "parcel.to=atlantis", "--since", "5m", "--limit", "500"];
     assert_shows(&up.ask(&search).unwrap(), &[&id]);
@@ -36,7 +34,7 @@ fn on_call_finds_the_failure_and_then_the_host_that_died() {
     assert_shows(&up.ask(&["search", "--min-duration", "fast"]).unwrap_err(), &["min_duration"]);
 
     end(up.named("host-4"), Signal::KILL);
-    let waterfall = up.ask(&["trace", &up.failing_request(), "--wait", "60s"]).unwrap();
+    let waterfall = up.ask(&["trace", &up.failing_request(), "--revision", "1", "--wait", "60s"]).unwrap();
     assert_shows(&waterfall, &["PARTIAL", "[gap] host-4: unreachable", "customs load tariff table"]);
 
     // The commands move on to the next store node by themselves.

@@ -184,7 +184,7 @@ fn a_late_child_that_overlaps_hundreds_of_others_hides_only_one_window_of_them()
 #[test]
 fn a_late_child_that_overlaps_hundreds_of_others_leaves_bounds_on_the_wait() {
     let (least_ms, most_ms) = wait_beside_a_late_child_ms();
-    assert!(least_ms <= 1500 && 1500 <= most_ms && most_ms - least_ms <= 150, "{least_ms} to {most_ms} ms");
+    assert!((1435..=1500).contains(&least_ms) && (1500..=1512).contains(&most_ms), "{least_ms} to {most_ms} ms");
 }
 
 #[test]

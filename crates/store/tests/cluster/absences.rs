@@ -149,9 +149,12 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([1, null, true]));
     assert_eq!(cluster.read(0, trace, "2").await, state("maybe_lost"));
     let ids = json!({"trace_ids": [trace.to_string(), TraceId::from(1).to_string()]});
-    until("the status in JSON is certain", async || {
+    let statuses = async || {
         let answer = reqwest::Client::builder().no_proxy().build().unwrap().post(cluster.url(0, "/api/v1/bulk/status"));
-        let found = answer.json(&ids).send().await.unwrap().json::<Value>().await.unwrap()["traces"].take();
+        answer.json(&ids).send().await.unwrap().json::<Value>().await.unwrap()["traces"].take()
+    };
+    until("the status in JSON is certain", async || {
+        let found = statuses().await;
         assert_ne!(found[1]["state"], "absent");
         found[0]["maybe_lost_revisions"] == true && found[1]["state"] == "maybe_lost"
     })
@@ -174,6 +177,12 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     assert_eq!(writer.commit(second).await, SealResult::Committed);
     assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([2, 2, true]));
     assert!(get(&cluster, "/jaeger/api/traces/ID").await.to_string().contains("used its number again"));
+    until("the status has the new revision", async || {
+        let status = statuses().await[0].take();
+        assert!(status["revisions"][1].is_null() || status["maybe_lost_revisions"] == true, "{status}");
+        status["revisions"][1].is_object()
+    })
+    .await;
     let mut later_request = writer.seal();
     later_request.headline.start_unix_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
     for (seal, is_told) in [(lost_whole, json!(true)), (later_request, Value::Null)] {

@@ -113,6 +113,9 @@ async fn check_waits_for_the_nodes_that_a_new_coordinator_names(restore: fn(&Pat
     assert_eq!(cluster.try_read(0, trace).await.map_err(|(status, _)| status), Err(503));
     let early = tokio::time::timeout(std::time::Duration::from_secs(2), writer.reply()).await;
     assert!(early.is_err(), "it acknowledged a trace alone: {early:?}");
+    // A slow machine could be silent for that long by chance.
+    let read = cluster.try_read(0, *stored.last_key_value().unwrap().0).await;
+    assert_eq!(read.map_err(|(status, _)| status), Err(503));
 
     // The operator meant to go back to the copy.
     for node in 1..3 {

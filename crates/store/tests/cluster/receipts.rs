@@ -28,18 +28,21 @@ async fn a_disk_that_lacks_what_its_receipt_names_waits_for_the_silent_node() {
 /// Its receipts and its boot clock go back with its disk, so only the other nodes can tell how long ago that was.
 #[tokio::test]
 async fn a_machine_that_goes_back_to_a_snapshot_with_its_memory_waits_for_the_silent_node() {
-    check_old_logs_wait_for_the_silent_node(Rollback::Machine { after_seconds: 120 }).await;
+    check_old_logs_wait_for_the_silent_node(Rollback::UnheardMachine).await;
 }
 
 /// The same files are left if the node runs on another machine for a moment, and returns to its first.
 #[tokio::test]
 async fn a_machine_that_goes_back_within_a_minute_waits_for_the_silent_node() {
-    check_old_logs_wait_for_the_silent_node(Rollback::Machine { after_seconds: 0 }).await;
+    check_old_logs_wait_for_the_silent_node(Rollback::Machine).await;
 }
 
+#[derive(PartialEq)]
 enum Rollback {
     Disk,
-    Machine { after_seconds: i64 },
+    Machine,
+    /// Two minutes pass, and no node can name a process that the snapshot does not know.
+    UnheardMachine,
 }
 
 /// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
@@ -60,9 +63,14 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     for group in (0..SHARDS).map(|shard| format!("group-{shard}")) {
         copy(&old.join(&group), &cluster.data(1).join(&group));
     }
-    if let Rollback::Machine { after_seconds } = rollback {
+    if rollback == Rollback::UnheardMachine {
+        let mut names = memory.read_dir().unwrap().map(|file| file.unwrap().file_name());
+        let lineages = names.find(|name| name.to_str().unwrap().ends_with("-lineages")).unwrap();
+        std::fs::copy(memory.join(&lineages), old_memory.join(&lineages)).unwrap();
+        [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(120));
+    }
+    if rollback != Rollback::Disk {
         copy(&old_memory, &memory);
-        [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(after_seconds));
     }
     cluster.cut(0, false);
     cluster.run(1);

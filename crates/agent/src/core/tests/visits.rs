@@ -493,8 +493,9 @@ fn a_death_counts_no_visit_that_has_ended_in_another_ring_or_was_begun_twice_or_
     assert_eq!((fired_by_death(&mut rig), rig.counts(Class::Error).fired), (vec![], 0));
 }
 
-/// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart.
-fn crashes_of_evicted_visits(count: u64) -> u64 {
+/// These visits are open while the pool evicts their Begins, and the first then ends. Returns the errors that a death fires after a restart,
+/// and how many of those it refuses.
+fn crashes_of_evicted_visits(count: u64) -> (u64, u64) {
     let mut rig = Rig::new(8 * MIN_POOL_BYTES);
     rig.record(&Vec::from_iter((1..=count).map(|trace| begin(trace, 1, flag::AUTOMATIC))));
     rig.wait(HORIZON_MS);
@@ -505,17 +506,19 @@ fn crashes_of_evicted_visits(count: u64) -> u64 {
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
     rig = rig.restart();
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    rig.counts(Class::Error).fired
+    (rig.counts(Class::Error).fired, rig.counts(Class::Error).refused_total())
 }
 
 #[test]
 fn a_restart_remembers_an_unflagged_visit_whose_begin_was_evicted() {
-    assert_eq!(crashes_of_evicted_visits(10), 9);
+    assert_eq!(crashes_of_evicted_visits(10), (9, 0));
 }
 
 #[test]
 fn a_restart_remembers_as_many_visits_whose_begins_were_evicted_as_the_table_holds() {
-    assert_eq!(crashes_of_evicted_visits(1_024), 1_023);
+    // This pool has room for the pins of only over half of them.
+    let (fired, refused) = crashes_of_evicted_visits(1_024);
+    assert!(fired == 1_023 && refused < 512, "{refused} of {fired} were refused");
 }
 
 #[test]
@@ -539,7 +542,7 @@ fn long_visits_give_way_to_pins_in_the_journal_and_return_after_them() {
 #[test]
 fn a_death_fires_for_any_number_of_visits_whose_begins_were_evicted() {
     // Those that the table had no room for count as refused.
-    assert_eq!(crashes_of_evicted_visits(1_100), 1_099);
+    assert_eq!(crashes_of_evicted_visits(1_100), (1_099, crashes_of_evicted_visits(1_024).1 + 76));
 }
 
 fn quote(trace: u64, duration_ns: u64) -> Vec<u8> {
