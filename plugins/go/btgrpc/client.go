@@ -81,6 +81,12 @@ func callUnary(
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	err := invoke(ctx, method, request, response, connection, options...)
+	removeTrails(options)
+	return err
+}
+
+// removeTrails must wait until the call has ended, which is when gRPC fills in the options.
+func removeTrails(options []grpc.CallOption) {
 	for _, option := range options {
 		switch option := option.(type) {
 		case grpc.HeaderCallOption:
@@ -89,7 +95,6 @@ func callUnary(
 			withoutTrail(*option.TrailerAddr)
 		}
 	}
-	return err
 }
 
 func callStream(
@@ -100,17 +105,29 @@ func callStream(
 	if err != nil {
 		return stream, err
 	}
-	return clientStream{stream}, nil
+	return &clientStream{stream, description.ServerStreams, options}, nil
 }
 
-type clientStream struct{ grpc.ClientStream }
+type clientStream struct {
+	grpc.ClientStream
+	hasManyAnswers bool
+	options        []grpc.CallOption
+}
 
-func (s clientStream) Header() (metadata.MD, error) {
+func (s *clientStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if err != nil || !s.hasManyAnswers {
+		removeTrails(s.options)
+	}
+	return err
+}
+
+func (s *clientStream) Header() (metadata.MD, error) {
 	header, err := s.ClientStream.Header()
 	return withoutTrail(header), err
 }
 
-func (s clientStream) Trailer() metadata.MD { return withoutTrail(s.ClientStream.Trailer()) }
+func (s *clientStream) Trailer() metadata.MD { return withoutTrail(s.ClientStream.Trailer()) }
 
 func withoutTrail(received metadata.MD) metadata.MD {
 	delete(received, trail.ReplyHeader)
