@@ -40,7 +40,11 @@ type fakeAgent struct {
 }
 
 func start(t *testing.T, options ...sdktrace.TracerProviderOption) *fakeAgent {
-	return startWithFolder(t, t.TempDir(), options...)
+	// The watcher's last look may replace the spool as it is removed, for which t.TempDir would fail the test.
+	folder, err := os.MkdirTemp("", "rings")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(folder) })
+	return startWithFolder(t, folder, options...)
 }
 
 func startWithFolder(t *testing.T, folder string, options ...sdktrace.TracerProviderOption) *fakeAgent {

@@ -2,6 +2,7 @@ package backtrail.internal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import backtrail.Backtrail;
@@ -30,6 +31,7 @@ import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -44,14 +46,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirDeletionStrategy.IgnoreFailures;
 
 class PluginTest {
     private FakeAgent agent;
     private OpenTelemetrySdk sdk;
     private Tracer tracer;
 
+    /** The watcher's last look may replace the spool while its folder is being deleted. */
     @BeforeEach
-    void startAgent(@TempDir Path folder) throws IOException {
+    void startAgent(@TempDir(deletionStrategy = IgnoreFailures.class) Path folder) throws IOException {
         // A socket's own address could not be this long.
         agent = new FakeAgent(Files.createDirectory(folder.resolve("x".repeat(120))));
     }
@@ -76,6 +80,12 @@ class PluginTest {
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
+        // On a busy machine the first request for an introduction may time out.
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+            while (!Processor.current().link().state().hasMetAgent()) {
+                flush();
+            }
+        });
         tracer = sdk.tracerBuilder("scope")
                 .setInstrumentationVersion("1")
                 .setSchemaUrl("url")
