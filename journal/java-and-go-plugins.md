@@ -80,3 +80,13 @@ To reach 2 ms, a plug-in must implement OpenTelemetry's API itself, as Python's 
 - A request that came after the SDK's shutdown had no span and no trail, so its caller would have taken the service for an outside API. The propagator now reports a loss.
 - AWS's client spans use another propagator and have no captured headers, so each would have left a gap.
 - A JVM's resource can hold its class path. A copy for each scope could fill the spool's table of sources, so later sources share the first one's resource.
+- On Java 11 the extension stopped the whole Java agent, and traces were `complete` without the service. One class is now built for Java 8, and leaves the stock SDK running.
+- The Java agent shuts its SDK down while Spring Boot still finishes its requests. Their later spans were never made, and their traces were `complete`. Such a visit now counts a record too many.
+  Reporting a loss would have put the whole fleet's traces in doubt at each deploy. Holding up the SDK's shutdown would have kept the spans, but delayed the exit of a server that does not wait.
+- Go took a global provider of any unknown type for a wrapper, so a no-op one hid otelhttp's spans from a `complete` trace. The watcher now starts a span there, and sees whether its own sampler is asked.
+- Spring's WebClient wraps the exception of a refused connection, which left a needless gap. Go's gRPC streams gave trails to the application through `grpc.Header` and `grpc.Trailer`.
+
+## Still open
+
+A Java handler that copies a response's headers passes the trail on. The Java agent can capture a client's header but not remove it, so a fix needs a hook in each HTTP client,
+or a way for a caller to ask for a reply with no hosts. Neither was tried.

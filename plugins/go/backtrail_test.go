@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 	"go.opentelemetry.io/otel/trace"
+	"go.opentelemetry.io/otel/trace/noop"
 )
 
 func (a *fakeAgent) record(ctx context.Context, code codes.Code, options ...trace.SpanStartOption) context.Context {
@@ -109,11 +111,31 @@ func TestAReplacedPropagatorOrProviderIsReported(t *testing.T) {
 		otel.SetTextMapPropagator(propagation.TraceContext{})
 		agent.waitFor(`global propagator.*\] unfit`)
 	})
-	t.Run("provider", func(t *testing.T) {
-		agent := start(t)
-		otel.SetTracerProvider(sdktrace.NewTracerProvider())
-		agent.waitFor(`global tracer provider.*\] unfit`)
-	})
+	for name, other := range map[string]trace.TracerProvider{"provider": sdktrace.NewTracerProvider(), "no-op": noop.NewTracerProvider()} {
+		t.Run(name, func(t *testing.T) {
+			agent := start(t)
+			otel.SetTracerProvider(other)
+			agent.waitFor(`global tracer provider.*\] unfit`)
+		})
+	}
+}
+
+type wrapper struct {
+	trace.TracerProvider
+	uses atomic.Int32
+}
+
+func (w *wrapper) Tracer(name string, options ...trace.TracerOption) trace.Tracer {
+	w.uses.Add(1)
+	return w.TracerProvider.Tracer(name, options...)
+}
+
+func TestAWrapperAroundTheProviderIsNotReported(t *testing.T) {
+	agent := start(t)
+	global := &wrapper{TracerProvider: agent.provider}
+	otel.SetTracerProvider(global)
+	require.Eventually(t, func() bool { return global.uses.Load() > 2 }, time.Minute, 10*time.Millisecond)
+	assert.Empty(t, agent.log())
 }
 
 func TestAMessageSentThroughAnotherPropagatorIsStillACall(t *testing.T) {

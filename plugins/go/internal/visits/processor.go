@@ -35,6 +35,8 @@ type Processor struct {
 	boot       atomic.Pointer[time.Time]
 	stop       context.CancelFunc
 	isShutDown atomic.Bool
+	// isReplaced keeps the watcher from sending another provider a probe at each look.
+	isReplaced bool
 }
 
 type scopeKey struct {

@@ -26,6 +26,12 @@ type Sampler struct {
 
 // ShouldSample implements [sdktrace.Sampler].
 func (s Sampler) ShouldSample(span sdktrace.SamplingParameters) sdktrace.SamplingResult {
+	if span.Name == probeName {
+		if asking, isProbe := span.ParentContext.Value(probeKey{s.Processor}).(*probe); isProbe {
+			asking.isAnswered = true
+			return sdktrace.SamplingResult{Decision: sdktrace.Drop}
+		}
+	}
 	result := s.Sampler.ShouldSample(span)
 	result.Decision = max(result.Decision, sdktrace.RecordOnly)
 	if s.Processor.Link.State().Delivers {

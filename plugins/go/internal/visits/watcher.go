@@ -16,7 +16,11 @@ import (
 // youngLooks is about a second. The watcher leaves younger spans alone, so that an ordinary request costs it nothing.
 const youngLooks = int(time.Second / agent.Interval)
 
-// probe is a carrier that finds out whether a propagator includes the plug-in's.
+const probeName = "backtrail probe"
+
+type probeKey struct{ asker *Processor }
+
+// probe finds out whether a propagator or a provider includes the plug-in's.
 type probe struct {
 	propagation.MapCarrier
 	isAnswered bool
@@ -47,10 +51,18 @@ func (p *Processor) checkGlobals(provider *sdktrace.TracerProvider) {
 	if otel.GetTextMapPropagator().Inject(context.Background(), &asking); !asking.isAnswered {
 		p.Link.ReportUnfit("the global propagator lacks backtrail.Propagator")
 	}
-	// A provider of any other type is taken for a wrapper around the plug-in's.
-	if global, isSDK := otel.GetTracerProvider().(*sdktrace.TracerProvider); isSDK && global != provider {
+	if global := otel.GetTracerProvider(); global != provider && !p.isReplaced && !p.isWrapper(global) {
+		p.isReplaced = true
 		p.Link.ReportUnfit("the global tracer provider is not the one that backtrail.Start made")
 	}
+}
+
+// isWrapper reports whether the provider leads to the plug-in's sampler, which drops the span that asks.
+func (p *Processor) isWrapper(provider trace.TracerProvider) bool {
+	asking := &probe{}
+	_, span := provider.Tracer(ScopeName).Start(context.WithValue(context.Background(), probeKey{p}, asking), probeName)
+	span.End()
+	return asking.isAnswered
 }
 
 func (p *Processor) lookAt(open *place) {
