@@ -53,7 +53,8 @@ The process grew by about 19 kB for each trace in its table, with walking traces
   Reading the verdict's inputs found this, and the simulator did not. With routes and a stock host, each batch is now judged again.
 - A batch first waited 3 s for a stalled host, as the last call does for a change of relay. With a short export delay that broke the promised 2 s, in 9 seeds of 3,000.
 - After a lost race, a closing round still counted though the roll call that it stood on was older than the winner's search. Live hosts were then in doubt for one revision (harsh seed 7000291).
-- Naming a host that misses the closing round was taken to be always fair. When the coordinator that relays for a host was paused for 3 s, 26 of 720 first revisions named that live host. With the gap that names no host, none did. This is open.
+- Naming a host that misses the closing round was taken to be always fair. When the coordinator that relays for a host was paused for 3 s, 26 of 720 first revisions named that live host. With the gap that names no host, none did.
+  So that gap is back for a host that has only just stalled, and the trace is judged again as soon as the host answers. That takes a read and a seal for each such trace, where a ruling took none.
 - Seed 7000830's needless wait was put down to lost weight. It remains: two hosts lose packets, and each of the trace's roll calls waits for them.
 
 ## Running the old cases with the wait

@@ -7,12 +7,12 @@ pub(crate) enum Skip {
     Memory,
     MaxTraces,
     LostPin,
-    SilentFleet,
+    Stall,
 }
 
 impl Skip {
     /// In the variants' order.
-    pub(crate) const NAMES: [&str; 5] = ["pins", "memory", "max_traces", "lost_pin", "silent_fleet"];
+    pub(crate) const NAMES: [&str; 5] = ["pins", "memory", "max_traces", "lost_pin", "stall"];
 }
 
 /// Cumulative counts, and present levels.

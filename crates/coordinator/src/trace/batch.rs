@@ -67,7 +67,7 @@ impl Batch {
             if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
                 return None;
             }
-            if fleet.is_mostly_mute(*now) {
+            if fleet.is_mostly_mute(*now) || *now >= self.fired_at + DEADLINE {
                 return Some(Fate::Reopened);
             }
         }

@@ -5,6 +5,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use backtrail_model::GapReason;
+use backtrail_proof::RollCall;
 
 use super::collection::{Collection, LastCall, Phase};
 use super::decide::{Step, Timetable};
@@ -71,14 +72,25 @@ impl Collection {
         if let Break(next) = self.await_late_hosts(&judged, &findings, times, common) {
             return next;
         }
-        // When most hosts fall silent together the fault is more likely here, so the gap blames none of them.
-        if common.fleet.is_mostly_mute(common.now) && self.is_closing_stalled(judged.roll, common) {
-            self.skip_export_wait(Skip::SilentFleet, shared);
-            self.rolls.drop_closing_rounds();
-            let judged = self.examine(self.roll(times.deadline, common), shared);
-            return self.seal(judged, shared);
+        match judged.roll.tally.filter(|_| self.is_closing_stalled(judged.roll, common)) {
+            Some(closing) => self.seal_without(closing, times, shared),
+            None => self.seal(judged, shared),
         }
-        self.seal(judged, shared)
+    }
+
+    /// A host that has only just fallen silent may be live behind a stalled link or relay, so the seal does not name it. It
+    /// takes the gap for a first export, and the trace is judged again as soon as that host is back.
+    fn seal_without(&mut self, closing: &RollCall, times: Timetable, shared: &mut Shared) -> Next {
+        self.skip_export_wait(Skip::Stall, shared);
+        self.rolls.drop_closing_rounds();
+        let roll = self.roll(times.deadline, shared.common());
+        let judged = self.examine(roll, shared);
+        let next = self.seal(judged, shared);
+        if let Phase::Committing(sealed) = &mut self.phase {
+            let stalled = closing.awaited().filter(|&id| roll.tally.is_none_or(|named| !named.awaits(id)));
+            sealed.absent.push(stalled.collect());
+        }
+        next
     }
 
     fn await_last_roll_call(

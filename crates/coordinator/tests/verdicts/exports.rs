@@ -109,7 +109,7 @@ fn a_request_that_runs_on_is_complete_within_ten_though_round_trips_are_near_the
 }
 
 #[test]
-fn a_stall_at_the_end_of_the_wait_casts_a_doubt_only_while_it_lasts() {
+fn a_stall_at_the_end_of_the_wait_blames_no_host() {
     for (stalled, stalls_at_ms) in (0..3).flat_map(|host| (4000..6000).step_by(100).map(move |ms| (host, ms))) {
         let mut rig = Rig::on_defaults(8);
         rig.pair(Via::Proxy);
@@ -119,7 +119,7 @@ fn a_stall_at_the_end_of_the_wait_casts_a_doubt_only_while_it_lasts() {
         let (first, case) = (rig.verdicts(), format!("host {stalled} at {stalls_at_ms} ms"));
         let may_outlast_deadline = (5100..=5400).contains(&stalls_at_ms);
         assert!(
-            first == ["2 spans"] || may_outlast_deadline && first == [format!("2 spans, host-{stalled} unverified")],
+            first == ["2 spans"] || may_outlast_deadline && first == ["2 spans, ? unverified"],
             "{case}: {first:?}"
         );
         rig.run(900);
@@ -128,13 +128,13 @@ fn a_stall_at_the_end_of_the_wait_casts_a_doubt_only_while_it_lasts() {
 }
 
 #[test]
-fn a_change_of_relay_that_outlasts_the_deadline_casts_a_doubt_only_while_it_lasts() {
+fn a_change_of_relay_that_outlasts_a_stall_at_the_end_of_the_wait_blames_no_host() {
     let mut rig = Rig::on_defaults(4);
     rig.pair(Via::Proxy);
     rig.collect(0, 3900);
     rig.hosts[1].stalled_until_ms = rig.now_ms + 3200;
     rig.run(3110);
-    assert_eq!(rig.verdicts(), ["2 spans, host-1 unverified"]);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified"]);
     rig.run(500);
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
@@ -153,7 +153,7 @@ fn a_silence_that_the_deadline_leaves_time_to_outlast_does_not_cost_the_wait() {
 }
 
 #[test]
-fn a_host_that_finds_another_relay_as_the_deadline_comes_is_in_doubt_only_until_it_has_answered() {
+fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
     for linked_at_ms in (6600..7100).step_by(10) {
         let mut rig = Rig::on_defaults(4);
         rig.pair(Via::Proxy);
@@ -166,8 +166,7 @@ fn a_host_that_finds_another_relay_as_the_deadline_comes_is_in_doubt_only_until_
         rig.start(1);
         rig.run(7200 - linked_at_ms);
         let first = rig.verdicts();
-        let is_too_late = linked_at_ms > 6900 && first[0] == "2 spans, host-1 unverified";
-        assert!(first == ["2 spans"] || is_too_late, "at {linked_at_ms} ms: {first:?}");
+        assert!(first == ["2 spans"] || first == ["2 spans, ? unverified"], "at {linked_at_ms} ms: {first:?}");
         rig.run(500);
         assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "at {linked_at_ms} ms");
     }
@@ -254,20 +253,30 @@ fn a_stall_at_the_end_of_the_wait_hides_no_first_export() {
     rig.run(1850);
     export_first(&mut rig, 2, entry);
     rig.run(15_000);
-    assert_eq!(rig.verdicts(), ["2 spans, host-2 unverified", "3 spans, host-2 unverified"]);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "3 spans, host-2 unverified"]);
 }
 
 #[test]
-fn a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
+fn a_request_that_ended_in_time_has_the_gap_for_a_first_export_only_while_a_stall_lasts() {
     for (host, lasts_ms) in (1..3).flat_map(|host| [1500, 1900, 4000].map(|ms| (host, ms))) {
         let mut rig = Rig::on_defaults(8);
         rig.pair(Via::Proxy);
         rig.collect(0, 5300);
         rig.hosts[host].stalled_until_ms = rig.now_ms + lasts_ms;
         rig.run(lasts_ms + 500);
-        let at_deadline = (5300 + lasts_ms > 7000).then(|| format!("2 spans, host-{host} unverified"));
-        assert_eq!(rig.verdicts(), Vec::from_iter(at_deadline.into_iter().chain(["2 spans".into()])));
+        let at_deadline = (5300 + lasts_ms > 7000).then_some("2 spans, ? unverified");
+        assert_eq!(rig.verdicts(), Vec::from_iter(at_deadline.into_iter().chain(["2 spans"])));
     }
+}
+
+#[test]
+fn a_host_that_falls_silent_for_good_as_the_wait_ends_is_named_in_the_next_revision() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Proxy);
+    rig.collect(0, 5300);
+    rig.hosts[2].is_paused = true;
+    rig.run(11_000);
+    assert_eq!(rig.verdicts(), ["2 spans, ? unverified", "2 spans, host-2 unverified"]);
 }
 
 #[test]

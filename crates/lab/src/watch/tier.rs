@@ -57,7 +57,7 @@ const RATES: [(&str, &str); 14] = [
     ("skipped_for_memory", r#"skipped_waits_total{reason="memory"}"#),
     ("skipped_for_max_traces", r#"skipped_waits_total{reason="max_traces"}"#),
     ("skipped_for_lost_pin", r#"skipped_waits_total{reason="lost_pin"}"#),
-    ("skipped_for_silent_fleet", r#"skipped_waits_total{reason="silent_fleet"}"#),
+    ("skipped_for_stall", r#"skipped_waits_total{reason="stall"}"#),
 ];
 
 #[derive(Clone, Debug, Default)]
