@@ -20,8 +20,12 @@ impl Now {
     /// arrival would make the request seem to have run on, and so put off the wait for a first export.
     ///
     /// Only the spans tell that, by the wall clock. So it is `None` unless each visit is here from its Begin to its End,
-    /// and the wall clock has not been stepped since it began.
-    pub(super) fn ended_in_ring_by(self, piece: &Piece, came_ms: u64) -> Option<u64> {
+    /// and the wall clock has not been stepped since it began. An application can also set a span's end, so it is `None` if
+    /// the newest record came too late to have waited with the first.
+    pub(super) fn ended_in_ring_by(self, piece: &Piece, came_ms: u64, newest_ms: u64) -> Option<u64> {
+        if newest_ms > came_ms + LONGEST_OPEN_MS {
+            return None;
+        }
         let boot_ms = |unix_ns: u64| (unix_ns / 1_000_000 + self.ms).checked_sub(self.unix_us / 1_000);
         let (mut templates, mut decoded, error_ms) = (piece.templates.iter(), Vec::new(), SAME_WALL_TIME_US / 1_000);
         // For each open visit: its start, and the latest end among its spans.
