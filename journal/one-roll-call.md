@@ -24,6 +24,9 @@ The watch begins with the round that names the trace, and a revision promises 60
 every host, two ends for each round in the log, and a replay that sends a fingerprint once though two rounds have it. So `as_of` is the first round's time, as in 0.4.0. The seal is then
 finished at its one verdict. The search still reaches the closing round. The simulator holds each revision to that later time, since the stated one would have let it pass over the whole wait.
 
+That first left the watch at 60 s, so it ended about 5 s sooner after a request than in 0.5.0. A host keeps a watch 10 s longer where it has room, which hid this. But with a full table, a stopped agent or a lost
+pool, a message that came again 61 to 65 s after the trigger could be lost with no gap. Every watch now lasts 66 s. One length for all rounds keeps one end for each, and costs a tenth more of each table of watches.
+
 ## What the model check found
 
 A covered host with no note has had no record since its "no", so what it has forgotten does not matter. My first version ignored every covered host's forgetting, since a note leads to an ask,
@@ -62,3 +65,6 @@ Those cannot be removed. The work may have called an unknown stock SDK, whose ex
 With faults about 230 more were of requests that had ended in time. The three that I read had waited in a ring for an agent that was down or paused, which dated them by their arrival. The agent now dates a whole
 visit that waited by its spans' ends. Those are on the wall clock, so it does that only if the visit's two start stamps show that the clock has not been stepped since.
 With the same seed and faults, one run each, those gaps fell from 231 to 55. The rest were not read.
+
+The first version also dated a visit of which only the beginning had waited. A span with an early end, which an application can set, then cut the wait short by seconds. Now all its records must have come
+within a second. A visit that ran wholly while its agent was down is still dated by such an end.

@@ -36,5 +36,8 @@ pub(crate) const LAST_CALL: Micros = DEADLINE.minus(SILENCE).minus(LONGEST_ROUND
 pub(crate) const LONGEST_ROUND_INTERVAL: Micros = millis(200);
 /// Promised: how soon a flagged trace is readable.
 pub(crate) const DELIVERY: Micros = millis(10_000);
-/// The history that hosts keep by default, and so how long later work is watched for.
+/// The history that hosts keep by default.
 pub(crate) const HORIZON: Micros = millis(60_000);
+pub(crate) const WATCH_EXTRA: Micros = millis(backtrail_wire::link::WATCH_EXTRA_MS);
+/// How long later work is watched for, from the round that names a trace.
+pub(crate) const WATCH: Micros = Micros(HORIZON.0 + WATCH_EXTRA.0);

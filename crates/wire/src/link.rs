@@ -41,6 +41,8 @@ pub const HEARTBEAT_MS: u64 = 750;
 pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+/// A watch lasts this much longer than its host's horizon, so that a whole horizon follows the wait for a first export.
+pub const WATCH_EXTRA_MS: u64 = 6_000;
 /// An agent sends no offer of a slow trace while its coordinator has this many [unread](ToAgent::OffersRead), and none of any
 /// trace at twice as many.
 pub const OFFER_WINDOW: u64 = 1024;
@@ -292,8 +294,8 @@ pub struct RollAnswer {
     /// The places of the traces that it holds or has evicted, and was told are wholly in a stored revision. The store may have lost that.
     pub stored: Vec<u32>,
     pub losses: Losses,
-    /// How long the host will watch these traces: its horizon, or zero if its table of watches has no room for them. The
-    /// coordinator then repeats the round every few seconds.
+    /// The host's horizon: it watches these traces for that long and [`WATCH_EXTRA_MS`]. Zero if its table of watches has no
+    /// room for them. The coordinator then repeats the round every few seconds.
     pub watch_ms: u64,
     /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).
     pub has_kept_watches: bool,

@@ -2,6 +2,7 @@
 
 use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
+use backtrail_wire::link::WATCH_EXTRA_MS;
 
 use super::Agent;
 use super::links::Link;
@@ -11,7 +12,7 @@ use crate::pool::Pool;
 use crate::pool::chains::fingerprint;
 use crate::pool::log::Log;
 
-/// A watch outlasts its horizon by this much where there is room, to cover records that waited in a ring and a last look.
+/// A watch outlasts its stated end by this much where there is room, to cover records that waited in a ring and a last look.
 const WATCH_SLACK_MS: u64 = 10_000;
 
 /// Late work that has no pin.
@@ -93,10 +94,14 @@ const CALLER_SHIFT: u32 = 16;
 const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 
 impl Agent {
+    fn watch_ms(&self) -> u64 {
+        self.settings.horizon_ms + WATCH_EXTRA_MS
+    }
+
     pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {
         let code = ENDINGS.iter().position(|&listed| listed == ending).expect("every ending is listed") as u64;
         // A trace that had no roll call is watched only by its ending.
-        let ended_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
+        let ended_ms = self.now.ms.saturating_sub(self.watch_ms());
         if !self.pool.stored.make_room(&mut self.pool.memory, 1, ended_ms) {
             self.need_last_looks();
         }
@@ -120,8 +125,8 @@ impl Agent {
     /// Watches a round's fingerprints for the coordinator on this link, and returns whether it had room. Revisions have stated
     /// the watches that the table holds, so none makes way for a new one. The coordinator repeats the round instead.
     pub(super) fn watch(&mut self, link: usize, batches: &[Vec<Fingerprint>]) -> bool {
+        let ended_ms = self.now.ms.saturating_sub(self.watch_ms());
         let Pool { memory, called, callers, .. } = &mut self.pool;
-        let ended_ms = self.now.ms.saturating_sub(self.settings.horizon_ms);
         let has_room = called.make_room(memory, batches.iter().map(Vec::len).sum(), ended_ms);
         let Some(caller) = callers.place(memory, self.links[link].id, ended_ms, self.now.ms).filter(|_| has_room)
         else {
@@ -137,7 +142,7 @@ impl Agent {
     /// Whether every watch of the last horizon has been kept.
     pub(super) fn has_kept_watches(&self) -> bool {
         let unwatched_ms = self.pool.called.forgotten_ms(&self.pool.memory);
-        unwatched_ms.is_none_or(|ms| ms + self.settings.horizon_ms <= self.now.ms)
+        unwatched_ms.is_none_or(|ms| ms + self.watch_ms() <= self.now.ms)
     }
 
     /// The host may overlook late work of any trace that is watched now, so it vouches for none of them.
@@ -263,7 +268,7 @@ impl Agent {
     /// An exporter tells of a span only after its end, however long ago it began. So a host that has one keeps each
     /// watch until a new round needs its room.
     pub(super) fn expire_watches(&mut self) {
-        let (pool, long_ago) = (&mut self.pool, self.now.ms.saturating_sub(self.settings.horizon_ms + WATCH_SLACK_MS));
+        let (long_ago, pool) = (self.now.ms.saturating_sub(self.watch_ms() + WATCH_SLACK_MS), &mut self.pool);
         pool.stored.expire(&mut pool.memory, long_ago);
         if self.totals.loose_ms.is_none() {
             pool.called.expire(&mut pool.memory, long_ago);

@@ -32,7 +32,7 @@ use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{self, Loss, Lost, Rulings};
-use crate::time::{DELIVERY, HORIZON, Instant, Micros, millis, next_beat};
+use crate::time::{DELIVERY, Instant, Micros, WATCH, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
@@ -63,7 +63,7 @@ struct Batch {
 impl Batch {
     /// No later than its watch began, since its time is rounded up to a second.
     fn began_at(&self) -> Instant {
-        self.watched_until - HORIZON - millis(1000)
+        self.watched_until - WATCH - millis(1000)
     }
 }
 
@@ -173,7 +173,7 @@ impl Inherited {
             traces.push(*trace);
         }
         let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): ((u64, _, _, _), _)| {
-            let watched_until = watch_began_by(until_unix_s, clock, now) + HORIZON;
+            let watched_until = watch_began_by(until_unix_s, clock, now) + WATCH;
             let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
             Batch { sealer, round, watched_until, fingerprints, traces, filed_under, is_doubted: false, is_outlived }
         };
@@ -296,7 +296,7 @@ impl Inherited {
         } else {
             let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
             // A batch's time is rounded up, and has passed through the store's clock.
-            let since_ms = host.clock.remote_us(first_end - HORIZON - TIME_TO_VOUCH, now) / 1000;
+            let since_ms = host.clock.remote_us(first_end - WATCH - TIME_TO_VOUCH, now) / 1000;
             let call = RollCall { asked, is_last_look: true, since_ms, ..RollCall::default() };
             looks.asked = Some((host.generation, self.call(fleet, index, call), next));
         }
@@ -391,7 +391,7 @@ impl Inherited {
 }
 
 fn watch_began_unix_ms(until_unix_s: u64) -> u64 {
-    (until_unix_s * 1000).saturating_sub(HORIZON.0 as u64 / 1000)
+    (until_unix_s * 1000).saturating_sub(WATCH.0 as u64 / 1000)
 }
 
 /// The store's clock gives no upper bound on a time to come, so a watch is dated by its start.

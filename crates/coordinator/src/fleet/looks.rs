@@ -21,7 +21,7 @@ use super::rounds::{ROUND_BYTES, Round};
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
 use crate::rulings::{Batch, Loss, Lost};
-use crate::time::{HORIZON, Instant, LONG_AGO, Micros, millis};
+use crate::time::{Instant, LONG_AGO, Micros, WATCH, millis};
 
 /// With the walk that follows, this stores late work within the 10 s that a trigger has.
 const LOOK_EVERY: Micros = millis(4000);
@@ -86,7 +86,7 @@ impl Rounds {
     /// Queues a last look at each round whose watch has ended, for each host that has not vouched for it.
     pub(super) fn end_watches(&mut self, fleet: &mut Fleet, now: Instant) {
         let from = self.watched_from.max(self.first);
-        let end = |number: u64| Some((number, self.get(number)?.asked_at + HORIZON));
+        let end = |number: u64| Some((number, self.get(number)?.asked_at + WATCH));
         let ended: Vec<(u64, Instant)> =
             (from..).map_while(end).take_while(|(_, end)| now - *end > TIME_TO_VOUCH).collect();
         self.watched_from = from + ended.len() as u64;
@@ -164,7 +164,7 @@ impl Rounds {
         // The drop came after the last answer. Its records name no trace, so they may be of any that was watched then.
         if let Some(at_ms) = answer.losses.dropped_at_ms.filter(|&at_ms| Some(at_ms) != watching.dropped_at_ms) {
             let dropped_at = clock.latest(at_ms, now).instant();
-            let from = self.first_asked_after(watching.answered_at - HORIZON).max(watching.doubted_until);
+            let from = self.first_asked_after(watching.answered_at - WATCH).max(watching.doubted_until);
             watching.doubted_until = self.first_watched_after(dropped_at).max(watching.doubted_until);
             self.doubt(from..watching.doubted_until, *id, &loss(Lost::Dropped, dropped_at));
         }

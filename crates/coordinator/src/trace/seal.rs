@@ -18,7 +18,7 @@ use super::{Common, Effect, Next, Shared};
 use crate::fleet::{Host, Revisit};
 use crate::routes::Sighting;
 use crate::rulings::Concerned;
-use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE};
+use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE, WATCH_EXTRA};
 
 /// A reader who asks for a trace that only silent hosts can have is told this many of their names.
 const MOST_AWAITED_NAMED: usize = 8;
@@ -353,7 +353,7 @@ impl Collection {
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
             stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
-            watched_until_unix_us: as_of_unix_us + watch.0 as u64,
+            watched_until_unix_us: as_of_unix_us + (watch + WATCH_EXTRA).0 as u64,
             round: self.rolls.named,
             filing: Filing::default(),
             skeleton,

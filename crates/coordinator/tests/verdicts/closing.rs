@@ -155,3 +155,23 @@ fn a_host_that_had_no_room_to_watch_and_forgets_between_two_looks_casts_doubt_on
     rig.run(6000);
     assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
 }
+
+#[test]
+fn the_watch_lasts_a_minute_from_the_closing_round() {
+    for has_heir in [false, true] {
+        let mut rig = Rig::on_defaults(4);
+        rig.hosts[3].has_full_watch_table = true;
+        let fired_ms = rig.now_ms;
+        waiting_message(&mut rig);
+        rig.run(7000);
+        if has_heir {
+            rig.replace_coordinator();
+            rig.inherit(&[]);
+        }
+        rig.run(fired_ms + 65_400 - rig.now_ms);
+        assert!(rig.revisions[0].1.watched_until_unix_us > rig.now_ms * 1000);
+        let heard = rig.hosts[3].rolls_heard;
+        rig.run(6000);
+        assert!(rig.hosts[3].rolls_heard > heard, "the last look has yet to come");
+    }
+}

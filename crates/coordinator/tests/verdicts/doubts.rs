@@ -128,7 +128,7 @@ fn a_stock_sdk_may_serve_for_a_while_after_its_hosts_goodbye() {
 
 #[test]
 fn a_host_that_joins_or_reboots_is_told_of_the_traces_that_are_still_watched() {
-    for (wait_ms, rounds) in [(45_000, 1), (65_000, 0)] {
+    for (wait_ms, rounds) in [(45_000, 1), (71_000, 0)] {
         let mut rig = Rig::new(4);
         rig.pair(Via::Queue);
         rig.collect(0, wait_ms);
@@ -144,12 +144,12 @@ fn a_host_with_no_room_to_watch_is_asked_again_every_few_seconds_and_the_watch_s
     let mut rig = Rig::without_wait(4);
     rig.hosts[3].has_full_watch_table = true;
     rig.pair(Via::Queue);
-    rig.collect(0, 70_000);
+    rig.collect(0, 76_000);
     let seal = &rig.revisions[0].1;
-    assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 60_000_000);
-    assert_eq!((rig.hosts[2].rolls_heard, rig.hosts[3].rolls_heard), (2, 17));
+    assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 66_000_000);
+    assert_eq!((rig.hosts[2].rolls_heard, rig.hosts[3].rolls_heard), (2, 19));
     rig.run(60_000);
-    assert_eq!(rig.hosts[3].rolls_heard, 17);
+    assert_eq!(rig.hosts[3].rolls_heard, 19);
 }
 
 #[test]

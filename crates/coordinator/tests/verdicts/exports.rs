@@ -166,7 +166,7 @@ fn a_host_that_finds_another_relay_as_the_deadline_comes_is_not_blamed() {
         rig.start(1);
         rig.run(7200 - linked_at_ms);
         let first = rig.verdicts();
-        assert!(first == ["2 spans"] || first == ["2 spans, ? unverified"], "at {linked_at_ms} ms: {first:?}");
+        assert!(first == ["2 spans"] || first[0] == "2 spans, ? unverified", "at {linked_at_ms} ms: {first:?}");
         rig.run(500);
         assert_eq!(rig.verdicts().pop().unwrap(), "2 spans", "at {linked_at_ms} ms");
     }

@@ -119,3 +119,19 @@ fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
     assert_eq!(verdicts.last().unwrap(), "2 spans");
     assert_eq!(verdicts[0], "2 spans", "KNOWN ISSUE: a stall at the end of the wait makes the seal give it up");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a needless wait")]
+fn known_issue_hosts_that_stall_in_turn_hold_up_a_seal_only_once() {
+    let mut rig = Rig::without_wait(8);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.hosts[3].is_paused = true;
+    rig.collect(0, 100);
+    rig.visit(1, entry, &trail);
+    rig.hosts[4].is_paused = true;
+    rig.run(2500);
+    let on_time = rig.verdicts();
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["3 spans, host-3 unverified, host-4 unverified"]);
+    assert!(!on_time.is_empty(), "KNOWN ISSUE: a needless wait of over 2.5 s");
+}

@@ -716,10 +716,8 @@ impl Rig {
     /// Each revision as its number of spans and its gaps.
     pub fn verdicts(&self) -> Vec<String> {
         let verdict = |(_, seal): &(u64, Seal)| {
-            let gaps = seal
-                .gaps
-                .iter()
-                .filter(|gap| !(self.sits_out_waits && gap.awaits_export()))
+            let gaps = self
+                .shown_gaps(seal)
                 .map(|gap| format!(", {} {}", gap.host.as_deref().unwrap_or("?"), gap.reason.name()));
             format!("{} spans{}", seal.headline.spans, gaps.collect::<String>())
         };

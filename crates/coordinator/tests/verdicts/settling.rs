@@ -70,7 +70,10 @@ fn what_befalls_a_bystander_during_the_wait_is_added_to_the_seal() {
         |rig| rig.hosts[5].lost_ms = Some(rig.now_ms),
         |rig| rig.describe(5, |info| info.uncounted = true),
         |rig| rig.kill(5),
-        |rig| rig.hosts[5].is_paused = true,
+        |rig| {
+            rig.hosts[5].is_paused = true;
+            crate::exports::make_owe(rig, 0);
+        },
         |rig| {
             rig.kill(5);
             rig.list_as_departed(5, true);
@@ -183,5 +186,47 @@ fn routes_do_not_clear_a_host_that_gets_a_further_stock_service_during_the_wait(
         rig.describe(2, |info| info.services.extend(has_another.then(|| "mirror".into())));
         rig.run(4000);
         assert_eq!(rig.verdicts(), [verdict]);
+    }
+}
+
+#[test]
+fn a_visit_during_the_wait_is_stored_or_its_host_named_whatever_follows() {
+    let events: [fn(&mut Rig); 10] = [
+        |rig| rig.fire(1, Class::Slow),
+        |rig| rig.fire(3, Class::Manual),
+        |rig| rig.evict(2),
+        |rig| rig.lose_pool(2),
+        |rig| rig.lose_pool(3),
+        |rig| rig.hosts[2].is_paused = true,
+        |rig| rig.describe(3, |info| info.uncounted = true),
+        |rig| rig.hosts[2].stalled_until_ms = rig.now_ms + 1900,
+        |rig| {
+            rig.kill(2);
+            rig.start(2);
+        },
+        |rig| {
+            rig.evict(2);
+            (rig.hosts[2].has_evicted, rig.hosts[2].forgot_ms) = (false, Some(rig.now_ms));
+        },
+    ];
+    let pairs = (0..events.len()).flat_map(|first| (0..events.len()).map(move |second| [first, second]));
+    let fleets = [(1000, false, false), (5200, true, false), (5200, false, true)];
+    for (pair, (at_ms, is_full, has_routes)) in pairs.flat_map(|pair| fleets.map(|fleet| (pair, fleet))) {
+        let mut rig = Rig::on_defaults(4);
+        let routes = Vec::from_iter(has_routes.then(|| "service-3".parse().unwrap()));
+        rig.replace_coordinator_with(Settings { routes, ..Settings::default() });
+        rig.hosts[2].has_full_watch_table = is_full;
+        let (entry, trail) = rig.pair(Via::Queue);
+        rig.collect(0, at_ms);
+        rig.visit(2, entry, &trail);
+        for event in pair {
+            events[event](&mut rig);
+            rig.run(100);
+        }
+        rig.run(16_000);
+        let (verdicts, is_honest) = (rig.verdicts(), |it: &String| it.starts_with("3 spans") || it.contains("host-2"));
+        let case = format!("{pair:?} at {at_ms} ms, {is_full} {has_routes}: {verdicts:?}");
+        assert!(verdicts.iter().all(|it| is_honest(it) || it.contains("? unverified")), "{case}");
+        assert!(verdicts.last().is_some_and(is_honest), "{case}");
     }
 }

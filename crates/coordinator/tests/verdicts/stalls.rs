@@ -9,7 +9,7 @@ use crate::rig::{Rig, TICK_MS, Via};
 /// The time from `fired_ms` to the first revision, and the reasons of its gaps.
 fn first_revision(rig: &Rig, fired_ms: u64) -> (u64, Vec<GapReason>) {
     let (stored_ms, seal) = rig.revisions.first().expect("the trace is stored");
-    let mut reasons = Vec::from_iter(seal.gaps.iter().map(|gap| gap.reason));
+    let mut reasons = Vec::from_iter(rig.shown_gaps(seal).map(|gap| gap.reason));
     reasons.sort_unstable();
     reasons.dedup();
     (stored_ms - fired_ms, reasons)
@@ -51,7 +51,7 @@ fn a_link_that_stalls_for_two_seconds_is_blamed_only_if_it_misses_the_last_roll_
             let (wait_ms, reasons) = first_revision(&rig, fired_ms);
             let is_in_time = wait_ms <= 7000 + TICK_MS;
             let name = format!("host-{stalled}");
-            let mut blamed = rig.revisions[0].1.gaps.iter().filter(|gap| gap.reason != GapReason::Running);
+            let mut blamed = rig.shown_gaps(&rig.revisions[0].1).filter(|gap| gap.reason != GapReason::Running);
             let is_stall_blamed = !reasons.is_empty() && blamed.all(|gap| gap.host.as_deref() == Some(&name));
             let is_fair = reasons == [GapReason::Running] || ((4800..=5800).contains(&stall_ms) && is_stall_blamed);
             assert!(is_in_time && is_fair, "host {stalled} at {stall_ms} ms: {wait_ms} ms, {reasons:?}");

@@ -35,7 +35,7 @@ fn only_the_hosts_that_missed_the_round_are_sent_it_and_only_once() {
 fn the_heir_takes_one_last_look_as_the_watch_ends_and_again_if_its_link_loses_it() {
     let mut rig = orphaned();
     let looks = |rig: &Rig| rig.hosts.iter().map(|host| host.last_looks_heard).collect::<Vec<_>>();
-    rig.run(50_000);
+    rig.run(56_000);
     assert_eq!(looks(&rig), [0, 0, 0, 0]);
     rig.hosts[3].is_paused = true;
     rig.run(15_000);
@@ -128,7 +128,7 @@ fn outlived(by_ms: u64, meanwhile: impl FnOnce(&mut Rig)) -> Rig {
     meanwhile(&mut rig);
     rig.run(by_ms);
     let mut other = rig.revisions[0].clone();
-    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
+    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 66_000) * 1000);
     other.1.filing.cohort.iter_mut().for_each(|cohort| cohort.batch += 1);
     rig.other_seals.push(other);
     rig
@@ -136,8 +136,8 @@ fn outlived(by_ms: u64, meanwhile: impl FnOnce(&mut Rig)) -> Rig {
 
 #[test]
 fn an_heir_that_the_host_has_dialled_notices_a_pool_that_was_lost_in_the_watch_and_no_later_one() {
-    for (away_ms, later) in [(11_000, &["2 spans, host-3 unverified"][..]), (85_000, &[])] {
-        let mut rig = outlived(75_000, |rig| rig.kill(3));
+    for (away_ms, later) in [(11_000, &["2 spans, host-3 unverified"][..]), (91_000, &[])] {
+        let mut rig = outlived(81_000, |rig| rig.kill(3));
         (rig.hosts[3].info.epoch.0, rig.hosts[3].pool_born_ms) = (2, rig.now_ms);
         rig.start(3);
         rig.replace_coordinator();
@@ -227,12 +227,12 @@ fn the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_t
 
 #[test]
 fn an_heir_doubts_a_trace_for_a_pool_that_was_lost_after_its_watch_only_if_its_sealer_had_died_by_then() {
-    for (lived_ms, later) in [(85_000, &[][..]), (30_000, &["2 spans, host-3 unverified"])] {
+    for (lived_ms, later) in [(91_000, &[][..]), (30_000, &["2 spans, host-3 unverified"])] {
         let mut rig = Rig::new(4);
         rig.pair(Via::Direct);
         rig.collect(0, lived_ms);
-        rig.is_store_down = lived_ms < 85_000;
-        rig.now_ms += 85_000 - lived_ms;
+        rig.is_store_down = lived_ms < 91_000;
+        rig.now_ms += 91_000 - lived_ms;
         rig.lose_pool(3);
         rig.run(10_000);
         assert_eq!(rig.verdicts(), ["2 spans"]);

@@ -6,7 +6,7 @@
 use std::process::Command;
 
 use backtrail_coordinator::Timer;
-use backtrail_model::{GapReason, Seal};
+use backtrail_model::{Gap, GapReason, Seal};
 
 use crate::rig::Rig;
 
@@ -32,6 +32,10 @@ impl Rig {
             }
             self.pass(100);
         }
+    }
+
+    pub fn shown_gaps<'a>(&self, seal: &'a Seal) -> impl Iterator<Item = &'a Gap> {
+        seal.gaps.iter().filter(|gap| !(self.sits_out_waits && gap.awaits_export()))
     }
 
     pub fn only_ends_a_wait(&self, revision: usize) -> bool {

@@ -59,7 +59,7 @@ fn a_new_pool_is_asked_about_a_watch_that_ended_while_its_host_was_away() {
 fn a_word_from_just_before_the_end_of_a_watch_does_not_spare_the_host_its_last_look() {
     let mut rig = Rig::without_wait(4);
     watched(&mut rig);
-    rig.run(59_400);
+    rig.run(65_400);
     rig.visit(1, 0, "");
     rig.revise(1, 100);
     rig.kill(3);
@@ -140,7 +140,7 @@ fn a_pool_lost_during_the_watch_is_noticed_though_its_host_outstays_both_the_wat
     rig.run(75_000);
     // The coordinator was still sealing other traces.
     let mut other = rig.revisions[0].clone();
-    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 60_000) * 1000);
+    (other.0, other.1.trace, other.1.watched_until_unix_us) = (rig.now_ms, 1.into(), (rig.now_ms + 66_000) * 1000);
     rig.other_seals.push(other);
     let killed_ms = rig.now_ms - 75_000;
     rig.replace_coordinator();
@@ -162,7 +162,7 @@ fn a_revision_that_only_adds_a_doubt_states_no_more_watch_than_is_kept() {
         rig.run(wait_ms);
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
         let seal = &rig.revisions[1].1;
-        assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 60_000_000);
+        assert_eq!(seal.watched_until_unix_us, seal.as_of_unix_us + 66_000_000);
         let is_watched = rig.now_ms * 1000 < seal.watched_until_unix_us;
         rig.lose_pool(2);
         rig.run(70_000);

@@ -12,7 +12,7 @@ use crate::api::Stamp;
 use crate::load::Key;
 use crate::truth::NEVER;
 
-/// A watch lasts 60 s from a moment that the lab cannot see, which is after the trigger.
+/// A watch lasts over 60 s from a moment that the lab cannot see, which is after the trigger.
 const WATCH_MS: u32 = 55_000;
 const RETRY: Duration = Duration::from_millis(500);
 

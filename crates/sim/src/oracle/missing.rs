@@ -38,7 +38,7 @@ impl Case<'_> {
         if stated_as_of + error < flagged || stated_as_of > *sealed {
             return self.violation(Check::WrongTime, format!("it states {stated_as_of} us"));
         }
-        if *watched_until + error < flagged + HORIZON {
+        if *watched_until + error < flagged + HORIZON + 6 * SECOND {
             return self.violation(Check::WrongTime, format!("its watch ends at {watched_until} us"));
         }
         Ok(())

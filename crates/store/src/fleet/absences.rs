@@ -10,7 +10,7 @@ use backtrail_model::{Epoch, HostId};
 use super::{EXPIRE_MS, Fleet, Host};
 
 /// A seal can need an heir for its minute's watch, for the silence of a host that stops as that ends, and a little more.
-const INHERITED_MS: u64 = 60_000 + EXPIRE_MS + 30_000;
+const INHERITED_MS: u64 = 60_000 + backtrail_wire::link::WATCH_EXTRA_MS + EXPIRE_MS + 30_000;
 /// A host that is unheard for less than this was not away. An idle one reports every 10 s.
 const AWAY_MS: u64 = 15_000;
 

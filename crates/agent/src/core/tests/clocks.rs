@@ -67,6 +67,18 @@ fn a_whole_visit_that_waited_for_its_agent_is_dated_by_its_spans_unless_the_cloc
 }
 
 #[test]
+fn a_span_with_an_early_end_does_not_date_a_visit_that_ended_after_its_agent_was_back() {
+    let mut span = Vec::new();
+    write_field(&mut span, 8, Value::Fixed64(at(5_200, LEAD_MS).unix_us * 1_000));
+    let mut rig = new_pool(at(6_000, LEAD_MS));
+    rig.record(&[begun(1, at(5_000, LEAD_MS))]);
+    rig.now = at(9_000, LEAD_MS);
+    rig.record(&[record(1, 1, 0, Body::Span(&span)), end(1, 1)]);
+    rig.ask(0, 1, Class::Error);
+    assert_eq!(rig.pieces().pop().unwrap().newest_at_ms, Some(9_000));
+}
+
+#[test]
 fn a_piece_dates_its_newest_record_however_late_it_is_asked_for() {
     let mut rig = new_pool(at(5_000, LEAD_MS));
     for ms in [5_000, 8_000, 8_400] {
@@ -154,7 +166,9 @@ fn a_full_table_keeps_the_watches_that_it_promised_and_promises_no_more() {
     assert_eq!(said(rig.call_roll(0, &[4000])), (HORIZON_MS, false), "the second round still needs its last look");
     rig.record(&[span(1, 0, 50)]);
     assert!(rig.is_pinned(1));
-    rig.wait(HORIZON_MS + 1);
+    rig.wait(HORIZON_MS + 4_000);
+    assert_eq!(said(rig.call_roll(0, &second)), (0, false), "a watch also covers the wait for a first export");
+    rig.wait(HORIZON_MS + 6_001);
     assert_eq!(said(rig.call_roll(0, &second)), (HORIZON_MS, true));
 }
 

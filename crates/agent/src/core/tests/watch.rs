@@ -48,7 +48,9 @@ fn a_record_that_finds_no_room_for_its_pin_is_noted_too() {
 fn a_restarted_agent_asks_for_last_looks() {
     let mut rig = Rig::new(1 << 20).restart();
     assert!(!rig.call_roll(0, &[1]).has_kept_watches);
-    rig.wait(HORIZON_MS);
+    rig.wait(HORIZON_MS + 5_999);
+    assert!(!rig.call_roll(0, &[1]).has_kept_watches);
+    rig.wait(1);
     assert!(rig.call_roll(0, &[1]).has_kept_watches);
 }
 
