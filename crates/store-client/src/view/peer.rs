@@ -231,3 +231,20 @@ impl Peer {
         }
     }
 }
+
+#[tokio::test]
+async fn a_leader_outlasts_long_round_trips_that_pass_unless_it_lags() {
+    use backtrail_node::{Role, Security};
+
+    let dialer = Dialer::new(Security::new(None, Role::Store).unwrap(), <_>::default());
+    let peer = Peer::new(Addressee::new("never-dialled:1", false).into(), &dialer, &dialer);
+    // No time has passed since then, however slowly the test runs.
+    let just_now = Instant::now() + Duration::from_secs(3600);
+    (peer.seen.lock().asked, *peer.slow_since.lock()) = (just_now, just_now);
+    peer.slowness.lock().update(true);
+    assert!(!peer.is_too_slow_to_lead());
+    peer.lagging.lock().update(true);
+    assert!(peer.is_too_slow_to_lead());
+    (*peer.lagging.lock(), *peer.slow_since.lock()) = (Trouble::Never, Instant::now() - 2 * PASSING_SLOWNESS);
+    assert!(peer.is_too_slow_to_lead());
+}

@@ -228,3 +228,11 @@ fn refusals_that_a_snapshot_leaves_out_are_a_blind_spot_and_no_tally_passes_them
     rig.fleet.books = postcard::from_bytes(&crate::encode(&rig.fleet.books)).unwrap();
     assert_eq!(state(&mut rig), (true, true));
 }
+
+#[test]
+fn one_tally_hands_a_full_tier_the_refusals_of_a_round_that_a_slow_shard_held_up() {
+    let (mut rig, refused) = (Rig::new(), Vec::from_iter(0..340_000));
+    rig.report(refused.len() as u64, &[], &refused);
+    let handed = rig.fleet.questions(12).by_shard.iter().map(|question| question.refused.len()).sum::<usize>();
+    assert_eq!(handed, refused.len());
+}

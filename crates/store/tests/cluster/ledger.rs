@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use backtrail_model::{Class, Epoch, HostId, RefusalReason, Seal, StoredBy, TraceId, TriggerId};
+use backtrail_model::{
+    Class, Epoch, HostId, OpenTriggers, PendingTrigger, RefusalReason, Seal, StoredBy, TraceId, TriggerId,
+};
 use backtrail_wire::store::{ManualOutcome, SealResult, StoreReply, StoreRequest, Sync};
 
 use crate::harness::{Cluster, SHARDS, files, until};
+use crate::writer::host_sync;
 
 #[tokio::test]
 async fn a_refusal_outlives_restarts_and_a_lost_disk_until_its_trace_is_stored() {
@@ -69,4 +72,23 @@ async fn each_trace_is_counted_once_though_its_seals_are_repeated_and_nodes_cras
     let stored = async || cluster.answer(0, "/api/v1/ledger").await.1["error"]["stored"].as_u64().unwrap();
     until("they are counted", async || stored().await >= 200).await;
     assert_eq!(stored().await, 200);
+}
+
+#[tokio::test]
+async fn a_large_ledger_is_not_saved_again_for_each_segment_of_its_log() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let (mut writer, mut sequences) = (cluster.writer(), 1..);
+    let trigger = |sequence| PendingTrigger { trace: 1.into(), sequence, class: Class::Error, count: 1 };
+    // The state and each report take 1 MB, which is half a segment.
+    let open = OpenTriggers { pending: (0..50_000).map(trigger).collect(), ..OpenTriggers::default() };
+    let mut segments_after_report = async || {
+        let mut sync = host_sync("host", 1, open.clone());
+        sync.statuses[0].status.sequence = sequences.next().unwrap();
+        writer.ask(StoreRequest::Sync(sync.into())).await;
+        // A node looks once in a beat whether a snapshot is due.
+        tokio::time::sleep(backtrail_store_client::beat::BEAT).await;
+        cluster.logs(0, SHARDS).len()
+    };
+    until("the log has grown", async || segments_after_report().await >= 3).await;
+    until("a snapshot has replaced it", async || segments_after_report().await < 3).await;
 }
