@@ -39,3 +39,61 @@ Our wrong guess was that the wait costs memory only on the coordinators. The bus
 | Leave a pin's trigger out of the journal | It would triple the room. But a restarted host could not offer a trace whose origin and coordinator had both died. |
 | Take 20 MiB from the history | About 5 s less of it on the median host. |
 | **Add 20 MiB to the default pool for pins, and give them back at 3/4** | Chosen: 164,000, which holds twice the storm. A quiet agent never touches those pages, though it reserves them. |
+
+## Why it did not recover
+
+A second reading of that run's logs and profiles, with the code, found more causes than the pins. **None of these fixes has been measured by itself**, on one machine or on many.
+
+**The wait made the ledger six times as large.** Each status lists its host's pending triggers, and a trigger is now pending for 6 s. By arithmetic that is 900,000 in every second, or 19 MB/s of log and a state of 19 MB.
+The fleet's group made a snapshot whenever a 2 MiB segment closed. So it encoded and synced its whole state in every beat, on the node's only thread for Raft, just as the polls arrived.
+Syncs also sent each trigger with its four field names.
+
+What was seen: the first four takeovers, from 9 s into the storm, were from nodes of that group. Their Raft threads were 50, 59 and 64% busy, and the other nine nodes' 25 to 44%. Those three nodes were not profiled, so the snapshots' share is inferred.
+The logs have 181 takeovers and leave others out. All twelve nodes lost a lead, and the one that lost most CPU was no likelier to than the rest.
+
+| option | result |
+| --- | --- |
+| **A snapshot only once the log is eight times the last one, or 1/256 of the disk** | Chosen: about one in 8 s. A restart replays up to 150 MB. |
+| **Lists of triggers and refusals without field names** | Chosen: about 21 bytes for a trigger, in place of about 55. |
+| **Two threads for Raft on every node** | Chosen. It gives back part of [an earlier gain](waking-less.md), where four threads cost 12 to 29% more than one. |
+| **Wait 3 s before replacing a leader whose only fault is round trips under 250 ms** | Chosen. A takeover delays its shard by up to a second. A leader that lags on writes is still replaced at once. |
+| List only the triggers whose trace is not yet settling | The ledger would call the others refused if their origin died, though their traces were stored. |
+| Send only the changes in each list | Not built. It would cut the log to a third or less, but needs a new entry and a way to recover from a lost status. |
+
+**The limit swung with a period of 12 to 20 s.** Commit delay cut admission, but the store saw that cut only after the 5.4 s wait, by when the limit had probably reached its floor.
+The weights then moved that coordinator's traces to its peers. That is why work in hand fell to a few thousand beside a full queue and idle cores. Commits now admit traces while only the store is slow.
+The queue holds 20,000 at 2,000 hosts, or 1.6 s of a coordinator's share, so each swing refused errors.
+
+**The disk reads were probably of stored revisions.** The profiles show blocks being decompressed and their evidence decoded. The term index begins after 120 s, but the reads began at once.
+The lab's polls use only the index, and check no directory. In the 1.1% phase the nodes read about 120 kB for each request that ran on. At that price 100 to 170 MB/s is 10,000 to 17,000 reads a second.
+No metric said whether revisits, late triggers or conflicts asked for them. These reads ran at Raft's priority, on up to 500 threads. They now use the readers' threads and connection.
+The lab's polls still cost the store CPU: index lookups lead the readers' profile, and the report counts them as collection.
+
+**Requests that ran on were rarely judged again.** They were 4.6% of the traces, and 0.4% of them were `complete` in time. Revisits stopped for any period in which a trace or a giant's grant had waited, or a delay was at two thirds of its target.
+A healthy storm on shared machines has all three, and after 45 s the gap stays. These revisits now give way only to a queue that has stood for 350 ms, or to a store past its target.
+
+**The `unknown` traces were refusals that the ledger's queue had dropped**, by inference. About 100,000 triggers were refused each second. A tally handed on 100,000, but waits up to 2 s for a shard that changes its leader, and the queue holds 1.8 million.
+Each node also remembers the last 1.8 to 3.6 million. That fits the examined ones, which were mostly fired between 60 and 115 s of 170. They were 13% of the unstored traces that were read.
+A tally now hands each shard 32,000, or 384,000 in all. Twice the storm can still outrun that while a shard is slow.
+
+**TLS handshakes were a symptom.** They took 0.4 to 2% of the samples. A call with a pack closes its connection when it is given up or overtaken, as at each change of leader.
+
+**The lab fell behind on machines that lost their CPU.** One machine of hosts lost 30 to 52% for a minute at a time, with under a tenth idle. Its callers give up after 1 to 2 s, which fits the 6.8 million lost calls and the 9.6 s of lag.
+Every planned request was played. But a lost call makes its request run on and can leave it a true gap, so the load was harder than planned. The report does not say which machines lagged.
+
+### The other bounds
+
+By arithmetic, at 19,000 traces/s on a coordinator and 10,700 on the busiest host.
+
+| What | Needed | Bound |
+| --- | --- | --- |
+| Settling traces; their spans | 114,000; 570 MB | 375,000; 1.6 GB |
+| Traces stored lately, in each of four parts | 142,000 | 400,000 |
+| Revisits a second | 880 | 2,000 |
+| Triggers in one sync | 40,000 to 60,000 | 200,000 |
+| Pending triggers that the busiest host names | About 10,000 | 16,384. In twice the storm the rest are only counted. |
+| A giant in its part | It leaves in chunks, within half of the part's limit | |
+| Passes over all 67,000 pins | One for each status, one in 3.3 s for weights, and one when a link falls silent or returns | |
+| Work in hand, at 0.8 s for walk and commit | 300 MB | It rests at 268 MB, and grows to 1 GB only while traces wait. **Tight.** |
+| The queue, when a coordinator stalls | 19,000 for each second | 20,000, and 10,000 slow traces may be held in 15 s. **Tight, and unchanged**: more would cost 10 kB of fingerprints each. |
+| A lookup of a trace that is not stored | Passes all 900,000 pending triggers under the fleet's lock | **Unchanged.** A few dozen a second would delay syncs. |
