@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 
@@ -138,4 +139,27 @@ func TestARequestThatStaysOpenIsNamedOrMarkedAsAStream(t *testing.T) {
 			agent.waitFor(`\[GET /late\] 1 \w+ ` + ending)
 		})
 	}
+}
+
+func TestACallThatReachedItsServerIsUnansweredThoughItsRetryCannotConnect(t *testing.T) {
+	agent := start(t)
+	var isDown atomic.Bool
+	url := listen(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/die" {
+			isDown.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	base := &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		if isDown.Load() {
+			return nil, &net.OpError{Op: "dial", Err: net.ErrClosed}
+		}
+		return net.Dial(network, address)
+	}}
+	// The base retries only on a connection that it has used before.
+	_, err := fetch(t.Context(), base, url)
+	require.NoError(t, err)
+	_, err = fetch(t.Context(), Transport(base), url+"/die")
+	require.Error(t, err)
+	assert.Regexp(t, `call request .*\n.*entry 0; end 2`, agent.log())
 }

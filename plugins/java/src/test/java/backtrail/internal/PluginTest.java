@@ -225,6 +225,16 @@ class PluginTest {
     }
 
     @Test
+    void aSpoolThatReplacesAnotherReportsALoss() throws IOException {
+        start(Map.of());
+        try (var spools = Files.newDirectoryStream(agent.folder, "*.spool")) {
+            Files.delete(spools.iterator().next());
+        }
+        Processor.current().link().maintain();
+        assertEquals(1, agent.spool().getInt(8));
+    }
+
+    @Test
     void withoutTheFolderSpansArePostedUntilTheyAreTaken() throws Exception {
         agent.folder = agent.folder.resolve("missing");
         start(Map.of());
