@@ -10,14 +10,19 @@ use crate::harness::{Cluster, SHARDS, until};
 
 const TRACES: u64 = 30;
 
+async fn failing_backend() -> String {
+    let backend = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", backend.local_addr().unwrap());
+    tokio::spawn(axum::serve(backend, axum::Router::new().fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
+    url
+}
+
 /// Stores traces, and restarts the nodes so that these expire. Returns the segments that each node has them in.
 async fn expire_unforwarded(max_disk: Option<u64>) -> (Cluster, Vec<Vec<PathBuf>>) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     cluster.writer().store(TRACES as usize).await;
     cluster.settle().await;
-    let backend = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", backend.local_addr().unwrap());
-    tokio::spawn(axum::serve(backend, axum::Router::new().fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
+    let url = failing_backend().await;
 
     // The first node leads a shard, and does not forward it.
     let mut segments: Vec<Vec<PathBuf>> = Vec::new();
@@ -43,6 +48,32 @@ async fn a_revision_that_is_deleted_while_no_node_forwards_is_counted() {
         expired + abandoned >= TRACES && abandoned <= 2 * TRACES,
         "{expired} expired, and {abandoned} were abandoned"
     );
+}
+
+/// In the test above, a node that forwards may lead for a moment, and count every revision as expired.
+#[tokio::test]
+async fn a_full_follower_counts_what_it_deletes_under_a_leader_that_does_not_forward() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    cluster.found(1).await;
+    cluster.writer().store(TRACES as usize).await;
+    cluster.settle().await;
+    let (url, leader) = (failing_backend().await, cluster.leader().await);
+    let followers = [1, 2].map(|step| (leader + step) % 3);
+    // The traces expire once a majority has the short retention.
+    for node in followers {
+        cluster.stop(node).await;
+        let config = &mut cluster.stores[node].config;
+        (config.api.forward_to, config.max_disk) = (Some(url.parse().unwrap()), Some(1));
+        config.retention = Some(Duration::from_secs(1));
+        cluster.run(node);
+        cluster.settle().await;
+    }
+    until("it has counted them", async || {
+        // A busy machine can hold an election.
+        let has_led = cluster.total("forward_expired_revisions_total").await > 0;
+        cluster.metric(followers[0], "forward_abandoned_revisions_total").await == TRACES || has_led
+    })
+    .await;
 }
 
 #[tokio::test]
