@@ -470,8 +470,17 @@ fn compact_spans_come_back_as_they_were_and_have_the_same_filters() {
     let held =
         |seals: &[Seal]| seals.iter().flat_map(|seal| seal.spans.groups()).map(|(_, bytes)| bytes.len()).sum::<usize>();
     assert!(held(&compact) < held(&plain) / 3);
-    let pack = Packer::default().pack(&items(&compact), Effort::Small);
-    for (entry, seal) in Directory::verify(&pack).unwrap().entries.iter().zip(&plain) {
+    for packed in [&plain, &compact] {
+        check_spans_and_notes(packed, &plain);
+    }
+}
+
+/// A pack of `packed` has the spans and outlines of `plain`, and filters of exactly their terms.
+fn check_spans_and_notes(packed: &[Seal], plain: &[Seal]) {
+    let pack = Packer::default().pack(&items(packed), Effort::Small);
+    let entries = Directory::verify(&pack).unwrap().entries;
+    assert_eq!(entries.len(), plain.len());
+    for (entry, seal) in entries.iter().zip(plain) {
         let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
         assert!(content.spans == seal.spans.to_otlp(), "{}", seal.trace);
         // A filter's size comes from an estimate of its distinct terms, which may be a few under their number.

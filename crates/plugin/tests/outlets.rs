@@ -138,7 +138,8 @@ fn a_full_ring_counts_its_drops_and_still_fires_for_failures_and_a_death() {
     process.end(cancelled, &[padding]);
     process.start(9);
     let mut found = process.die();
-    found.triggers.dedup();
+    // Only the flood's trace fails more than once.
+    found.triggers.dedup_by(|next, last| next == last && next.0 == 1);
     assert!((10..written).contains(&found.dropped), "{}", found.dropped);
     assert_eq!(found.triggers, [(1, Class::Error), (7, Class::Slow), (503, Class::Error)]);
     assert_eq!(found.open_at_death, [9]);

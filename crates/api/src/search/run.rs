@@ -320,4 +320,28 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn a_merge_of_many_segments_retires_only_a_damaged_run_and_is_exact_once_that_is_rebuilt() {
+        let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(3));
+        let pool: Vec<u64> = (0..500).map(|_| random.random()).chain([0, u64::MAX]).collect();
+        let mut some = |_| Vec::from_iter(pool.iter().copied().filter(|_| random.random_bool(0.5)));
+        let terms = Vec::from_iter((0..64).map(&mut some));
+        let run = |place: usize| Run::of_segment(dir.path(), (place as u64, place as u64 + 1), terms[place].clone());
+        let eighth = |number: usize| {
+            let runs = Vec::from_iter((0..8).map(|place| Arc::new(run(8 * number + place).unwrap())));
+            runs.iter().for_each(|run| run.retire());
+            Arc::new(Run::merge(dir.path(), &runs).unwrap())
+        };
+        let mut runs = Vec::from_iter((0..8).map(eighth));
+        let mut bytes = fs::read(&runs[5].path).unwrap();
+        bytes[runs[5].table.offsets_at as usize - CHECKSUM_LEN - 1] ^= 1;
+        fs::write(&runs[5].path, bytes).unwrap();
+        assert!(Run::merge(dir.path(), &runs).is_err());
+        assert_eq!(Vec::from_iter((0..8).filter(|&number| runs[number].is_retired())), [5]);
+        runs[5] = eighth(5);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 8, "the failed merge has left a file");
+        let whole = Run::merge(dir.path(), &runs).unwrap();
+        pool.iter().for_each(|&hash| assert_eq!(whole.may_hold(&[hash]).unwrap(), model(&terms, hash)));
+    }
 }

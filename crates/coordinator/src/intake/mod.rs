@@ -215,3 +215,36 @@ fn spans_keep_the_source_that_their_number_had_when_they_were_sent() {
     let groups: Vec<_> = groups.collect();
     assert_eq!(groups, [("first", &b"first"[..]), ("second", b"second")]);
 }
+
+#[test]
+fn spans_that_wait_while_their_link_forgets_its_templates_are_packed_as_they_were() {
+    use backtrail_model::proto::{Value, write_field};
+    use backtrail_model::record::{Body, Header, Record};
+    use backtrail_model::{Chunk, Class};
+    use backtrail_pack::{Content, Directory, Effort, Packer};
+    let source = ToCoordinator::Source { number: 0, source: Box::default() };
+    let (mut messages, mut recorded) = (vec![ToCoordinator::Hello(Box::default()), source], Vec::new());
+    let mut template_bytes = 0;
+    while template_bytes < 3 * MOST_TEMPLATE_BYTES {
+        let (mut span, mut values, mut learner) = (Vec::new(), Vec::new(), backtrail_span::Learner::new(1 << 20));
+        write_field(&mut span, 2, Value::Bytes(&[1; 8]));
+        write_field(&mut span, 5, Value::Bytes(format!("{:~<2000}", messages.len()).as_bytes()));
+        let template = (0..20).find_map(|_| learner.encode(&span, &mut values)).expect("a recurring span is learnt");
+        let mut piece = backtrail_wire::link::Piece::default();
+        let header = Header { trace: 1.into(), visit: 1, source: 0, flags: 0 };
+        Record { header, body: Body::Templated { template, values: &values } }.append_to(&mut piece.records);
+        piece.templates.extend(learner.get(template).cloned());
+        template_bytes += piece.templates[0].as_bytes().len();
+        messages.push(ToCoordinator::Piece(piece));
+        write_field(&mut recorded, 2, Value::Bytes(&span));
+    }
+    let inbound = Intake::default().pass(LinkId(1), 1, messages).unwrap();
+    let Contents { spans, bytes } = &inbound.shares[0].contents;
+    let spans =
+        spans.iter().flatten().map(|(_, head, places)| (head.clone(), bytes[places.range()].to_vec())).collect();
+    let chunk = Chunk { trace: 1.into(), attempt: <_>::default(), class: Class::Error, index: 0, spans };
+    let pack = Packer::default().pack(&[backtrail_pack::Item::Chunk(&chunk)], Effort::Fast);
+    let block = Directory::verify(&pack).unwrap().entries[0].location.block;
+    let read = Content::read(block.of(&pack).unwrap(), 0).unwrap();
+    assert!(read.spans.iter().flat_map(|group| &group.bytes).eq(&recorded));
+}
