@@ -29,6 +29,8 @@ def test_a_process_that_lives_and_dies_while_the_agent_is_down_loses_nothing(own
     service = own(Service(fleet, 0, language, COMMANDS[language]))
     failed, hung = get(f"{service}/fail"), Request(f"{service}/hang")
     wait_for(lambda: service.printed("hanging"))
+    # A response may leave before its span ends, and a kill between the two is rightly a crash.
+    wait_for(lambda: any(b"end 1" in spool.read_bytes() for spool in Path(agent["data_dir"]).glob("rings/*.spool")))
     service.close()
     with subprocess.Popen(agent["command"]) as restarted:
         try:
