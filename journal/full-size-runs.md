@@ -97,3 +97,31 @@ By arithmetic, at 19,000 traces/s on a coordinator and 10,700 on the busiest hos
 | Work in hand, at 0.8 s for walk and commit | 300 MB | It rests at 268 MB, and grows to 1 GB only while traces wait. **Tight.** |
 | The queue, when a coordinator stalls | 19,000 for each second | 20,000, and 10,000 slow traces may be held in 15 s. **Tight, and unchanged**: more would cost 10 kB of fingerprints each. |
 | A lookup of a trace that is not stored | Passes all 900,000 pending triggers under the fleet's lock | **Unchanged.** A few dozen a second would delay syncs. |
+
+## The second run failed too, at twice the rate
+
+Commit e7f5f1dd, with the same command but `--check-seconds 25`, and default pools. One run, on new machines. A test of 3 s beforehand showed at most 10% of stolen CPU time, and told us nothing:
+in the storm one store node lost 43%, two coordinators 12 and 17%, and two machines of hosts over 20%. Several fixes went in together, so this run does not say what each gained.
+
+| | First run | Second |
+| --- | --- | --- |
+| `complete` in 10 s; whole | 18% | **69%**; 74% |
+| Errors whole in 10 s | | 92% |
+| Stored, of 11.4 million | 4.0 million | 8.8 million |
+| Stored a second in the storm | 27,100 | 56,500 |
+| Triggers refused; errors among them | 14.8; 4.9 million | 4.9; 0.42 million |
+| Cores in the storm: agents, coordinators, store nodes | 88, 17.3, 18.2 | 99, 22.4, 18.7 |
+| Between nodes | 2.1 GB/s | 2.9 GB/s |
+| Pins that the lab found late, and those that it probed | 187 and 4,552 | 2,381 and 12,033 |
+| History in the pools | | 19 to 55 s, with a median of 53 |
+
+The lab read back 1% of the traces, and reported no false `complete`. It called 12,709 gaps untrue. The wide request and one giant were whole in 8 s, and the other giant in 10.3 s.
+
+In the seconds that we sampled no wait was skipped for want of room, so the first cause has ended. The tier stored 70,000 to 80,000 traces/s from the 9th second of the storm to the 21st, and then fell behind. The counts point to these, in order:
+
+| lead | evidence |
+| --- | --- |
+| Traces are collected twice once any coordinator queues. | Conflicts rose from 5 to 12,000 a second in the same three seconds in which queues formed and weights fell. Each costs a read of the stored trace, and those reached 28,000 a second. |
+| A fifth of the settling traces are reopened. | 12,000 to 24,000 a second, against about 6% of extra verdicts on one machine. The lab's slow machines may cause much of that: 2.7% of the requests ran on for over 5 s, and its player was up to 10 s behind. |
+| The store costs 250 µs for each flagged trace. | That is nearly three times its cost on one machine, and includes the lab's polls. The mean commit rose from 0.3 s to 1 s after 80 s of storm. |
+| The disks are barely large enough. | Each had 24 GB free, and 13,906 slow triggers were refused as `store_full` although a quarter of the traces were never stored. A whole storm needs smaller traces or more room. |
