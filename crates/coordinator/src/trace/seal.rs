@@ -181,11 +181,14 @@ impl Collection {
         // A revision states no watch but one that is kept, so it holds as of its base, whose watch goes on.
         let stored_as_of = self.base.as_ref().filter(|_| !is_watched).map(|base| base.as_of);
         let as_of = stored_as_of.unwrap_or_else(|| self.as_of(&verdict, shared.common()));
+        let asked_in = self.rolls;
         if is_watched && searched.is_none() {
             self.rolls.enter(None, shared.common());
             shared.defer(Effect::Watch(self.trace, Concerned::by(self.evidence.facts.hosts())));
         }
         self.make_seal(verdict, gaps, as_of, shared);
+        // The seal names a round that only watches it. If it loses its race, that round's answers must not count.
+        self.rolls = asked_in;
         self.commit(sealed, searched, shared);
         Next::Work(Alarm::NONE)
     }

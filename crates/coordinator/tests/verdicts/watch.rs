@@ -387,6 +387,31 @@ fn a_host_that_could_not_watch_and_leaves_with_late_work_gets_its_gap() {
     }
 }
 
+/// A closed trace joins a round only to be watched, so that round's answers say nothing of it.
+#[test]
+fn a_closed_trace_whose_seal_loses_its_race_takes_no_answers_from_the_round_that_watches_it() {
+    let mut rig = Rig::without_wait(8).declaring_all_calls_direct();
+    rig.pair(Via::Direct);
+    let second_entry = rig.begin(2, 0, "");
+    let trail = rig.send_call(second_entry, 4, Via::Proxy);
+    rig.end(&[second_entry], 0);
+    rig.visit(4, second_entry, &trail);
+    rig.visit(3, second_entry, &trail);
+    rig.hosts[3].is_paused = true;
+    assert_eq!(rig.collect(2, 8000), ["4 spans, host-3 unverified"]);
+    rig.hosts[3].is_paused = false;
+    let mut rig = rig.declaring_all_calls_direct();
+    rig.held_seals = Some(Vec::new());
+    rig.collect(0, 100);
+    crate::flow::crowd(&mut rig, Class::Slow);
+    rig.run(100);
+    let held = rig.held_seals.take().unwrap();
+    assert_eq!(held.len(), 1);
+    held.into_iter().for_each(|seal| rig.store(seal));
+    rig.run(20_000);
+    assert_eq!(rig.verdicts()[1..], ["5 spans"]);
+}
+
 #[test]
 fn a_trace_that_had_no_roll_call_is_put_to_a_host_that_has_not_kept_its_watches() {
     let mut rig = Rig::new(8).declaring_all_calls_direct();
