@@ -20,10 +20,27 @@ impl Lender {
         let (entry, trail) = rig.pair(Via::Proxy);
         let copy = rig.begin(2, entry, &trail);
         rig.end(&[copy], 0);
-        rig.replace_coordinator_with(Settings { lends_parts: true, ..Settings::default() });
-        rig.fire(0, Class::Error);
-        let mut lender = Self { rig, turn: None, part: None };
+        let mut lender = Self::fire(rig, Settings::default());
         lender.run(turns);
+        lender
+    }
+
+    fn fire(mut rig: Rig, settings: Settings) -> Self {
+        rig.replace_coordinator_with(Settings { lends_parts: true, ..settings });
+        rig.fire(0, Class::Error);
+        Self { rig, turn: None, part: None }
+    }
+
+    /// Plays a case twice, to stop in the turn that sends its first seal.
+    fn while_sealing(case: impl Fn() -> Self) -> Self {
+        let (mut ahead, mut lender) = (case(), case());
+        ahead.run(1);
+        while ahead.rig.revisions.is_empty() {
+            assert!(ahead.rig.now_ms < 20_000, "the trace is never sealed");
+            ahead.run(1);
+            lender.run(1);
+        }
+        assert!(lender.turn.is_some());
         lender
     }
 
@@ -73,11 +90,35 @@ fn a_round_that_begins_during_a_turn_does_not_count_for_that_turns_traces() {
     }
 }
 
+/// The mirror's hit is slow to come, and another trigger has the trace looked at before then.
+#[test]
+fn a_trace_that_missed_a_round_is_not_sealed_on_its_answers() {
+    for turns in 1..15 {
+        let mut lender = Lender::after_turns(turns);
+        lender.cause_a_round();
+        (0..20).for_each(|_| lender.tick());
+        lender.rig.hosts[2].delay_ms = 200;
+        lender.rig.fire(0, Class::Error);
+        lender.run(1500);
+        assert_eq!(lender.rig.verdicts()[0], "3 spans", "after {turns} turns");
+    }
+}
+
 #[test]
 fn an_ask_for_a_link_that_ends_during_the_turn_is_not_sent_on_the_next() {
     for turns in 1..15 {
         let verdicts = verdicts_after(turns, |lender| lender.rig.describe(1, |_| {}));
         assert_eq!(verdicts, ["3 spans"], "after {turns} turns");
+    }
+    // The second turn reads the entry's piece, and asks its callee.
+    for (is_relinked, asked_as) in [(false, Some(Class::Error)), (true, None)] {
+        let Lender { mut rig, turn, .. } = Lender::after_turns(2);
+        if is_relinked {
+            rig.describe(1, |_| {});
+        }
+        rig.core.handle_done(turn.unwrap());
+        rig.pass(500);
+        assert_eq!(rig.hosts[1].asked_as, asked_as);
     }
 }
 
@@ -91,4 +132,38 @@ fn a_piece_counts_though_its_link_closed_while_its_part_was_lent() {
     lender.rig.kill(1);
     lender.run(2000);
     assert!(lender.rig.verdicts()[0].starts_with("3 spans"), "{:?}", lender.rig.verdicts());
+}
+
+#[test]
+fn a_silent_host_that_answers_while_the_seal_is_made_loses_its_gap() {
+    let mut lender = Lender::while_sealing(|| {
+        let mut lender = Lender::after_turns(0);
+        lender.rig.hosts[5].stalled_until_ms = u64::MAX;
+        lender
+    });
+    lender.rig.hosts[5].stalled_until_ms = 0;
+    (0..100).for_each(|_| lender.tick());
+    lender.run(4000);
+    assert_eq!(lender.rig.verdicts(), ["3 spans, host-5 unverified", "3 spans"]);
+}
+
+#[test]
+fn a_loss_while_the_seal_is_made_casts_its_doubt() {
+    let losses: [fn(&mut Rig); 2] = [|rig| rig.lose_pool(1), |rig| rig.hosts[1].lost_ms = Some(rig.now_ms)];
+    for (number, lose) in losses.into_iter().enumerate() {
+        for all_calls_direct in [false, true] {
+            let mut lender = Lender::while_sealing(|| {
+                let mut rig = Rig::new(8);
+                rig.pair(Via::Direct);
+                Lender::fire(rig, Settings { all_calls_direct, ..Settings::default() })
+            });
+            (0..10).for_each(|_| lender.tick());
+            lose(&mut lender.rig);
+            lender.cause_a_round();
+            (0..400).for_each(|_| lender.tick());
+            lender.run(4000);
+            let verdicts = lender.rig.verdicts();
+            assert_eq!(verdicts, ["2 spans", "2 spans, host-1 unverified"], "loss {number}, {all_calls_direct}");
+        }
+    }
 }
