@@ -80,7 +80,7 @@ impl Turn<'_> {
             return;
         }
         let pressed: BTreeSet<HostIndex> =
-            common.fleet.iter().filter(|(_, host)| wants_pins_back(host)).map(|(index, _)| index).collect();
+            common.fleet.iter().filter(|(_, host)| wants_pins_back(host, common)).map(|(index, _)| index).collect();
         let newly = &pressed - &std::mem::replace(&mut settling.pressed, pressed.clone());
         if newly.is_empty() {
             return;

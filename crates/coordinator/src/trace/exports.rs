@@ -96,7 +96,7 @@ impl Collection {
         } else if stats.traces >= share_of(settings.max_traces as u64) {
             Some(Skip::MaxTraces)
         } else {
-            self.walk.iter().any(|stream| wants_pins_back(&shared.fleet[stream.host])).then_some(Skip::Pins)
+            self.walk.iter().any(|stream| wants_pins_back(&shared.fleet[stream.host], shared)).then_some(Skip::Pins)
         }
     }
 
@@ -123,7 +123,7 @@ impl Collection {
     }
 }
 
-/// Whether the host is short of room for pins, or is about to stop.
-pub(crate) fn wants_pins_back(host: &Host) -> bool {
-    host.is_short_of_pins && host.link.is_some()
+/// Whether the host is short of room for pins, or is about to stop. A silent host cannot take that word back.
+pub(crate) fn wants_pins_back(host: &Host, Common { fleet, now, .. }: &Common) -> bool {
+    host.is_short_of_pins && host.link.is_some() && !fleet.is_silent(host, *now)
 }
