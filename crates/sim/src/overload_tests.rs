@@ -1,6 +1,8 @@
 //! What is stored when a coordinator or a host's link is offered too much.
 
-use backtrail_model::RefusalReason;
+use std::sync::LazyLock;
+
+use backtrail_model::{Class, RefusalReason};
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
@@ -100,4 +102,40 @@ fn known_issue_a_trace_that_ran_only_on_a_host_with_a_narrow_link_is_stored_in_t
     let wait = |trace: &crate::truth::Trace| world.oracle.revisions[&trace.id][0].committed - trace.flagged;
     let longest = world.truth.traces.iter().map(wait).max().unwrap();
     assert!(longest <= 10 * SECOND, "KNOWN ISSUE: an offer waits behind spans, and its trace for {longest} us");
+}
+
+/// The longest that an error waits for its commit, and for its pins, when a small coordinator is suddenly offered three
+/// times too much. It falls so far behind that agents take it for silent now and then.
+static SLOWEST_ERROR: LazyLock<(Time, Time)> = LazyLock::new(|| {
+    let scenario = Scenario { export_wait: true, ..storm(255, FaultKind::SlowCoordinatorCpu { per_message: MS }) };
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 3 * PERIOD);
+    let (mut commit, mut pin) = (0, 0);
+    for trace in world.truth.traces.iter().filter(|trace| trace.triggers[0].class == Class::Error) {
+        let committed = world.oracle.revisions.get(&trace.id).map_or(NEVER, |revisions| revisions[0].committed);
+        commit = commit.max(committed - trace.flagged);
+        for visit in &trace.visits {
+            let pinned = world.oracle.pinned.get(&(trace.id, visit.host)).unwrap_or(&NEVER);
+            pin = pin.max(pinned.saturating_sub(trace.flagged));
+        }
+    }
+    (commit, pin)
+});
+
+#[test]
+fn errors_are_stored_in_time_though_a_sudden_overload_silences_their_coordinator() {
+    let (commit, _) = *SLOWEST_ERROR;
+    assert!((1..=10 * SECOND).contains(&commit), "{commit} us");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a pin takes")]
+fn known_issue_errors_are_pinned_in_time_as_a_sudden_overload_begins() {
+    let (_, pin) = *SLOWEST_ERROR;
+    assert!(pin <= 2 * SECOND, "KNOWN ISSUE: a pin takes {pin} us");
+}
+
+#[test]
+fn a_host_that_died_while_it_was_short_of_pins_ends_no_later_wait_for_a_first_export() {
+    assert_eq!(crate::run(&Scenario::of_seed(100_841), None, None).violations, []);
 }

@@ -140,7 +140,11 @@ impl Agent {
         let pin = self.pins.get_mut(hash)?;
         let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
-            self.links.set_offered(pin, None, now_ms);
+            // A silent coordinator keeps its offer while no other can take it. If it is only behind, it has the offer, and
+            // a repeat of its whole queue would silence it again.
+            if pin.offered.is_some_and(|offered| self.links[usize::from(offered.link)].is_live()) {
+                self.links.set_offered(pin, None, now_ms);
+            }
             return self.links.starting_until_ms(now_ms);
         };
         if !self.links[owner].window.has_room(pin.rank) {

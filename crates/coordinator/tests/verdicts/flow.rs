@@ -47,6 +47,30 @@ fn a_trace_that_must_wait_is_held_on_every_host_and_stored_whole_later() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: the gap stays")]
+fn known_issue_a_gap_for_a_first_export_is_lifted_after_an_overload_of_a_minute() {
+    let last_after = |seconds: u64| {
+        let mut rig = Rig::on_defaults(8);
+        rig.pair(Via::Direct);
+        rig.replace_coordinator_with(Settings { memory: 1 << 20, ..Settings::default() });
+        rig.hosts[0].is_short_of_pins = true;
+        assert_eq!(rig.collect(0, 500), ["2 spans, ? unverified"]);
+        rig.hosts[0].is_short_of_pins = false;
+        // The crowd's first traces wait for the store, and the others for them.
+        rig.is_store_down = true;
+        crowd(&mut rig, Class::Error);
+        rig.run(seconds * 1000);
+        (1..400u128).for_each(|trace| rig.send(7, ToCoordinator::GaveUp { trace: trace.into(), rank: Rank::Error }));
+        rig.run(100);
+        rig.is_store_down = false;
+        rig.run(30_000);
+        rig.verdicts().pop().unwrap()
+    };
+    assert_eq!(last_after(20), "2 spans");
+    assert_eq!(last_after(60), "2 spans", "KNOWN ISSUE: the gap stays");
+}
+
+#[test]
 fn a_full_queue_refuses_a_slow_trace_for_good_and_makes_room_for_an_error() {
     let mut rig = finished_request(Settings { max_traces: 8, ..Settings::default() });
     crowd(&mut rig, Class::Slow);
