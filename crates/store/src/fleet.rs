@@ -1,7 +1,7 @@
 //! The fleet's state: the roster, the ledger and manual triggers.
 //!
 //! [`Fleet`] is replicated, and changes only by [`Fleet::sync`], [`Fleet::trigger`], [`Fleet::tally`] and an operator's word.
-//! [`Dispatcher`] lives on the leader alone, and may be lost at any time.
+//! [`Dispatcher`] is each node's own, and may be lost at any time.
 
 mod absences;
 mod account;
@@ -595,14 +595,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "KNOWN ISSUE: a new leader")]
-    fn known_issue_a_manual_trigger_keeps_its_age_when_the_fleets_leader_dies_with_its_coordinator() {
+    fn a_manual_trigger_keeps_its_age_when_the_fleets_leader_dies_with_its_coordinator() {
+        for (dies_after_ms, waited_ms) in [(0, 0), (2000, 2000), (4500, 4500), (5800, 5000), (90_000, 5000)] {
+            let (mut fleet, mut follower) = (Fleet::default(), Dispatcher::default());
+            fleet.trigger(1.into(), &[2.into()], u64::MAX, 0);
+            follower.note_trigger(&fleet, u64::MAX, 1, 20_000);
+            // The time of day leaps, which must not count.
+            fleet.sync(&Sync::default(), 3_600_000);
+            let given = follower.answer(&fleet, &Sync::default(), 20_000 + dies_after_ms).manual;
+            assert_eq!(given.iter().map(|manual| manual.waited_ms).collect::<Vec<_>>(), [waited_ms; 2]);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "KNOWN ISSUE: a restarted leader")]
+    fn known_issue_a_manual_trigger_keeps_its_age_under_a_leader_that_has_restarted_since() {
         let mut fleet = Fleet::default();
         fleet.trigger(1.into(), &[], 7, 0);
         (0..=4).for_each(|second| fleet.sync(&Sync::default(), second * 1000));
         let given = Dispatcher::default().answer(&fleet, &Sync::default(), 0).manual;
         assert_eq!(given.len(), 1);
-        assert!(given[0].waited_ms >= 4000, "KNOWN ISSUE: a new leader does not know how long it has waited");
+        assert!(given[0].waited_ms >= 4000, "KNOWN ISSUE: a restarted leader does not know how long it has waited");
     }
 
     #[test]

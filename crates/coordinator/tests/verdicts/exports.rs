@@ -280,6 +280,18 @@ fn a_host_that_falls_silent_for_good_as_the_wait_ends_is_named_in_the_next_revis
 }
 
 #[test]
+fn a_trace_that_is_taken_over_at_any_moment_does_not_begin_its_wait_again() {
+    for waited_ms in (0..=7000_u32).step_by(100) {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Proxy);
+        rig.run(waited_ms.into());
+        rig.fire_late(0, Class::Manual, waited_ms);
+        rig.run((8000 - waited_ms).into());
+        assert_eq!(rig.verdicts(), ["2 spans"], "taken over after {waited_ms} ms");
+    }
+}
+
+#[test]
 fn a_trace_that_is_taken_over_late_in_its_wait_outlasts_the_stall_of_a_relay() {
     for stalled in [1, 2] {
         let mut rig = Rig::on_defaults(4);

@@ -10,6 +10,8 @@ use super::balancer::Balancer;
 use super::sealers::Sealers;
 
 const HANDOVER_MS: u64 = 700;
+/// A trigger that this node first hands out counts as no older, since it may never have had time for its search.
+const LONGEST_INHERITED_WAIT_MS: u64 = 5000;
 
 /// Screens the coordinators' registrations, weighs them, and gives each pending manual trigger to one that has weight.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +20,9 @@ pub struct Dispatcher {
     sealers: Sealers,
     /// When each coordinator that has weight last synced.
     synced_ms: BTreeMap<Text, u64>,
-    /// Each trigger's coordinator, and when the first one got it.
+    /// When this node applied each trigger, whether or not it led.
+    noted_ms: BTreeMap<u64, u64>,
+    /// Each trigger's coordinator, and when its wait began.
     owners: BTreeMap<u64, (Text, u64)>,
     /// For each host that a coordinator wants to give a new pool: the present one, and a roster version that has it.
     contested: BTreeMap<HostId, (Epoch, u64)>,
@@ -53,6 +57,17 @@ impl Dispatcher {
         }
     }
 
+    /// Every replica dates what [`Fleet::trigger`] has fired, so that a new leader does not begin the wait again.
+    /// `now_ms` is on the steady clock of [`Self::answer`], so no wrong time of day can cut a wait short.
+    pub fn note_trigger(&mut self, fleet: &Fleet, sequence: u64, related: usize, now_ms: u64) {
+        for place in 0..=related as u64 {
+            self.noted_ms.entry(sequence.wrapping_add(place)).or_insert(now_ms);
+        }
+        if self.noted_ms.len() > 2 * fleet.pending.len() {
+            self.noted_ms.retain(|sequence, _| fleet.pending.contains_key(sequence));
+        }
+    }
+
     /// Answers a sync that `fleet` has applied. `now_ms` is on any steady clock.
     pub fn answer(&mut self, fleet: &Fleet, sync: &Sync, now_ms: u64) -> Synced {
         let tier = self.balancer.weigh(&sync.vitals, now_ms, fleet.synced_unix_ms);
@@ -65,8 +80,10 @@ impl Dispatcher {
         self.contested.retain(|id, _| fleet.hosts.contains_key(id));
         let may_take = has_weight || self.synced_ms.is_empty();
         let hand_out = |&(trace, trigger): &(TraceId, Trigger)| {
-            let (owner, since_ms) =
-                self.owners.entry(trigger.id.sequence).or_insert((sync.coordinator.clone(), now_ms));
+            let (owner, since_ms) = self.owners.entry(trigger.id.sequence).or_insert_with(|| {
+                let noted_ms = self.noted_ms.get(&trigger.id.sequence).copied().unwrap_or(now_ms);
+                (sync.coordinator.clone(), noted_ms.max(now_ms.saturating_sub(LONGEST_INHERITED_WAIT_MS)))
+            });
             if !self.synced_ms.contains_key(owner) {
                 owner.clone_from(&sync.coordinator);
             }

@@ -261,7 +261,9 @@ impl Replica {
                 self.fleet.lock().fleet.trigger(trace, &[], sequence, command.unix_us)
             }
             Note::Trigger { trace, sequence, related } => {
-                self.fleet.lock().fleet.trigger(trace, &related, sequence, command.unix_us)
+                self.fleet.lock().fleet.trigger(trace, &related, sequence, command.unix_us);
+                let now_ms = self.context.started.elapsed().as_millis() as u64;
+                self.context.dispatcher.lock().note_trigger(&self.fleet.lock().fleet, sequence, related.len(), now_ms);
             }
             Note::FormerLayout(layout) => self.apply_layout(layout.into()),
             Note::UnzonedLayout(layout) => self.apply_layout(layout.into()),
