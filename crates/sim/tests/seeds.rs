@@ -190,3 +190,10 @@ fn known_issue_a_coordinator_with_far_too_little_memory_soon_ends_its_revisits()
     });
     assert!(!fails, "KNOWN ISSUE: stored traces are still being judged again long after the last fault");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a gap says")]
+fn known_issue_a_gap_says_that_a_host_has_joined_only_if_that_is_true() {
+    let fails = some_seed_shows(Scenario::churning, &[511000267], |found| is_untrue(found, "(joined)"));
+    assert!(!fails, "KNOWN ISSUE: a gap says that a host has only just joined");
+}
