@@ -26,4 +26,4 @@ The lab was not run again. Where one coordinator is silent and another is live, 
   That lifted the winner's doubt of a silent host. The collection now forgets that round once the seal is made.
 - **A dead host stayed short of pins** until its link closed, so traces that named it skipped their wait (seed 100841). A silent host's word no longer counts.
 - **Two of the three tests of lent parts passed with their rule taken out.** Five rules now each have a test that fails without it.
-- **Not explained:** with `--all-calls-direct`, a closed trace got no doubt when its own host's goodbye told of a drop during the watch. It does get one if the host stays. Lending makes no difference.
+- With `--all-calls-direct`, a closed trace stayed `complete` when its own host's goodbye told of a drop during the watch. Lending was not the cause: `Host::lost_at` knew only the drops that answers had told of, so the trace was judged again with no roll call. It now reads the goodbye too.

@@ -289,7 +289,11 @@ impl Host {
 
     /// No earlier than it last lost records that name no trace: with its pool, by a drop, or by vanishing.
     pub(crate) fn lost_at(&self, now: Instant) -> Option<Instant> {
-        self.pool_lost_at(now).max(self.dropped_at).max(self.vanished_at())
+        let told_at_goodbye = self
+            .departure
+            .as_ref()
+            .and_then(|left| Some(self.clock.latest(left.farewell.as_ref()?.losses.dropped_at_ms?, left.at).instant()));
+        self.pool_lost_at(now).max(self.dropped_at).max(told_at_goodbye).max(self.vanished_at())
     }
 
     /// By when it is known to have had a pool.

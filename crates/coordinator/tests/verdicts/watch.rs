@@ -544,3 +544,16 @@ fn an_error_after_the_watch_lists_a_silent_host_although_every_pool_has_wrapped(
         assert!(verdicts.last().unwrap().contains("host-2"), "from {origin}: {verdicts:?}");
     }
 }
+
+#[test]
+fn a_drop_that_only_a_goodbye_tells_of_casts_its_doubt_on_a_closed_trace_too() {
+    for mut rig in [Rig::new(4), Rig::new(4).declaring_all_calls_direct()] {
+        rig.pair(Via::Direct);
+        rig.collect(0, 2500);
+        rig.say_goodbye(1, Vec::new(), Losses { dropped_at_ms: Some(rig.now_ms), ..Losses::default() });
+        rig.kill(1);
+        rig.list_as_departed(1, true);
+        rig.run(8000);
+        assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-1 unverified"]);
+    }
+}
