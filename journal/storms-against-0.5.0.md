@@ -80,3 +80,26 @@ The coordinators are what keeps collection from its target. They take 6.0 cores,
 - At 200 hosts 0.5.0 was failing, so its cores are not those of the same work.
 - The coordinators' ratio fell from 0.96 to 0.85 between the series, and the p99 rose from 6.06 s to 6.3–6.7, against a gate of 6.9.
   Waking fewer workers (b1f99568) may explain both. But 55 commits and a change of machine lie between them, and no change was timed by itself.
+
+## Higher rates, which all failed
+
+Commit 84e3c858 alone, on the same kind of machine, with six store nodes and `--check-seconds 5`. Each cell has three runs in order. Other tenants disturbed the first.
+
+| | 50,000/s, 200 hosts, three coordinators | 10,000/s, 100 hosts, one coordinator on one core | 36,000/s, the same on four cores |
+| --- | --- | --- | --- |
+| Played a second | 25,159; 47,278; 42,591 | 9,999 | 35,857; 35,993; 35,983 |
+| `complete` in 10 s, % | 32.6; 52.0; 67.3 | 65.7; 83.0; 74.4 | 9.9; 18.7; 19.0 |
+| Stored a second, at best | 17,285; 46,313; 45,266 | 10,071; 10,457; 9,979 | 13,513; 20,746; 23,923 |
+| Coordinators' cores | 4.2; 8.5; 8.8 | 1.0 | 2.7 |
+| Late pins | 963; 0; 0 | 0 | 2,763; 1,681; 2,243 |
+| Untrue gaps | 118; 2,426; 2,582 | 0 | 0 |
+
+At 50,000/s the refusals that the lab printed were for `pin_space`, and the untrue gaps of the later runs were for a first export. The coordinator on four cores refused traces with a third of its CPU idle, and we have not looked for the cause.
+
+The same three rounds played these too:
+
+| Scenario | Result |
+| --- | --- |
+| `storm-drafts` at 25,000/s | Shown after a p99 of 4,142, 533 and 619 ms. The first run failed. |
+| `fleet-resets` on ten cores | Passed, with 99.41 to 99.44% whole in 10 s. |
+| `fleet-dead-host` on ten cores | Passed, with 99.2% `remote`. |
