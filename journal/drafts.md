@@ -22,8 +22,10 @@ A collecting thread only copies pointers. A rare attribute needs the OTLP of eve
 - Pages saw the store as the first page had. A draft that was committed between two pages was then in neither place. Later pages now take first revisions from after that point.
 - A stock gateway's late export moves a trace's start earlier, onto a later page. The page token now has 4 bytes for each of the last 1,000 drafts listed.
 
-A start that moves *later* across a page's edge is still skipped. That needs a host's clock to be measured anew during the wait, a clock that is too far ahead to be believed, or new work in a trace over a minute old.
-It is a known issue, and no fix was built. Taking unlisted traces from above the edge would fill a storm's later pages with newer traces, and repeat them past 1,000. Holding the listed time at the draft's would need a further stored field.
+A start that moves *later* across a page's edge was skipped. That needs a host's clock to be measured anew during the wait, a clock that is too far ahead to be believed, or new work in a trace over a minute old.
+Taking unlisted traces from above the edge would fill a storm's later pages with newer traces, and repeat them past 1,000. Holding the listed time at the draft's would need a further stored field.
+So the token now names up to 100 drafts that the page found and did not list, and the next page looks them up by ID, on the coordinators and in the store. Only true movers come out of order.
+More IDs would not fit in a URL. With more drafts than that, the next page cannot know, and says `unsearched_drafts`.
 
 With every coordinator paused for over 3 s, a search asked none and said that no draft was unsearched. It now says that some were.
 

@@ -29,6 +29,8 @@ pub struct DraftSearch {
     pub bounds: Bounds,
     pub terms: Terms,
     pub below: Option<Key>,
+    /// These traces may match at `below` or above it too.
+    pub followed: Vec<TraceId>,
     pub limit: usize,
 }
 
@@ -66,12 +68,15 @@ impl Drafts {
         Self(drafts)
     }
 
-    pub fn search(&self, DraftSearch { bounds, terms, below, limit }: &DraftSearch, deadline: Instant) -> Bytes {
+    pub fn search(&self, search: &DraftSearch, deadline: Instant) -> Bytes {
         /// So many are examined whatever the time, so that a busy machine still searches a quiet coordinator.
         const ALWAYS_EXAMINED: usize = 256;
+        let DraftSearch { bounds, terms, below, followed, limit } = search;
         let mut matches = Matches::default();
         let first = self.0.partition_point(|&(key, _)| below.is_some_and(|below| key >= below));
-        for (examined, (key, seal)) in self.0[first..].iter().enumerate() {
+        let followed: foldhash::HashSet<_> = followed.iter().collect();
+        let moved = self.0[..first].iter().filter(|(key, _)| followed.contains(&key.trace));
+        for (examined, (key, seal)) in moved.chain(&self.0[first..]).enumerate() {
             matches.ran_out_of_time = examined >= ALWAYS_EXAMINED && Instant::now() > deadline;
             if matches.ran_out_of_time {
                 break;

@@ -5,6 +5,8 @@
 //! - The coordinators are asked before the shards, and keep a draft until its commit, so one of the two has it.
 //! - Later pages take the first revisions that were committed since the first page.
 //! - A late export can move a trace's start down to a later page, so a page remembers which drafts have been listed.
+//! - A new measure of a clock can move it up to a page that has been read, so a page also *follows* the drafts that it has
+//!   not listed. The next page looks those up by ID.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -17,17 +19,27 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::conditions::are_met_by;
 use super::{Bounds, Key, MAX_LIMIT, Page, Results, Terms};
 use crate::head::Summary;
 use crate::reader::Opened;
-use crate::{Api, Unavailable};
+use crate::{Api, Revision, Unavailable};
 
 /// A search waits this long for the coordinators.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// Hashes of the last [`MAX_LIMIT`] drafts that earlier pages have listed.
+/// Their IDs are in the page's token, which must fit in a URL of 8 kB.
+const MOST_FOLLOWED: usize = 100;
+
+/// What the earlier pages of a search have seen of drafts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Listed(Vec<[u8; 4]>);
+pub(super) struct Listed {
+    /// Of the last [`MAX_LIMIT`] drafts that they have listed.
+    hashes: Vec<[u8; 4]>,
+    followed: Vec<TraceId>,
+    /// The last page had more drafts than it could follow.
+    has_lost_track: bool,
+}
 
 impl Listed {
     fn hash(trace: TraceId) -> [u8; 4] {
@@ -35,13 +47,23 @@ impl Listed {
     }
 
     fn has(&self, trace: TraceId) -> bool {
-        self.0.contains(&Self::hash(trace))
+        self.hashes.contains(&Self::hash(trace))
     }
 
-    fn extend(&mut self, traces: impl Iterator<Item = TraceId>) {
-        self.0.extend(traces.map(Self::hash));
-        self.0.drain(..self.0.len().saturating_sub(MAX_LIMIT));
+    /// Takes note of one page, and of the drafts that the coordinators found for it.
+    fn extend(&mut self, page: &[(Key, Summary)], drafts: Vec<TraceId>, has_more_drafts: bool) {
+        self.hashes.extend(page.iter().filter(|(_, summary)| summary.settling).map(|(key, _)| Self::hash(key.trace)));
+        self.hashes.drain(..self.hashes.len().saturating_sub(MAX_LIMIT));
+        let mut seen: HashSet<TraceId> = page.iter().map(|(key, _)| key.trace).collect();
+        let followed = std::mem::take(&mut self.followed).into_iter().chain(drafts);
+        self.followed = followed.filter(|&trace| seen.insert(trace) && !self.has(trace)).collect();
+        self.has_lost_track = has_more_drafts || self.followed.len() > MOST_FOLLOWED;
+        self.followed.truncate(MOST_FOLLOWED);
     }
+}
+
+fn keyed(opened: &Opened) -> (Key, Summary) {
+    (Key::of(opened.trace, &opened.searched_outline()), Summary::of(opened))
 }
 
 /// What the coordinators have found.
@@ -63,29 +85,57 @@ impl Api {
         limit: usize,
         wants_drafts: bool,
     ) -> Result<(Results<Summary>, bool), Unavailable> {
-        let search = DraftSearch { bounds: bounds.clone(), terms: terms.clone(), below: page.below, limit };
-        let drafts = if wants_drafts { self.gather(search).await } else { Gathered::default() };
         let mut listed = page.drafts.get_or_insert_default().clone();
-        let keyed = |opened: &Opened| (Key::of(opened.trace, &opened.searched_outline()), Summary::of(opened));
+        let (below, followed) = (page.below, listed.followed.clone());
+        let search =
+            DraftSearch { bounds: bounds.clone(), terms: terms.clone(), below, followed, limit: limit + MOST_FOLLOWED };
+        let drafts = if wants_drafts { self.gather(search).await } else { Gathered::default() };
+        let moved = tokio::time::timeout(PATIENCE, self.moved_up(bounds, terms, below, &mut listed.followed)).await;
+        let moved = moved.ok().and_then(Result::ok);
+        let is_partial = drafts.is_partial || listed.has_lost_track || moved.is_none();
         let Results { found: stored, next, searched_back_to_unix_ns, unreachable, maybe_lost, through } =
             self.search(bounds, terms, page.clone(), limit, keyed).await?;
 
         let (mut floor, mut seen) = (drafts.floor.max(next.and_then(|next| next.below)), HashSet::default());
         let is_new =
             |(key, _): &(Key, Summary)| Some(*key) >= floor && !listed.has(key.trace) && seen.insert(key.trace);
-        let mut found: Vec<_> = stored.into_iter().chain(drafts.found).filter(is_new).collect();
+        let draft_ids = drafts.found.iter().map(|(key, _)| key.trace).collect();
+        let mut found: Vec<_> = moved.into_iter().flatten().chain(stored).chain(drafts.found).filter(is_new).collect();
         found.sort_unstable_by_key(|&(key, _)| Reverse(key));
         if found.len() > limit {
             found.truncate(limit);
-            floor = found.last().map(|&(key, _)| key);
+            floor = found.last().map(|&(key, _)| below.map_or(key, |below| below.min(key)));
         }
-        listed.extend(found.iter().filter(|(_, summary)| summary.settling).map(|(key, _)| key.trace));
+        listed.extend(&found, draft_ids, drafts.floor.is_some());
         let next =
             floor.map(|floor| Page { below: Some(floor), through: through.clone(), drafts: Some(listed), ..page });
         let searched_back_to_unix_ns =
             searched_back_to_unix_ns.and(floor).filter(|_| found.len() < limit).map(|floor| floor.unix_ns);
         let found = found.into_iter().map(|(_, summary)| summary).collect();
-        Ok((Results { found, next, searched_back_to_unix_ns, unreachable, maybe_lost, through }, drafts.is_partial))
+        Ok((Results { found, next, searched_back_to_unix_ns, unreachable, maybe_lost, through }, is_partial))
+    }
+
+    /// The followed traces that have been stored at `below` or above it, and match. Other stored ones are no longer followed.
+    async fn moved_up(
+        &self,
+        bounds: &Bounds,
+        terms: &Terms,
+        below: Option<Key>,
+        followed: &mut Vec<TraceId>,
+    ) -> Result<Vec<(Key, Summary)>, Unavailable> {
+        let (reader, traces, mut moved) = (self.reader(), followed.clone(), Vec::new());
+        for (&trace, revisions) in traces.iter().zip(reader.revisions(&traces).await) {
+            let revisions = revisions?;
+            let Some(number) = revisions.get(..1).map(Revision::count) else { continue };
+            let opened = reader.open(trace, revisions, number).await?;
+            let outline = opened.searched_outline();
+            if Some(Key::of(trace, &outline)) >= below && bounds.admit(&outline) && are_met_by(terms, &opened).await? {
+                moved.push(keyed(&opened));
+            } else {
+                followed.retain(|&other| other != trace);
+            }
+        }
+        Ok(moved)
     }
 
     async fn gather(&self, search: DraftSearch) -> Gathered {
@@ -102,6 +152,7 @@ impl Api {
             found.extend(matches.found);
         }
         gathered.is_partial |= !has_asked;
+        found.sort_unstable_by_key(|&(key, _)| Reverse(key));
         // A coordinator may not know yet that the trace is stored. A shard that cannot say leaves its drafts in the list.
         let traces: Vec<TraceId> = found.iter().map(|(key, _)| key.trace).collect();
         let mut revisions = tokio::time::timeout(PATIENCE, reader.revisions(&traces)).await.into_iter().flatten();

@@ -71,19 +71,38 @@ async fn paging_lists_each_trace_once_though_drafts_are_stored_meanwhile_with_an
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: it is on no page")]
-async fn known_issue_paging_lists_a_draft_that_moves_onto_a_page_that_has_been_read() {
+async fn paging_lists_a_draft_that_moves_onto_a_page_that_has_been_read() {
+    for is_stored in [true, false] {
+        let node = Node::start().await;
+        let mut moved = vec![plain(2, 0), plain(3, 0)];
+        node.put(&[plain(1, 0), plain(4, 0)]);
+        node.store.state().drafts = vec![Some(moved.clone())];
+        let mut found = node.ok("/api/v1/traces?draft=true&limit=1").await;
+        moved.iter_mut().for_each(|seal| seal.headline.start_unix_ns = plain(5, 0).headline.start_unix_ns);
+        node.store.state().drafts = vec![Some(moved.clone())];
+        if is_stored {
+            node.put(&moved);
+        }
+        assert_eq!(numbers(&node.ok("/api/v1/traces?draft=true").await), [3, 2, 4, 1]);
+        let mut listed = numbers(&found);
+        while let Some(next) = found["next"].as_str() {
+            found = node.ok(&format!("/api/v1/traces?draft=true&limit=1&page={next}")).await;
+            assert_eq!(found["unsearched_drafts"], false);
+            listed.extend(numbers(&found));
+        }
+        assert_eq!(listed, [4, 3, 2, 1], "stored: {is_stored}");
+    }
+}
+
+#[tokio::test]
+async fn a_later_page_says_so_if_there_were_too_many_drafts_to_follow() {
     let node = Node::start().await;
-    let mut moved = plain(1, 0);
-    node.put(&[plain(2, 0)]);
-    node.store.state().drafts = vec![Some(vec![moved.clone()])];
-    let first = node.ok("/api/v1/traces?draft=true&limit=1").await;
-    assert_eq!(numbers(&first), [2]);
-    moved.headline.start_unix_ns = plain(3, 0).headline.start_unix_ns;
-    node.put(&[moved]);
-    assert_eq!(numbers(&node.ok("/api/v1/traces?draft=true").await), [1, 2]);
-    let second = node.ok(&format!("/api/v1/traces?draft=true&page={}", first["next"].as_str().unwrap())).await;
-    assert_eq!(numbers(&second), [1], "KNOWN ISSUE: it is on no page");
+    node.store.state().drafts = vec![Some((1..=102).map(|trace| plain(trace, 0)).collect())];
+    for (limit, has_lost_track) in [(1, true), (2, false)] {
+        let first = node.ok(&format!("/api/v1/traces?draft=true&limit={limit}")).await;
+        let second = node.ok(&format!("/api/v1/traces?draft=true&page={}", first["next"].as_str().unwrap())).await;
+        assert_eq!(json!([first["unsearched_drafts"], second["unsearched_drafts"]]), json!([false, has_lost_track]));
+    }
 }
 
 #[tokio::test]
