@@ -56,6 +56,8 @@ struct Batch {
     filed_under: Option<u64>,
     /// They have been handed over to be judged again.
     is_doubted: bool,
+    /// When a loss last had them handed over, during their watch. That verdict takes in every earlier loss.
+    judged_at: Option<Instant>,
     /// The sealer outlived the watch, so it has dealt with every host that was there and lost nothing by then.
     is_outlived: bool,
 }
@@ -175,7 +177,18 @@ impl Inherited {
         let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): ((u64, _, _, _), _)| {
             let watched_until = watch_began_by(until_unix_s, clock, now) + WATCH;
             let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
-            Batch { sealer, round, watched_until, fingerprints, traces, filed_under, is_doubted: false, is_outlived }
+            let (is_doubted, judged_at) = (false, None);
+            Batch {
+                sealer,
+                round,
+                watched_until,
+                fingerprints,
+                traces,
+                filed_under,
+                is_doubted,
+                judged_at,
+                is_outlived,
+            }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
         (self.looks, self.ruled) = Default::default();
@@ -244,7 +257,19 @@ impl Inherited {
             let from = unvouched.max(*ruled);
             *ruled = from.max(self.batches.partition_point(|batch| batch.began_at() <= at));
             let batches = from..*ruled;
-            self.rule(batches, host, (lost, at), rulings);
+            self.rule(batches.clone(), host, (lost, at), rulings);
+            self.judge_unfiled(batches, host, at, now);
+        }
+    }
+
+    /// Hands over the seals that the loss concerns and no ruling can name, such as those of version 0.5.0.
+    fn judge_unfiled(&mut self, batches: Range<usize>, host: &Host, lost_at: Instant, now: Instant) {
+        for place in Vec::from_iter(self.owed_for(batches, host, lost_at)) {
+            let batch = &mut self.batches[place];
+            if batch.filed_under.is_none() && batch.judged_at.is_none_or(|judged_at| judged_at < lost_at.min(now)) {
+                batch.judged_at = Some(now);
+                self.doubted.extend(&batch.traces);
+            }
         }
     }
 

@@ -218,3 +218,19 @@ fn where_calls_are_declared_direct_a_bystanders_loss_reads_no_trace_and_is_ruled
         assert_eq!((rig.verdicts().pop().unwrap().as_str(), rig.prior_reads), (last, 0));
     }
 }
+
+#[test]
+fn an_heir_judges_a_seal_that_no_ruling_can_name_as_soon_as_it_learns_of_each_loss() {
+    let (mut rig, ..) = sealed_without(&[]);
+    // Version 0.5.0 filed no seal, and the upgrade from it empties the pools.
+    rig.revisions[0].1.filing = Default::default();
+    rig.replace_coordinator();
+    rig.lose_pool(3);
+    rig.inherit(&[]);
+    rig.run(4000);
+    assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-3 unverified"]);
+
+    rig.lose_pool(2);
+    rig.run(4000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans, host-2 unverified, host-3 unverified");
+}
