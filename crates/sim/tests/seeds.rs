@@ -78,7 +78,7 @@ fn every_promise_holds_while_links_stall() {
 
 #[test]
 fn every_promise_holds_while_hosts_come_and_go() {
-    holds((0..CHURNING_SEEDS).into_par_iter().chain([267, 310000216]), Scenario::churning, "--churning");
+    holds((0..CHURNING_SEEDS).into_par_iter().chain([267, 310000216, 511000267]), Scenario::churning, "--churning");
 }
 
 #[test]
@@ -189,11 +189,4 @@ fn known_issue_a_coordinator_with_far_too_little_memory_soon_ends_its_revisits()
         found.check == Check::NeverEnds && found.detail.contains("collections are still open")
     });
     assert!(!fails, "KNOWN ISSUE: stored traces are still being judged again long after the last fault");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a gap says")]
-fn known_issue_a_gap_says_that_a_host_has_joined_only_if_that_is_true() {
-    let fails = some_seed_shows(Scenario::churning, &[511000267], |found| is_untrue(found, "(joined)"));
-    assert!(!fails, "KNOWN ISSUE: a gap says that a host has only just joined");
 }

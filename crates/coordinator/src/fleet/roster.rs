@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use super::clock::RemoteClock;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
-use crate::time::{HORIZON, Instant, Micros, NEVER, SILENCE, millis};
+use crate::time::{HORIZON, Instant, LONG_AGO, Micros, NEVER, SILENCE, millis};
 
 /// How long agents may take to dial a coordinator that has just started: their keep-alive probes take this long to find
 /// that an old link is dead.
@@ -201,6 +201,10 @@ impl Fleet {
     pub(crate) fn depart(&mut self, index: HostIndex, goodbye: Box<Goodbye>, now: Instant) {
         if now - self[index].clock.earliest(goodbye.sent_at_ms, now).instant() > SILENCE {
             self.stalled_at = self.stalled_at.max(Some(now));
+        }
+        // A host can leave before its first pong. Its pool and its losses would then all seem to be from this moment.
+        if !self[index].clock.is_measured() {
+            self[index].clock.note_pong(LONG_AGO, goodbye.sent_at_ms, now);
         }
         let departure =
             Departure { at: now, is_powering_off: goodbye.is_powering_off, farewell: Some(goodbye), is_orderly: true };

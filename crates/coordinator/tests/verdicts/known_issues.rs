@@ -121,6 +121,20 @@ fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: the wait")]
+fn known_issue_a_request_that_ends_five_seconds_after_its_trigger_is_complete_within_ten() {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 4800);
+    rig.end(&[entry], 0);
+    rig.run(5200);
+    let on_time = rig.verdicts().pop().unwrap();
+    rig.run(2000);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified", "1 spans"]);
+    assert_eq!(on_time, "1 spans", "KNOWN ISSUE: the wait for a first export passes the 10 s");
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: a needless wait")]
 fn known_issue_hosts_that_stall_in_turn_hold_up_a_seal_only_once() {
     let mut rig = Rig::without_wait(8);

@@ -212,3 +212,18 @@ fn a_new_coordinator_knows_that_a_visit_in_an_older_copy_is_not_running() {
     rig.collect(0, 57_000);
     assert!(!rig.revise(1, 7100).contains("running"), "a visit in an older copy stays `running`");
 }
+
+#[test]
+fn a_host_that_leaves_before_its_clock_is_measured_is_no_newcomer_and_its_old_losses_stay_old() {
+    let mut rig = Rig::new(4);
+    rig.run(200_000);
+    rig.pair(Via::Direct);
+    rig.run(100);
+    rig.start_coordinator(Default::default());
+    let losses = backtrail_wire::link::Losses { dropped_at_ms: Some(1000), forgot_at_ms: Some(1000) };
+    rig.say_goodbye(3, Vec::new(), losses);
+    rig.kill(3);
+    rig.list_as_departed(3, true);
+    rig.run(1500);
+    assert_eq!(rig.collect(0, 7100), ["2 spans"]);
+}
