@@ -15,6 +15,31 @@ impl Skip {
     pub(crate) const NAMES: [&str; 5] = ["pins", "memory", "max_traces", "lost_pin", "stall"];
 }
 
+/// Why a settling trace went back to its walk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reopening {
+    /// A trigger raised its class or changed its headline, or an offer named a further host.
+    Offer,
+    /// One of its hosts sent further records.
+    Piece,
+    /// A host said at a roll call that it has further records.
+    Hit,
+    /// Its request ended too late for a whole wait.
+    RanOn,
+    /// It was known to lack a part.
+    Partial,
+    /// Its closing round was not answered in time.
+    Round,
+    /// One of its hosts wanted its pins back.
+    Pins,
+    Other,
+}
+
+impl Reopening {
+    /// In the variants' order.
+    pub(crate) const NAMES: [&str; 8] = ["offer", "piece", "hit", "ran_on", "partial", "round", "pins", "other"];
+}
+
 /// Cumulative counts, and present levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -24,9 +49,10 @@ pub struct Stats {
     /// Traces put on a roll call: for their proof, and to keep them pinned while they wait.
     pub rolled: u64,
     pub held: u64,
-    /// Times that a trace was judged, and that one was taken out of the settling queue before its seal left.
+    /// Times that a trace was judged.
     pub verdicts: u64,
-    pub reopened: u64,
+    /// Times that a trace was taken out of the settling queue before its seal left, by the reason.
+    pub reopened: [u64; Reopening::NAMES.len()],
     /// Committed revisions.
     pub complete: u64,
     pub unverified: u64,
@@ -79,9 +105,10 @@ impl Stats {
             ($($field:ident),*) => { $(self.$field = parts.clone().map(|part| part.$field).sum();)* };
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
-        sum!(verdicts, reopened, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
+        sum!(verdicts, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
         sum!(first_export_gaps, revisits, prior_reads);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());
+        self.reopened = std::array::from_fn(|reason| parts.clone().map(|part| part.reopened[reason]).sum());
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());
     }
 }

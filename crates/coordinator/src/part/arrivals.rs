@@ -61,29 +61,10 @@ impl Turn<'_> {
             senders[read as usize].inspect(|sender| collection.fetch_for_piece(sender.host));
         };
         self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
-            let fleet = &turn.shared.common().fleet;
-            let Some(sender @ Sender { host, epoch_tag, .. }) = senders[read as usize] else { return };
-            let is_replaced = sender.is_replaced(fleet);
+            let Some(sender @ Sender { host, .. }) = senders[read as usize] else { return };
             match item {
-                // A link that has been replaced loses its last messages, as any link may. But its answer to a roll call
-                // may have been counted, and that vouched for this piece.
-                Item::Piece(piece) if is_replaced => {
-                    turn.table
-                        .touch(piece.label.ticket)
-                        .into_iter()
-                        .for_each(|found| found.hit(host, epoch_tag, &mut turn.shared));
-                }
-                _ if is_replaced => {}
-                Item::Piece(piece) => {
-                    let ticket = piece.label.ticket;
-                    if turn
-                        .table
-                        .get(ticket)
-                        .is_some_and(|found| found.add_piece(host, piece, &mut contents, &mut turn.shared))
-                    {
-                        turn.table.touch(ticket);
-                    }
-                }
+                Item::Piece(piece) => turn.handle_piece(sender, piece, &mut contents),
+                _ if sender.is_replaced(&turn.shared.fleet) => {}
                 Item::Offer(offer) => turn.read_or_queue(sender, offer),
                 Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),
                 Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
@@ -163,6 +144,9 @@ impl Turn<'_> {
 
     /// Gives a claim to a trace that has begun.
     pub(super) fn join(&mut self, ticket: Ticket, claim: Claim, fired_at: Instant) -> Result<(), Outcome> {
+        if self.join_settling(ticket, &claim, fired_at) {
+            return Ok(());
+        }
         let collection = self.table.touch(ticket).expect("a listed trace has a collection");
         // After a failover, the oldest trigger need not be the first to arrive.
         if collection.base.is_none() {

@@ -5,6 +5,7 @@ mod admit;
 mod advance;
 mod arrivals;
 mod backlog;
+mod news;
 mod outcomes;
 mod recent;
 mod settling;
@@ -218,7 +219,7 @@ impl Part {
         let offers_left = OFFERS_PER_TURN / common.settings.parts.min(4);
         let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
         input.errands.retain(|errand| !turn.renumber(errand));
-        input.errands.retain(|errand| !turn.take_early_hit(errand));
+        input.errands.retain(|errand| !matches!(*errand, Errand::Hit(hit) if turn.take_early_hit(hit)));
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());
@@ -273,26 +274,9 @@ impl Turn<'_> {
         true
     }
 
-    /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
-    /// not answer it. A host that has more after that piece says so in another, before any further hit.
-    fn take_early_hit(&mut self, errand: &Errand) -> bool {
-        let &Errand::Hit(Hit { host, epoch_tag, ticket, is_stored: false }) = errand else { return false };
-        let is_asked = |found: &&mut Collection| found.walk.get(host).is_some_and(|stream| stream.asks_open() > 0);
-        self.table.touch(ticket).filter(is_asked).map(|found| found.hit(host, epoch_tag, &mut self.shared)).is_some()
-    }
-
     fn run_errand(&mut self, errand: Errand) {
         match errand {
-            Errand::Hit(Hit { host, epoch_tag, ticket, is_stored }) => {
-                // A host's word that its piece is stored counts only if the store's revision has that host.
-                let id = self.shared.fleet[host].id;
-                let is_news = |found: &&mut Collection| !(is_stored && found.has_stored_piece_of(id));
-                self.table
-                    .touch(ticket)
-                    .filter(is_news)
-                    .into_iter()
-                    .for_each(|found| found.hit(host, epoch_tag, &mut self.shared));
-            }
+            Errand::Hit(hit) => self.handle_hit(hit),
             Errand::Revisit(trace, revisit) => self.handle_revisit(trace, revisit),
             Errand::Drafts(traces, sink) => drop(sink.unbounded_send(match traces {
                 Some(traces) => traces.into_iter().filter_map(|trace| self.table.draft(trace)).cloned().collect(),

@@ -1,12 +1,12 @@
 //! What the store answers, and how a collection ends.
 
-use backtrail_model::{GapReason, HostId, Rank, Refusal, RefusalReason, Ticket, TraceId};
+use backtrail_model::{HostId, Rank, Refusal, RefusalReason, Ticket, TraceId};
 use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::{ManualOutcome, Prior, SealResult, StoreReply, StoreRequest};
 
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::fleet::Revisit;
-use crate::time::DELIVERY;
+use crate::stats::Reopening;
 use crate::trace::{CHUNK_BYTES, Charge, Effect, Phase, Sealed};
 
 /// The mean size of a trace follows about this many of the latest.
@@ -62,7 +62,14 @@ impl Turn<'_> {
     }
 
     fn handle_sealed(&mut self, ticket: Ticket, result: SealResult) {
-        let Some(collection) = self.table.live(ticket) else { return };
+        let is_usual = self.table.finished(ticket).is_some_and(|trace| trace.may_release(self.shared.now));
+        if is_usual && result == SealResult::Committed {
+            let finished = self.table.close_finished(ticket);
+            self.recently.stored.insert(finished.trace.spread(0));
+            let bytes = finished.release(ticket, &mut self.shared);
+            return self.note_size(bytes);
+        }
+        let Some(collection) = self.table.get(ticket) else { return };
         let Phase::Committing(sealed) = &collection.phase else { return };
         let sealed = sealed.clone();
         self.shared.output.commits.push(self.shared.common().now - sealed.sent_at);
@@ -79,28 +86,22 @@ impl Turn<'_> {
         }
     }
 
+    /// Takes the span bytes of a first revision into their mean.
+    fn note_size(&mut self, bytes: u64) {
+        let usual = &mut self.budget.usual_bytes;
+        *usual = (*usual * (SIZES_AVERAGED - 1) + bytes.min(CHUNK_BYTES)).div_ceil(SIZES_AVERAGED);
+    }
+
     fn handle_committed(&mut self, ticket: Ticket, sealed: Sealed) {
         let collection = self.table.live(ticket).expect("it is committing");
-        let (seal, stats) = (collection.spool.lent_to.as_deref().expect("it has a seal"), &mut self.shared.stats);
-        match seal.gaps.iter().any(|gap| gap.reason != GapReason::Unverified) {
-            true => stats.partial += 1,
-            false if seal.gaps.is_empty() => stats.complete += 1,
-            false => stats.unverified += 1,
-        }
-        stats.first_export_gaps += u64::from(sealed.awaits_export_until.is_some());
-        stats.later_revisions += u64::from(seal.base > 0);
-        if seal.base == 0 {
-            let (usual, bytes) = (&mut self.budget.usual_bytes, collection.spool.total.min(CHUNK_BYTES));
-            *usual = (*usual * (SIZES_AVERAGED - 1) + bytes).div_ceil(SIZES_AVERAGED);
-        }
-        if let Some(cohort) = seal.filing.cohort {
-            self.shared.defer(Effect::Committed(cohort.batch, seal.trace));
-        }
-        // Hosts give up late work that other coordinators have called unflagged for half a minute.
-        if self.shared.now - sealed.sent_at > DELIVERY {
+        let seal = collection.spool.lent_to.as_deref().expect("it has a seal");
+        let first_bytes = (seal.base == 0).then_some(collection.spool.total);
+        sealed.count_commit(seal, &mut self.shared);
+        if sealed.was_slow_to_commit(self.shared.now) {
             collection.revisit(Revisit::Search);
         }
         let (trace, unlisted) = (collection.trace, collection.triggers.take_after_seal());
+        first_bytes.into_iter().for_each(|bytes| self.note_size(bytes));
         self.finish_stored(ticket, sealed);
         unlisted.into_iter().for_each(|late| self.list_late_trigger(trace, late));
     }
@@ -123,11 +124,7 @@ impl Turn<'_> {
         // A host that gave up its pin may have evicted the rest of a visit, and then has nothing to offer.
         let unpinned = collection.walk.iter().filter(|stream| stream.has_lost_pin);
         sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
-        sealed.absent.into_iter().for_each(|hosts| self.shared.defer(Effect::Absent(hosts, trace)));
-        sealed.running.into_iter().for_each(|pool| self.shared.defer(Effect::Running(pool, trace)));
-        if let Some(until) = sealed.awaits_export_until {
-            self.shared.defer(Effect::AwaitExport(trace, until));
-        }
+        sealed.plan_revisits(trace, &mut self.shared);
         if collection.evidence.is_over_limit && collection.base.is_some() {
             return self.finish(ticket, |_, _| Outcome::Closed);
         }
@@ -169,6 +166,7 @@ impl Turn<'_> {
 
     /// Ends a collection. `outcome` is given each host, and the bytes of its stream that are stored.
     pub(super) fn finish(&mut self, ticket: Ticket, outcome: impl Fn(HostId, u64) -> Outcome) {
+        self.table.reopen(ticket, Reopening::Other);
         self.recharge(ticket, Charge::default());
         let Some(mut collection) = self.table.close(ticket) else { return };
         let (shared, trace) = (&mut self.shared, collection.trace);
@@ -179,16 +177,13 @@ impl Turn<'_> {
         }
         for stream in collection.walk.iter() {
             let host = &shared.common().fleet[stream.host];
-            let (ticket, outcome) = (stream.is_subscribed(host).then_some(ticket), outcome(host.id, stream.taken));
-            if ticket.is_some() && matches!(outcome, Outcome::Stored { .. }) {
-                let triggers = collection.triggers.covered(host.id);
-                if !triggers.is_empty() {
-                    shared.send(stream.host, ToAgent::Covered { trace, triggers });
-                }
-            }
-            // A host with no subscription offers again, unless its offer is answered here.
-            if ticket.is_some() || (stream.lead.unread().is_some() && !matches!(outcome, Outcome::Stored { .. })) {
-                shared.send(stream.host, ToAgent::Release { trace, ticket, outcome });
+            let outcome = outcome(host.id, stream.taken);
+            if stream.is_subscribed(host) {
+                let link = (host.id, stream.host, stream.generation);
+                collection.triggers.release((trace, ticket), link, outcome, shared);
+            } else if stream.lead.unread().is_some() && !matches!(outcome, Outcome::Stored { .. }) {
+                // A host with no subscription offers again, unless its offer is answered here.
+                shared.send(stream.host, ToAgent::Release { trace, ticket: None, outcome });
             }
         }
         shared.output.effects.extend(collection.triggers.manual.iter().map(|&id| match outcome(HostId::API, 0) {

@@ -6,7 +6,9 @@ use backtrail_model::Ticket;
 
 use super::Turn;
 use super::advance::DECISIONS_PER_TURN;
+use super::backlog::Claim;
 use crate::ids::HostIndex;
+use crate::stats::Reopening;
 use crate::time::{Instant, SILENCE};
 use crate::trace::{Alarm, Batch, BatchId, Fate, Finished, Next, wants_pins_back};
 
@@ -34,16 +36,30 @@ impl Turn<'_> {
     /// The turn's hits and pieces must have been taken, since a host's answer to a round vouches only for the rest.
     pub(super) fn advance_settling(&mut self) {
         self.release_batches();
-        while let Some(&(due_at, ticket)) = self.table.settling.waiting.first()
-            && due_at <= self.shared.now
-        {
-            self.table.settling.waiting.pop_first();
-            let (trace, settling) = self.table.finished_mut(ticket).expect("a reopened trace leaves the queue");
-            match trace.enter_closing_round(&mut self.shared) {
-                true => settling.add_to_batch(ticket, trace),
-                false => _ = self.table.touch(ticket),
-            }
+        let (waiting, now) = (&mut self.table.settling.waiting, self.shared.now);
+        let due = waiting.extract_if(..=(now, Ticket(u64::MAX)), |_| true);
+        let mut due: Vec<Ticket> = due.map(|(_, ticket)| ticket).collect();
+        self.each_fetched(due.drain(..), |&ticket| Some(ticket), |_, _| (), Self::enter_closing_round);
+    }
+
+    fn enter_closing_round(&mut self, ticket: Ticket) {
+        let (trace, settling) = self.table.finished_mut(ticket).expect("a reopened trace leaves the queue");
+        match trace.enter_closing_round(ticket, &mut self.shared) {
+            Ok(()) => settling.add_to_batch(ticket, trace),
+            Err(reason) => self.table.reopen(ticket, reason),
         }
+    }
+
+    /// Returns whether the trace is settling, and has taken the claim as it is. A settling trace that cannot is reopened.
+    pub(super) fn join_settling(&mut self, ticket: Ticket, claim: &Claim, fired_at: Instant) -> bool {
+        let (Some((trace, _)), Claim::Offer(sender, offer)) = (self.table.finished_mut(ticket), claim) else {
+            return false;
+        };
+        let is_taken = trace.take_offer((ticket, (sender.host, sender.generation)), offer, fired_at, &mut self.shared);
+        if !is_taken {
+            self.table.reopen(ticket, Reopening::Offer);
+        }
+        is_taken
     }
 
     fn release_batches(&mut self) {
@@ -53,22 +69,27 @@ impl Turn<'_> {
             let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten() else { return true };
             let count = room.min(batch.tickets.len());
             room -= count;
-            batch.tickets.drain(..count).for_each(|ticket| self.release(ticket, id, fate));
+            let release = |turn: &mut Self, ticket| turn.release(ticket, id, fate);
+            self.each_fetched(batch.tickets.drain(..count), |&ticket| Some(ticket), |_, _| (), release);
             !batch.tickets.is_empty()
         });
         self.table.settling.batches = batches;
     }
 
     fn release(&mut self, ticket: Ticket, batch: BatchId, fate: Fate<'_>) {
-        if self.table.finished(ticket).is_none_or(|trace| trace.batch() != Some(batch)) {
+        let Some((trace, _)) = self.table.finished_mut(ticket).filter(|(it, _)| it.batch() == Some(batch)) else {
+            return;
+        };
+        if let Some(charge) = trace.leave_packed(fate, self.budget.usual_bytes, &mut self.shared) {
+            self.shared.stats.in_hand_bytes += charge.all;
+            self.table.finished -= 1;
             return;
         }
-        let collection = self.table.unsettle(ticket, |trace| trace.leave(fate, &mut self.shared));
+        let collection = self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, &mut self.shared));
         if collection.phase.is_committing() {
             let charge = collection.due_charge(&Next::Work(Alarm::NONE), self.budget.usual_bytes, self.shared.common());
             self.recharge(ticket, charge);
         } else {
-            self.table.reopened += 1;
             self.table.touch(ticket);
         }
     }
@@ -89,7 +110,9 @@ impl Turn<'_> {
         settling.relieve_at = common.now + SILENCE;
         let is_pinned_there =
             |&ticket: &Ticket| self.table.finished(ticket).is_some_and(|it| it.hosts().any(|it| newly.contains(&it)));
-        let tickets = self.table.settling.waiting.iter().map(|&(_, ticket)| ticket).filter(is_pinned_there).collect();
-        self.table.touch_all(tickets);
+        let waiting = self.table.settling.waiting.iter().map(|&(_, ticket)| ticket);
+        for ticket in Vec::from_iter(waiting.filter(is_pinned_there)) {
+            self.table.reopen(ticket, Reopening::Pins);
+        }
     }
 }

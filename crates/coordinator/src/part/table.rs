@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::settling::Settling;
 use crate::ids::{HostIndex, MOST_PARTS};
+use crate::stats::Reopening;
 use crate::time::Instant;
 use crate::trace::{Alarm, Collection, Finished, Terms};
 
@@ -30,9 +31,10 @@ pub(crate) struct Table {
     timers: BTreeMap<Instant, SmallVec<[Ticket; 2]>>,
     dirty: VecDeque<Ticket>,
     pub(super) settling: Settling,
-    /// How many traces are settling, and how many have ever been reopened.
-    finished: usize,
-    pub reopened: u64,
+    /// How many traces are settling, without those whose seal has left.
+    pub(super) finished: usize,
+    /// How many have ever been reopened, by the reason.
+    pub reopened: [u64; Reopening::NAMES.len()],
 }
 
 #[derive(Debug, Default)]
@@ -113,19 +115,35 @@ impl Table {
     pub(crate) fn close(&mut self, ticket: Ticket) -> Option<Box<Collection>> {
         self.get(ticket)?;
         let Slot::Live(collection) = std::mem::take(&mut self.slots[place(ticket)].1) else { unreachable!() };
-        self.free.push(place(ticket) as u32);
-        self.by_trace.remove(&collection.trace);
+        self.vacate(ticket, collection.trace);
         Some(collection)
+    }
+
+    /// As [`Self::close`], for a trace that is known to be no collection.
+    pub(super) fn close_finished(&mut self, ticket: Ticket) -> Box<Finished> {
+        let slot = slot_mut(&mut self.slots, ticket).expect("the ticket is in use");
+        let Slot::Settling(finished) = std::mem::take(slot) else { panic!("the trace is finished") };
+        self.vacate(ticket, finished.trace);
+        finished
+    }
+
+    fn vacate(&mut self, ticket: Ticket, trace: TraceId) {
+        self.free.push(place(ticket) as u32);
+        self.by_trace.remove(&trace);
     }
 
     /// The ticket's collection, to give it news. A settling trace is reopened for that.
     pub(crate) fn get(&mut self, ticket: Ticket) -> Option<&mut Collection> {
-        if self.finished(ticket).is_some() {
-            self.reopened += 1;
-            self.unsettle(ticket, Finished::reopen);
-            return self.touch_live(ticket);
-        }
+        self.reopen(ticket, Reopening::Other);
         self.live(ticket)
+    }
+
+    /// Makes a finished trace a collection again, and has it looked at.
+    pub(super) fn reopen(&mut self, ticket: Ticket, reason: Reopening) {
+        if self.finished(ticket).is_some() {
+            self.unsettle(ticket, reason, Finished::reopen);
+            self.touch_live(ticket);
+        }
     }
 
     /// As [`Self::get`], and has the collection looked at in the next tick.
@@ -174,9 +192,14 @@ impl Table {
     pub(crate) fn fetch<T>(&self, items: &[T], ticket: impl Fn(&T) -> Option<Ticket>, parts: impl Fn(&Collection, &T)) {
         let slot_of = |item| self.slots.get(place(ticket(item)?));
         items.iter().filter_map(slot_of).for_each(fetch);
-        let collections = || items.iter().filter_map(|item| Some((slot_of(item)?.1.live()?, item)));
-        collections().for_each(|(collection, _)| fetch(collection));
-        collections().for_each(|(collection, item)| parts(collection, item));
+        for (_, slot) in items.iter().filter_map(slot_of) {
+            slot.live().into_iter().for_each(fetch);
+            slot.finished().into_iter().for_each(fetch);
+        }
+        for (item, (_, slot)) in items.iter().filter_map(|item| Some((item, slot_of(item)?))) {
+            slot.live().into_iter().for_each(|collection| parts(collection, item));
+            slot.finished().into_iter().for_each(Finished::fetch_parts);
+        }
     }
 
     /// Puts a collection whose seal is made into the settling queue.
@@ -188,15 +211,22 @@ impl Table {
         *slot = Slot::Settling(Box::new(Finished::new(collection, terms)));
     }
 
-    /// Takes a trace out of the settling queue.
-    pub(super) fn unsettle(&mut self, ticket: Ticket, how: impl FnOnce(Finished) -> Box<Collection>) -> &Collection {
+    /// Makes a finished trace a collection. It counts as reopened unless that is committing.
+    pub(super) fn unsettle(
+        &mut self,
+        ticket: Ticket,
+        reason: Reopening,
+        how: impl FnOnce(Finished) -> Box<Collection>,
+    ) -> &Collection {
         let slot = slot_mut(&mut self.slots, ticket).expect("the ticket is in use");
         let Slot::Settling(trace) = std::mem::take(slot) else { panic!("the trace is settling") };
-        if trace.batch().is_none() {
+        if trace.is_waiting() {
             self.settling.waiting.remove(&(trace.terms.due_at, ticket));
         }
-        self.finished -= 1;
-        *slot = Slot::Live(how(*trace));
+        self.finished -= usize::from(!trace.is_committing());
+        let collection = how(*trace);
+        self.reopened[reason as usize] += u64::from(!collection.phase.is_committing());
+        *slot = Slot::Live(collection);
         slot.live().expect("it was just put there")
     }
 

@@ -7,18 +7,17 @@ use backtrail_model::Class;
 use backtrail_node::prometheus::Counter;
 use backtrail_node::{Metrics, throttled};
 
-use crate::stats::{Skip, Stats};
+use crate::stats::{Reopening, Skip, Stats};
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 14] = [
+const COUNTERS: [(&str, &str, Reading); 13] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
     ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
     ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
-    ("reopened_total", "Times that a settling trace had to be collected further.", |stats| stats.reopened),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
     ("first_export_gaps_total", "Seals committed with the gap for a first export.", |stats| stats.first_export_gaps),
     ("revisits_total", "Times that a stored trace was due to be judged again.", |stats| stats.revisits),
@@ -59,6 +58,8 @@ impl CoreMetrics {
             metrics.counter_vec("refused_total", "Offers and traces that this coordinator refused.", &["class"]);
         let skipped =
             metrics.counter_vec("skipped_waits_total", "Waits for a first export that were given up.", &["reason"]);
+        let reopened =
+            metrics.counter_vec("reopened_total", "Times that a settling trace went back to its walk.", &["reason"]);
         let busy = metrics
             .register(Counter::new("core_busy_seconds_total", "Time that ticks have taken, on however many threads."));
         let source = Arc::clone(&latest);
@@ -76,6 +77,9 @@ impl CoreMetrics {
             }
             for (reason, total) in Skip::NAMES.into_iter().zip(stats.skipped_waits) {
                 Metrics::advance(&skipped.with_label_values(&[reason]), total);
+            }
+            for (reason, total) in Reopening::NAMES.into_iter().zip(stats.reopened) {
+                Metrics::advance(&reopened.with_label_values(&[reason]), total);
             }
             busy.inc_by((busy_for.as_secs_f64() - busy.get()).max(0.0));
         });

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use backtrail_model::Ticket;
 use backtrail_proof::Closing;
 
-use super::collection::{Collection, LastCall};
-use super::finished::{Finished, has_only_bystanders};
+use super::collection::{Charge, Collection, LastCall};
+use super::finished::{Finished, Stage, has_only_bystanders};
 use super::last_call::may_be_stalled;
 use super::rolls::Roll;
 use super::skeleton::Head;
@@ -48,7 +48,7 @@ impl Default for Batch {
 
 impl Batch {
     pub(crate) fn add(&mut self, ticket: Ticket, trace: &Finished) {
-        let since = trace.closing_since.expect("a trace joins a batch as it enters its closing round");
+        let Stage::Closing(since) = trace.stage else { panic!("a trace joins a batch with its closing round") };
         self.tickets.push(ticket);
         self.fired_at = self.fired_at.min(trace.dates.fired_at);
         self.last_call = self.last_call.min(trace.dates.last_call().max(since));
@@ -80,20 +80,32 @@ impl Batch {
 
 impl Finished {
     pub(crate) fn batch(&self) -> Option<BatchId> {
-        self.closing_since.and(Some(BatchId { closing: self.rolls.last?, named: self.rolls.named? }))
+        let id = BatchId { closing: self.rolls.last?, named: self.rolls.named? };
+        matches!(self.stage, Stage::Closing(_)).then_some(id)
+    }
+
+    /// If the seal may leave as it is: the time that its search has reached.
+    fn cleared_until(&self, fate: Fate<'_>) -> Option<Instant> {
+        let (Fate::Quiet(closing) | Fate::Doubted(closing)) = fate else { return None };
+        assert!(closing.last.asked_at() >= self.terms.due_at, "only a round after the wait rules out an export");
+        let clearance = self.terms.clearance.as_ref().expect("only a trace that is clear enters a batch");
+        // A host that was silent at the verdict may have answered both rounds since.
+        let is_unchanged = matches!(fate, Fate::Quiet(_)) && clearance.silent == closing.named.awaited().len();
+        is_unchanged.then(|| closing.last.asked_at())
+    }
+
+    /// Sends the seal of a packed trace to the store, if it may leave as it is. Returns the trace's charge.
+    pub(crate) fn leave_packed(&mut self, fate: Fate<'_>, usual_bytes: u64, shared: &mut Shared) -> Option<Charge> {
+        self.commit(self.cleared_until(fate)?, usual_bytes, shared)
     }
 
     /// The trace as a collection. That is committing, unless it needs another decision.
     pub(crate) fn leave(self, fate: Fate<'_>, shared: &mut Shared) -> Box<Collection> {
         let (Fate::Quiet(closing) | Fate::Doubted(closing)) = fate else { return self.reopen() };
-        assert!(closing.last.asked_at() >= self.terms.due_at, "only a round after the wait rules out an export");
-        let (mut collection, clearance) = self.unpack();
-        let clearance = clearance.expect("only a trace that is clear enters a batch");
-        // A host that was silent at the verdict may have answered both rounds since.
-        if matches!(fate, Fate::Quiet(_)) && clearance.silent == closing.named.awaited().len() {
-            collection.commit(clearance.sealed, Some((clearance.since, closing.last.asked_at())), shared);
-        } else {
-            collection.commit_with_doubts(closing, shared);
+        let (until, (mut collection, clearance)) = (self.cleared_until(fate), self.unpack());
+        match until.zip(clearance) {
+            Some((until, clearance)) => collection.commit(clearance.sealed, Some((clearance.since, until)), shared),
+            None => collection.commit_with_doubts(closing, shared),
         }
         collection
     }

@@ -1,12 +1,14 @@
 //! How a seal lets [rulings](crate::rulings) reach it, and how the next one takes them in.
 
 use backtrail_model::ruling::{Change, Cohort, HostSum};
-use backtrail_model::{Doubt, Gap, GapReason, HostId};
+use backtrail_model::{Doubt, Gap, GapReason, HostId, TraceId};
 use backtrail_proof::{Search, Since};
 
 use super::collection::Collection;
+use super::rolls::Rolls;
 use super::seal::Sealed;
 use super::{Common, Effect, Shared};
+use crate::ids::HostIndex;
 use crate::rulings::Silent;
 use crate::time::{Instant, LONG_AGO};
 
@@ -22,7 +24,38 @@ pub(super) fn heed(search: &mut Search, ruled: &[Change]) {
     search.doubts.dedup();
 }
 
+/// What filing needs to know of a trace.
+pub(super) struct Filer<'a> {
+    pub trace: TraceId,
+    pub rolls: Rolls,
+    /// Its stored revision needed no roll call.
+    pub was_closed: bool,
+    pub is_revisit: bool,
+    /// Whether a host is in its walk or its facts.
+    pub has_host: &'a dyn Fn(HostId, HostIndex) -> bool,
+}
+
 impl Collection {
+    /// See [`Filer::file`].
+    pub(super) fn file(
+        &self,
+        searched: (Since, Instant),
+        gaps: &[Gap],
+        sealed: &mut Sealed,
+        shared: &mut Shared,
+    ) -> Option<Cohort> {
+        let filer = Filer {
+            trace: self.trace,
+            rolls: self.rolls,
+            was_closed: self.base.as_ref().is_some_and(|base| base.search.is_none()),
+            is_revisit: self.history.revisit.is_some(),
+            has_host: &|id, index| self.walk.get(index).is_some() || self.evidence.facts.has_host(id),
+        };
+        filer.file(searched, gaps, sealed, shared)
+    }
+}
+
+impl Filer<'_> {
     /// Files a seal that begins a watch under the round that ended its search. A loss after that round concerns it,
     /// though a later round may be under way. Its silent bystanders are left to rulings where that is sound.
     pub(super) fn file(
@@ -38,8 +71,7 @@ impl Collection {
         let batch = [self.rolls.last, self.rolls.before].into_iter().flatten().find(ends_search).or(unsearched)?;
         // Where calls are declared direct, a partial trace may yet be closed, and a closed one may have to be searched for.
         let may_close = gaps.iter().any(|gap| gap.reason != GapReason::Unverified);
-        let was_closed = self.base.as_ref().is_some_and(|base| base.search.is_none());
-        if common.settings.all_calls_direct && if self.rolls.is_watched { may_close } else { was_closed } {
+        if common.settings.all_calls_direct && if self.rolls.is_watched { may_close } else { self.was_closed } {
             shared.defer(Effect::Unfiled(batch, self.trace));
             return None;
         }
@@ -64,13 +96,11 @@ impl Collection {
             _ => gap.reason == GapReason::Unverified && gap.host.is_some(),
         };
         // A host's answer leaves out what it has sent to this collection, even after the seal.
-        let is_stranger = |&id: &HostId| {
-            let is_in_walk = common.fleet.find(id).is_none_or(|index| self.walk.get(index).is_some());
-            tally.awaits(id) && !is_in_walk && !self.evidence.facts.has_host(id)
-        };
+        let is_stranger =
+            |&id: &HostId| tally.awaits(id) && common.fleet.find(id).is_some_and(|index| !(self.has_host)(id, index));
         hosts.sort_unstable();
         // The rounds of a revisit do not say which trace a hit is for.
-        let is_dated = since.lost > LONG_AGO && self.history.revisit.is_none();
+        let is_dated = since.lost > LONG_AGO && !self.is_revisit;
         (is_dated && gaps.iter().all(is_independent) && hosts.iter().all(is_stranger)).then_some(hosts)
     }
 }

@@ -1,46 +1,55 @@
 //! A trace that *settles*: its first revision is made, and waits only for a stock SDK to export what it may hold.
 //!
 //! The trace is then no [`Collection`], and nothing looks at it until it is due. It keeps enough to become one again,
-//! which it does when any news comes for it, and as its seal leaves.
+//! which it does when news comes that may change its seal.
 
 use std::sync::Arc;
 
-use backtrail_model::{Crumb, GapReason, HostId, Rank, Seal};
+use backtrail_model::fetch::fetch;
+use backtrail_model::{GapReason, Rank, Seal, Ticket, TraceId};
 use backtrail_proof::{Obligation, Since, Visit};
-use backtrail_wire::facts;
 
-use super::collection::{Collection, History, Phase, Schedule, Walking};
+use super::collection::{Charge, Collection, Phase, Schedule, Walking};
 use super::dates::Dates;
 use super::exports::ExportWait;
+use super::packed::Packed;
 use super::reasons::Finding;
 use super::rolls::Rolls;
 use super::seal::Sealed;
-use super::spool::Spool;
-use super::triggers::Triggers;
 use super::verdict::Judged;
-use super::walk::{Drained, Stream};
+use super::walk::Stream;
 use super::{Common, Effect, Next, Shared};
 use crate::fleet::Entrant;
 use crate::ids::HostIndex;
+use crate::stats::Reopening;
 use crate::time::{DEADLINE, Instant};
 
 #[derive(Debug)]
 pub(crate) struct Finished {
+    pub trace: TraceId,
     pub terms: Terms,
-    /// When the trace entered its closing round.
-    pub(super) closing_since: Option<Instant>,
+    pub(super) stage: Stage,
     pub(super) dates: Dates,
     pub rolls: Rolls,
-    rank: Rank,
-    body: Body,
+    pub(super) rank: Rank,
+    pub(super) body: Body,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Waiting,
+    /// It entered its closing round at this time.
+    Closing(Instant),
+    /// Its seal is on its way to the store, and counts for this much as work in hand.
+    Committing(Charge),
 }
 
 /// When a settling trace's seal may leave.
 #[derive(Debug)]
 pub(crate) struct Terms {
     pub due_at: Instant,
-    /// `None` if the trace lacks a part, or its wait will be too short. It is then judged again when it is due.
-    pub(super) clearance: Option<Clearance>,
+    /// Or else why the trace is to be judged again when it is due.
+    pub(super) clearance: Result<Clearance, Reopening>,
     /// The pieces' digests as they came, if the rest of the evidence can be read back from the seal.
     digests: Option<Box<[u8]>>,
     /// Where the facts begin in the seal's skeleton.
@@ -59,8 +68,8 @@ pub(super) struct Clearance {
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every trace is packed")]
-enum Body {
-    Packed { history: History, triggers: Triggers, streams: Box<[Drained]>, spool: Spool },
+pub(super) enum Body {
+    Packed(Packed),
     Whole(Box<Collection>),
 }
 
@@ -91,15 +100,16 @@ impl Collection {
         let common = shared.common();
         verdict.open.retain(|open| *open != Obligation::FirstExport);
         findings.retain(|found| !found.gap.awaits_export());
-        let is_clear = has_only_bystanders(&verdict.open, &findings)
-            && self.first_export_owed(expiry, common).is_none()
-            && self.rolls.last == self.rolls.named;
+        let is_whole = has_only_bystanders(&verdict.open, &findings);
+        let is_clear =
+            is_whole && self.first_export_owed(expiry, common).is_none() && self.rolls.last == self.rolls.named;
         let clearance = verdict.search.as_ref().zip(roll.tally).filter(|_| is_clear).map(|(search, tally)| Clearance {
             sealed: self.sealed(&findings, common),
             since: search.since,
             silent: tally.awaited().len(),
         });
-        let digests = self.evidence.digest.unmerged().filter(|_| is_clear && self.is_all_in_seal(common));
+        let clearance = clearance.ok_or(if is_whole { Reopening::RanOn } else { Reopening::Partial });
+        let digests = self.evidence.digest.unmerged().filter(|_| clearance.is_ok() && self.is_all_in_seal(common));
         let digests = digests.map(Box::from);
         let (gaps, as_of) = (self.gaps(&findings, common), self.as_of(&verdict, common));
         let facts_from = self.make_seal(verdict, gaps, as_of, shared);
@@ -126,28 +136,43 @@ impl Collection {
 }
 
 impl Finished {
-    pub(crate) fn new(mut collection: Box<Collection>, terms: Terms) -> Self {
+    pub(crate) fn new(mut collection: Box<Collection>, mut terms: Terms) -> Self {
         assert!(
             collection.base.is_none() && collection.spool.lent_to.is_some(),
             "only a first revision's seal settles"
         );
         assert_eq!(collection.schedule.charge.all, 0, "a settling trace is no work in hand");
         collection.schedule = Schedule::default();
-        let (dates, rolls, rank) = (collection.dates, collection.rolls, collection.triggers.rank());
-        let body = if terms.digests.is_some() {
-            let Collection { history, mut triggers, walk, spool, .. } = *collection;
-            // The seal has the notes.
-            (triggers.notes, triggers.unplaced) = Default::default();
-            Body::Packed { history, triggers, streams: walk.drained(), spool }
-        } else {
-            Body::Whole(collection)
+        let Collection { trace, dates, rolls, .. } = *collection;
+        let rank = collection.triggers.rank();
+        let body = match terms.digests.take() {
+            Some(digests) => Body::Packed(Packed::new(*collection, digests, terms.facts_from)),
+            None => Body::Whole(collection),
         };
-        Self { terms, closing_since: None, dates, rolls, rank, body }
+        Self { trace, terms, stage: Stage::Waiting, dates, rolls, rank, body }
+    }
+
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.stage == Stage::Waiting
+    }
+
+    pub(crate) fn is_committing(&self) -> bool {
+        matches!(self.stage, Stage::Committing(_))
+    }
+
+    /// Prefetches what its next stage reads.
+    pub(crate) fn fetch_parts(&self) {
+        if let Body::Packed(packed) = &self.body
+            && !self.is_waiting()
+        {
+            fetch(&**self.seal());
+            fetch(&packed.streams[..if self.is_committing() { packed.streams.len() } else { 0 }]);
+        }
     }
 
     pub(crate) fn seal(&self) -> &Arc<Seal> {
         let spool = match &self.body {
-            Body::Packed { spool, .. } => spool,
+            Body::Packed(packed) => &packed.spool,
             Body::Whole(collection) => &collection.spool,
         };
         spool.lent_to.as_ref().expect("a finished trace has its seal")
@@ -155,37 +180,43 @@ impl Finished {
 
     pub(crate) fn hosts(&self) -> impl Iterator<Item = HostIndex> {
         let (drained, whole) = match &self.body {
-            Body::Packed { streams, .. } => (&streams[..], &[][..]),
+            Body::Packed(packed) => (&packed.streams[..], &[][..]),
             Body::Whole(collection) => (&[][..], collection.walk.iter().as_slice()),
         };
         drained.iter().map(|stream| stream.host).chain(whole.iter().map(|stream| stream.host))
     }
 
-    /// Puts a trace that is due in the next round. Returns false if it must be judged again instead.
-    pub(crate) fn enter_closing_round(&mut self, shared: &mut Shared) -> bool {
-        assert!(self.closing_since.is_none() && shared.now >= self.terms.due_at, "a trace is closed once it is due");
+    /// Puts a trace that is due in the next round, or says why it must be judged again instead.
+    pub(crate) fn enter_closing_round(&mut self, ticket: Ticket, shared: &mut Shared) -> Result<(), Reopening> {
+        assert!(self.is_waiting() && shared.now >= self.terms.due_at, "a trace is closed once it is due");
         let common = shared.common();
+        self.terms.clearance.as_ref().map_err(|&reason| reason)?;
         let named = self.rolls.named.and_then(|number| common.rounds.get(number));
-        if self.terms.clearance.is_none() || named.is_none_or(|round| common.now - round.asked_at >= DEADLINE) {
-            return false;
+        if named.is_none_or(|round| common.now - round.asked_at >= DEADLINE) {
+            return Err(Reopening::Round);
         }
-        let &Seal { trace, attempt, .. } = &**self.seal();
         shared.defer(Effect::Roll(Entrant {
-            fingerprint: common.settings.cluster_key.fingerprint(trace),
+            fingerprint: common.settings.cluster_key.fingerprint(self.trace),
             rank: self.rank,
-            ticket: Some(attempt.ticket),
-            watched: Some(trace),
+            ticket: Some(ticket),
+            watched: Some(self.trace),
             standing: self.rolls.named,
         }));
         self.rolls.enter(self.rolls.named, common);
-        self.closing_since = Some(common.now);
-        true
+        self.stage = Stage::Closing(common.now);
+        Ok(())
     }
 
-    /// Makes the trace a collection again, and drops its seal.
+    /// Makes the trace a collection again. Its seal is dropped, unless that is on its way to the store.
     pub(crate) fn reopen(self) -> Box<Collection> {
-        let (mut collection, _) = self.unpack();
-        collection.spool.unlend();
+        let (stage, (mut collection, clearance)) = (self.stage, self.unpack());
+        match (stage, clearance) {
+            (Stage::Committing(charge), Some(Clearance { sealed, .. })) => {
+                (collection.phase, collection.schedule.charge) = (Phase::Committing(sealed), charge);
+                collection.walk.take_received();
+            }
+            _ => collection.spool.unlend(),
+        }
         collection
     }
 
@@ -193,25 +224,11 @@ impl Finished {
     pub(super) fn unpack(self) -> (Box<Collection>, Option<Clearance>) {
         let mut collection = match self.body {
             Body::Whole(collection) => collection,
-            Body::Packed { history, mut triggers, streams, spool } => {
-                let seal = spool.lent_to.as_deref().expect("a finished trace has its seal");
-                let mut collection = Box::new(Collection::new(seal.trace, seal.attempt, self.dates));
-                let (evidence, nobody) = (&mut collection.evidence, Crumb { host: HostId(0), epoch_tag: 0 });
-                facts::read(&seal.skeleton[self.terms.facts_from..], nobody, 0, &mut evidence.facts)
-                    .expect("this process wrote the skeleton");
-                let generation = |host| streams[streams.partition_point(|stream| stream.id < host)].generation;
-                evidence.facts.visits.iter_mut().for_each(|visit| visit.stream = generation(visit.id.host));
-                evidence.weight = evidence.facts.weight();
-                evidence.digest = self.terms.digests.expect("a packed trace has its digests").into_vec().into();
-                triggers.notes = seal.triggers.clone();
-                (collection.history, collection.triggers) = (history, triggers);
-                collection.walk.restore(&streams);
-                collection.spool = spool;
-                collection
-            }
+            Body::Packed(packed) => packed.unpack(self.dates),
         };
-        collection.phase = Phase::Walking(Walking { rest: None, closing_since: self.closing_since });
+        let closing_since = if let Stage::Closing(since) = self.stage { Some(since) } else { None };
+        collection.phase = Phase::Walking(Walking { rest: None, closing_since });
         collection.rolls = self.rolls;
-        (collection, self.terms.clearance)
+        (collection, self.terms.clearance.ok())
     }
 }

@@ -6,8 +6,8 @@
 //! | `news`, `pieces`, `walk`, `triggers`, `spool`, `grants` | What arrives for it |
 //! | `decide`, `walking`, `last_call`, `rolls`, `exports`, `pace` | What it waits for. Start at `decide`. |
 //! | `verdict`, `reasons`, `listing` | What it lacks, and why |
-//! | `seal`, `skeleton`, `clocks`, `filing` | Its revision |
-//! | `finished`, `batch` | Its wait in the settling queue |
+//! | `seal`, `skeleton`, `clocks`, `filing`, `release` | Its revision |
+//! | `finished`, `packed`, `batch` | Its wait in the settling queue, and its way out |
 
 mod batch;
 mod clocks;
@@ -23,9 +23,11 @@ mod last_call;
 mod listing;
 mod news;
 mod pace;
+mod packed;
 mod pieces;
 mod progress;
 mod reasons;
+mod release;
 mod rolls;
 mod seal;
 mod shared;

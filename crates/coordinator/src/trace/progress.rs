@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::Common;
 use super::collection::{Collection, Phase};
-use super::finished::Finished;
+use super::finished::{Finished, Stage};
 use super::reasons::Reasons;
 use super::timer::Timer;
 
@@ -52,10 +52,16 @@ impl Finished {
     pub(crate) fn progress(&self, common: &Common) -> Progress {
         let (cause, detail) = (Some(Doubt::NoCounts), Text::const_new(Gap::FIRST_EXPORT));
         let first_export = Gap { host: None, reason: GapReason::Unverified, cause, detail, parent_span: 0 };
-        let first_export = Some(first_export).filter(|_| !common.settings.export_delay.is_zero());
+        let is_owed = !common.settings.export_delay.is_zero() && !self.is_committing();
+        let first_export = Some(first_export).filter(|_| is_owed);
+        let (state, next_timer) = match self.stage {
+            Stage::Waiting => ("settling", Timer::FirstExport),
+            Stage::Closing(_) => ("settling", Timer::Deadline),
+            Stage::Committing(_) => ("committing", Timer::None),
+        };
         Progress {
-            state: "settling",
-            next_timer: if self.batch().is_some() { Timer::Deadline } else { Timer::FirstExport },
+            state,
+            next_timer,
             class: self.seal().class,
             since_trigger_ms: ((common.now - self.dates.fired_at).0 / 1000) as u64,
             pulling_from: Vec::new(),

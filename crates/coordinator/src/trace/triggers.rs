@@ -54,6 +54,12 @@ impl Triggers {
 
     /// The trigger stands for `count` in all, or zero if only its origin could say.
     pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause, count: u32, is_sealing: bool) {
+        self.count_in(trigger, &cause, count, is_sealing);
+        self.unplaced.push((trigger, cause));
+    }
+
+    /// As [`Self::add`], for a caller that [lists](Self::list) the trigger itself.
+    pub(super) fn count_in(&mut self, trigger: Trigger, cause: &Cause, count: u32, is_sealing: bool) {
         let is_counted = cause.related_to.is_none() && self.count.add(trigger.id, count);
         self.is_count_unstored |= is_counted;
         if cause.related_to.is_none() && count > 0 {
@@ -68,7 +74,6 @@ impl Triggers {
         self.first.get_or_insert(trigger);
         self.highest = self.highest.filter(|highest| highest.rank() >= trigger.rank()).or(Some(trigger));
         self.class = self.class.max(trigger.class);
-        self.unplaced.push((trigger, cause));
     }
 
     /// Takes those that the seal which has just committed lacks. Their origins are not told that they are covered.

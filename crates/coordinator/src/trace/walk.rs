@@ -56,6 +56,11 @@ enum Due {
     Bytes(u64),
 }
 
+/// Whether the piece is all that its host has, and tells of no eviction and no stored revision.
+pub(super) fn is_plain(piece: &Label) -> bool {
+    piece.left == 0 && !(piece.evicted || piece.evicted_as_stored || piece.is_stored || piece.is_repeat)
+}
+
 impl Stream {
     fn new(host: HostIndex, id: HostId) -> Self {
         Self {
@@ -158,7 +163,8 @@ impl Stream {
             !(self.has_evicted || self.has_evicted_as_stored || self.has_lost_pin || self.lead.has_evicted());
         let is_first = !(self.is_stored || self.is_repeating) && self.allowed == FIRST_ALLOWANCE;
         let is_done = self.is_wanted && !(self.is_offering || self.owes()) && self.lead.unread().is_none();
-        is_sound && is_first && is_done && (has_visit || self.lead.named().next().is_none())
+        let is_short = self.received <= u32::MAX.into();
+        is_sound && is_first && is_done && is_short && (has_visit || self.lead.named().next().is_none())
     }
 
     fn count_piece(&mut self, piece: &Label, epoch_tag: u32) {
@@ -205,9 +211,12 @@ pub(super) struct Drained {
     pub id: HostId,
     pub host: HostIndex,
     pub generation: u32,
-    asks: u32,
+    /// An ask is open only while it answers an offer.
+    pub asks: u32,
+    pub answered: u32,
     ranks: Option<(Rank, Rank)>,
-    received: u64,
+    pub received: u32,
+    pub has_visit: bool,
 }
 
 impl Walk {
@@ -270,14 +279,10 @@ impl Walk {
     }
 
     /// Sorted by their hosts' IDs. Every stream must be [drained](Stream::is_drained).
-    pub(super) fn drained(&self) -> Box<[Drained]> {
-        let drain = |&Stream { host, lead, generation, asks, ranks, received, .. }| Drained {
-            id: lead.host(),
-            host,
-            generation,
-            asks,
-            ranks,
-            received,
+    pub(super) fn drained(&self, has_visit: impl Fn(HostId) -> bool) -> Box<[Drained]> {
+        let drain = |&Stream { host, lead, generation, asks, answered, ranks, received, .. }| {
+            let (id, received) = (lead.host(), received.try_into().expect("a drained stream is short"));
+            Drained { id, host, generation, asks, answered, ranks, received, has_visit: has_visit(id) }
         };
         let mut streams: Box<[Drained]> = self.iter().map(drain).collect();
         streams.sort_unstable_by_key(|stream| stream.id);
@@ -286,10 +291,12 @@ impl Walk {
 
     pub(super) fn restore(&mut self, streams: &[Drained]) {
         self.streams.reserve(streams.len());
-        for &Drained { id, host, generation, asks, ranks, received } in streams {
-            let stream = self.entry(host, id);
-            (stream.generation, stream.asks, stream.answered, stream.ranks) = (generation, asks, asks, ranks);
-            (stream.received, stream.allowed, stream.is_wanted) = (received, FIRST_ALLOWANCE, true);
+        for &Drained { id, host, generation, asks, answered, ranks, received, .. } in streams {
+            self.entry(host, id);
+            self.counted(host, |stream| {
+                (stream.generation, stream.asks, stream.answered, stream.ranks) = (generation, asks, answered, ranks);
+                (stream.received, stream.allowed, stream.is_wanted) = (received.into(), FIRST_ALLOWANCE, true);
+            });
         }
     }
 

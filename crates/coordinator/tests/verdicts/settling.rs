@@ -10,7 +10,7 @@ use crate::rig::{Rig, TRACE, Via};
 /// How often traces have been judged and reopened, and how many are settling.
 fn work(rig: &Rig) -> (u64, u64, u64) {
     let stats = rig.core.stats();
-    (stats.verdicts, stats.reopened, stats.settling)
+    (stats.verdicts, stats.reopened.iter().sum(), stats.settling)
 }
 
 /// A request of two visits that has been settling for 3 s, its entry, and the trail of the entry's call.
@@ -123,7 +123,7 @@ fn a_visit_during_the_wait_reopens_the_trace_however_it_comes_to_light() {
 fn a_trace_that_was_reopened_gets_the_seal_that_it_would_have_had() {
     let (mut rig, ..) = settling();
     let draft = rig.core.draft(TRACE).unwrap().clone();
-    rig.fire(1, Class::Slow);
+    rig.fire(1, Class::Manual);
     rig.run(3000);
     let seal = &rig.revisions[0].1;
     assert_eq!((work(&rig), seal.triggers.len()), ((2, 1, 0), 2));
@@ -131,6 +131,59 @@ fn a_trace_that_was_reopened_gets_the_seal_that_it_would_have_had() {
     for host in &rig.hosts[..2] {
         assert!(matches!(host.released[..], [Outcome::Stored { taken, .. }] if taken == host.records.len() as u64));
     }
+}
+
+#[test]
+fn an_offer_that_brings_only_a_trigger_is_answered_and_listed_with_no_further_verdict() {
+    let (mut rig, ..) = settling();
+    let (sequence, pieces) = (rig.now_ms, rig.core.stats().pieces);
+    rig.fire(1, Class::Slow);
+    rig.fire(1, Class::Slow);
+    rig.offer(0, OfferReason::Late);
+    rig.run(100);
+    assert_eq!(rig.core.stats().pieces, pieces + 2, "each host is asked once more");
+    rig.run(2900);
+    let seal = &rig.revisions[0].1;
+    assert_eq!((work(&rig), seal.triggers.len(), seal.trigger_count.total(&[])), ((1, 0, 0), 2, 2));
+    assert_eq!(rig.hosts[1].covered, [(sequence, 1)]);
+    for host in &rig.hosts[..2] {
+        assert!(matches!(host.released[..], [Outcome::Stored { taken, .. }] if taken == host.records.len() as u64));
+    }
+}
+
+#[test]
+fn a_trigger_that_gives_a_settling_trace_another_headline_reopens_it() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Proxy);
+    rig.fire(0, Class::Manual);
+    rig.run(3000);
+    rig.fire(1, Class::Error);
+    rig.run(3000);
+    assert_eq!(work(&rig), (2, 1, 0));
+}
+
+#[test]
+fn a_visit_that_its_host_sends_only_when_asked_is_found_behind_an_offer() {
+    let (mut rig, entry, trail) = settling();
+    rig.hosts[1].is_slow_to_send = true;
+    rig.visit(1, entry, &trail);
+    rig.fire(1, Class::Slow);
+    rig.run(7000);
+    assert_eq!(rig.verdicts(), ["3 spans, ? unverified", "3 spans"]);
+}
+
+#[test]
+fn records_that_come_while_the_seal_is_on_its_way_are_not_released_as_stored() {
+    let (mut rig, entry, trail) = settling();
+    rig.held_seals = Some(Vec::new());
+    rig.run(3000);
+    let sealed = rig.hosts[1].records.len() as u64;
+    rig.visit(1, entry, &trail);
+    rig.run(100);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.run(300);
+    assert!(matches!(rig.hosts[1].released[..], [Outcome::Stored { taken, .. }] if taken == sealed));
+    assert_eq!((work(&rig), rig.core.stats().in_hand_bytes), ((1, 0, 0), 0));
 }
 
 #[test]

@@ -43,11 +43,17 @@ const LEVELS: [(&str, &str, f64); 7] = [
     ("weight", "weight ", 1.0),
     ("settling", "settling ", 1.0),
 ];
-const RATES: [(&str, &str); 14] = [
+const RATES: [(&str, &str); 20] = [
     ("offers", "offers_total"),
     ("refused", "refused_total"),
     ("holds", "holds_total"),
     ("reopened", "reopened_total"),
+    ("reopened_for_offer", r#"reopened_total{reason="offer"}"#),
+    ("reopened_for_piece", r#"reopened_total{reason="piece"}"#),
+    ("reopened_for_hit", r#"reopened_total{reason="hit"}"#),
+    ("reopened_for_ran_on", r#"reopened_total{reason="ran_on"}"#),
+    ("reopened_for_partial", r#"reopened_total{reason="partial"}"#),
+    ("reopened_for_round", r#"reopened_total{reason="round"}"#),
     ("conflicts", "conflicts_total"),
     ("revisits", "revisits_total"),
     ("prior_reads", "prior_reads_total"),

@@ -1,0 +1,46 @@
+//! Pieces and hits, on their way to their traces.
+
+use super::{Sender, Turn};
+use crate::fleet::Hit;
+use crate::intake::{Arrival, Contents};
+use crate::stats::Reopening;
+
+impl Turn<'_> {
+    pub(super) fn handle_piece(&mut self, sender: Sender, piece: Arrival, contents: &mut Contents) {
+        let (ticket, Sender { host, generation, epoch_tag }) = (piece.label.ticket, sender);
+        if let Some((trace, _)) = self.table.finished_mut(ticket) {
+            if trace.take_empty_piece((host, generation), &piece.label) {
+                return;
+            }
+            self.table.reopen(ticket, Reopening::Piece);
+        }
+        // A link that has been replaced loses its last messages, as any link may. But its answer to a roll call may have
+        // been counted, and that vouched for this piece.
+        if sender.is_replaced(&self.shared.fleet) {
+            return self.handle_hit(Hit { host, epoch_tag, ticket, is_stored: false });
+        }
+        if self.table.live(ticket).is_some_and(|found| found.add_piece(host, piece, contents, &mut self.shared)) {
+            self.table.touch_live(ticket);
+        }
+    }
+
+    /// A hit from a host that owes a piece goes ahead of this turn's pieces. Otherwise the piece that followed the hit would
+    /// not answer it. A host that has more after that piece says so in another, before any further hit.
+    pub(super) fn take_early_hit(&mut self, hit: Hit) -> bool {
+        self.table.reopen(hit.ticket, Reopening::Hit);
+        let stream = self.table.live(hit.ticket).and_then(|found| found.walk.get(hit.host));
+        let is_early = !hit.is_stored && stream.is_some_and(|stream| stream.asks_open() > 0);
+        if is_early {
+            self.handle_hit(hit);
+        }
+        is_early
+    }
+
+    pub(super) fn handle_hit(&mut self, Hit { host, epoch_tag, ticket, is_stored }: Hit) {
+        let Some(collection) = self.table.touch(ticket) else { return };
+        // A host's word that its piece is stored counts only if the store's revision has that host.
+        if !(is_stored && collection.has_stored_piece_of(self.shared.fleet[host].id)) {
+            collection.hit(host, epoch_tag, &mut self.shared);
+        }
+    }
+}
