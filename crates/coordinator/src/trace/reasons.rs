@@ -167,48 +167,11 @@ impl<'a> Reasons<'a> {
                 found
             }
             Obligation::Receiver { caller, ref sent, is_answered, is_ambiguous, replier } => {
-                let mut found = self.missing_receiver(caller, sent, is_answered, replier);
-                if is_ambiguous && found.gap.reason == GapReason::Unanswered {
-                    let detail =
-                        "a span made several calls, and nothing shows which of them a visit with no trail received";
-                    found = doubt(None, Doubt::NoCounts, detail, found.expiry);
-                }
-                if sent.is_message && found.gap.reason == GapReason::Unanswered && self.has_dropped_links() {
-                    let detail = "a message may have gone to a batch whose SDK dropped the link to it";
-                    found = doubt(None, Doubt::NoCounts, detail, found.expiry);
-                }
-                found.gap.parent_span = sent.span;
-                found
+                self.at_call(self.missing_receiver(caller, sent, is_answered, replier), sent, is_ambiguous)
             }
             Obligation::Caller(crumb) => self.missing_visit(crumb, "made a call, but has no record of it"),
-            Obligation::Named(crumb) => {
-                // A trigger names its own pool and, with no epoch, any earlier one. A loss in either explains both.
-                let earlier = Crumb::new(crumb.host, Epoch::default());
-                let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
-                match explain(crumb) {
-                    found if found.gap.reason == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
-                        let detail = "fired a trigger, and has lost records that may have been of this trace";
-                        doubt(Some(crumb.host), Doubt::Evicted, detail, LONG_AGO)
-                    }
-                    found if found.gap.reason != GapReason::Running => found,
-                    _ if self.owed().named.contains(&earlier) => explain(earlier),
-                    found => found,
-                }
-            }
-            Obligation::Unread(crumb) if self.is_replaced(crumb) => {
-                finding(Some(crumb.host), GapReason::Crashed, LOST_POOL, LONG_AGO)
-            }
-            Obligation::Unread(crumb) if self.has_left_after_sending(crumb.host) => {
-                let detail = Text::const_new("left the fleet after it had sent its part, and may have had more");
-                doubt(Some(crumb.host), Doubt::Crashed, detail, LONG_AGO)
-            }
-            Obligation::Unread(crumb) if let Some(found) = self.lost_with_pin(crumb) => found,
-            Obligation::Unread(crumb) => {
-                self.out_of_reach(crumb).or_else(|| self.back_too_late(crumb.host)).unwrap_or_else(|| {
-                    let detail = "recorded more as the trace was being sealed";
-                    Finding { is_cut_short: true, ..finding(Some(crumb.host), GapReason::Running, detail, NEVER) }
-                })
-            }
+            Obligation::Named(crumb) => self.named_host(crumb),
+            Obligation::Unread(crumb) => self.unread(crumb),
             Obligation::Evicted(host) => {
                 finding(Some(host), GapReason::Evicted, "evicted records of this request", LONG_AGO)
             }
@@ -221,16 +184,7 @@ impl<'a> Reasons<'a> {
                 Text::const_new("has an SDK that keeps no counts, so it may hold spans that this trace lacks"),
                 exported_at(host),
             ),
-            Obligation::NoMore(host, cause) => {
-                let (cause, detail) = match cause {
-                    Doubt::Crashed => self.lost_pool(host),
-                    Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
-                    Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
-                    _ => (cause, Text::const_new(self.silence(host))),
-                };
-                let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
-                named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
-            }
+            Obligation::NoMore(host, cause) => self.doubted_host(host, cause),
             Obligation::NoMoreFromStockSdks => {
                 let detail = "any host whose SDK keeps no counts may hold more, and they are too many to list";
                 doubt(None, Doubt::NoCounts, detail, fired_at + fleet.export_delay())
@@ -240,13 +194,7 @@ impl<'a> Reasons<'a> {
                 let detail = "nothing shows when the request began, so any host may have lost an earlier part of it";
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
             }
-            Obligation::NoEarlierPool(ref hosts) => {
-                let mut names: Vec<&str> = hosts.iter().filter_map(|&id| Some(&*fleet.get(id)?.info.name)).collect();
-                names.sort_unstable();
-                let who = if names.len() > MOST_LISTED { "any other host".into() } else { names.join(", ") };
-                let detail = "the request's first part may have been lost with a pool from before its host joined";
-                doubt(None, Doubt::Crashed, format_compact!("{detail}: {who}"), LONG_AGO)
-            }
+            Obligation::NoEarlierPool(ref hosts) => self.earlier_pools(hosts),
             Obligation::UnknownCaller(_) => {
                 let detail = "a visit's caller is inside the fleet, and no host that answered has it";
                 finding(None, GapReason::Unanswered, detail, LONG_AGO)
@@ -259,14 +207,80 @@ impl<'a> Reasons<'a> {
                 found.gap.parent_span = span;
                 found
             }
-            Obligation::RollCall => {
-                let host = self.collection.dates.last_records.map(|(_, host)| fleet[host].id);
-                let detail = "recorded more after the last roll call";
-                let late =
-                    host.and_then(|id| self.back_too_late(id)).map(|found| Finding { expiry: LONG_AGO, ..found });
-                late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) })
-            }
+            Obligation::RollCall => self.later_records(),
         }
+    }
+
+    fn named_host(&self, crumb: Crumb) -> Finding {
+        // A trigger names its own pool and, with no epoch, any earlier one. A loss in either explains both.
+        let earlier = Crumb::new(crumb.host, Epoch::default());
+        let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
+        match explain(crumb) {
+            found if found.gap.reason == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
+                let detail = "fired a trigger, and has lost records that may have been of this trace";
+                doubt(Some(crumb.host), Doubt::Evicted, detail, LONG_AGO)
+            }
+            found if found.gap.reason != GapReason::Running => found,
+            _ if self.owed().named.contains(&earlier) => explain(earlier),
+            found => found,
+        }
+    }
+
+    fn doubted_host(&self, host: HostId, cause: Doubt) -> Finding {
+        let (cause, detail) = match cause {
+            Doubt::Crashed => self.lost_pool(host),
+            Doubt::Evicted if self.has_dropped(host, self.since()) => (cause, Text::const_new(DROPPED)),
+            Doubt::Evicted => (cause, Text::const_new(LOST_RECORDS)),
+            _ => (cause, Text::const_new(self.silence(host))),
+        };
+        let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
+        named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
+    }
+
+    fn earlier_pools(&self, hosts: &[HostId]) -> Finding {
+        let fleet = &self.common.fleet;
+        let mut names: Vec<&str> = hosts.iter().filter_map(|&id| Some(&*fleet.get(id)?.info.name)).collect();
+        names.sort_unstable();
+        let who = if names.len() > MOST_LISTED { "any other host".into() } else { names.join(", ") };
+        let detail = "the request's first part may have been lost with a pool from before its host joined";
+        doubt(None, Doubt::Crashed, format_compact!("{detail}: {who}"), LONG_AGO)
+    }
+
+    fn later_records(&self) -> Finding {
+        let fleet = &self.common.fleet;
+        let host = self.collection.dates.last_records.map(|(_, host)| fleet[host].id);
+        let detail = "recorded more after the last roll call";
+        let late = host.and_then(|id| self.back_too_late(id)).map(|found| Finding { expiry: LONG_AGO, ..found });
+        late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) })
+    }
+
+    fn unread(&self, claim: Crumb) -> Finding {
+        if self.is_replaced(claim) {
+            return finding(Some(claim.host), GapReason::Crashed, LOST_POOL, LONG_AGO);
+        }
+        if self.has_left_after_sending(claim.host) {
+            let detail = Text::const_new("left the fleet after it had sent its part, and may have had more");
+            return doubt(Some(claim.host), Doubt::Crashed, detail, LONG_AGO);
+        }
+        let lost = self.lost_with_pin(claim).or_else(|| self.out_of_reach(claim));
+        lost.or_else(|| self.back_too_late(claim.host)).unwrap_or_else(|| {
+            let detail = "recorded more as the trace was being sealed";
+            Finding { is_cut_short: true, ..finding(Some(claim.host), GapReason::Running, detail, NEVER) }
+        })
+    }
+
+    /// Puts the finding under its call, as a mere doubt if the receiver may be in the trace after all.
+    fn at_call(&self, mut found: Finding, sent: &Sent, is_ambiguous: bool) -> Finding {
+        if is_ambiguous && found.gap.reason == GapReason::Unanswered {
+            let detail = "a span made several calls, and nothing shows which of them a visit with no trail received";
+            found = doubt(None, Doubt::NoCounts, detail, found.expiry);
+        }
+        if sent.is_message && found.gap.reason == GapReason::Unanswered && self.has_dropped_links() {
+            let detail = "a message may have gone to a batch whose SDK dropped the link to it";
+            found = doubt(None, Doubt::NoCounts, detail, found.expiry);
+        }
+        found.gap.parent_span = sent.span;
+        found
     }
 
     /// Whether only the host's trigger says that anything is missing, and it has lost nothing in the request's time or a stored
