@@ -178,7 +178,11 @@ impl Finished {
 
     /// Whether [`Self::release`] does all that the commit of its seal calls for.
     pub(crate) fn may_release(&self, now: Instant) -> bool {
-        self.is_committing() && self.terms.clearance.as_ref().is_ok_and(|it| !it.sealed.was_slow_to_commit(now))
+        let Body::Packed(Packed { history, triggers, .. }) = &self.body else { return false };
+        let is_awaited = history.next_revisit.is_some() || !triggers.manual.is_empty();
+        self.is_committing()
+            && !is_awaited
+            && self.terms.clearance.as_ref().is_ok_and(|it| !it.sealed.was_slow_to_commit(now))
     }
 
     /// Ends a trace whose seal the store has committed. Returns the length of its spans as OTLP.
