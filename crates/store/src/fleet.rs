@@ -12,6 +12,7 @@ mod format_3;
 mod inventory;
 #[cfg(test)]
 mod ledger_tests;
+mod lessons;
 mod refused;
 mod sealers;
 mod thresholds;
@@ -68,6 +69,8 @@ pub struct Fleet {
     pending: BTreeMap<u64, (TraceId, Trigger)>,
     /// The last manual triggers to get an outcome, so that one proposed twice fires once.
     settled: VecDeque<u64>,
+    #[serde(default, with = "backtrail_model::version::Since::<10>")]
+    lessons: lessons::Lessons,
     /// A snapshot holds them after the rest.
     #[serde(skip)]
     pub(crate) books: Books,
@@ -141,6 +144,7 @@ impl Fleet {
             self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
         }
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
+        self.lessons.save(&sync.lessons, unix_ms.saturating_mul(1000));
         if self.clock_ms / 1000 != second {
             self.expire();
             self.follow_inventory(unix_ms);
@@ -176,7 +180,7 @@ impl Fleet {
     /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
     pub fn is_news(&self, sync: &Sync, unix_ms: u64) -> bool {
         let items = sync.registered.len() + sync.departed.len() + sync.statuses.len() + sync.manual_outcomes.len();
-        items > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
+        items + sync.lessons.len() > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
     }
 
     /// Whether the sync registers a pool that is not its host's present one.

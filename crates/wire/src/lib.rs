@@ -6,6 +6,7 @@ pub mod frame;
 pub mod in_flight;
 pub mod link;
 pub mod positional;
+pub mod routes;
 pub mod store;
 pub mod tagged;
 pub mod uplink;

@@ -142,6 +142,8 @@ pub struct Sync {
     /// Those of `departed` whose machines were not merely shutting down.
     #[serde(default, with = "backtrail_model::version::Since::<10>")]
     pub left_for_good: Vec<HostId>,
+    #[serde(default, with = "backtrail_model::version::Since::<10>")]
+    pub lessons: Vec<crate::routes::Lesson>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,
@@ -164,6 +166,8 @@ pub struct Vitals {
     /// The newest table that it has, from which a new leader carries on.
     pub tier: Arc<Tier>,
     pub thresholds: ThresholdsToSave,
+    /// The version up to which it has read the lessons about routes.
+    pub lessons_read: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,6 +203,9 @@ pub struct Synced {
     pub rejoined: Vec<HostId>,
     pub thresholds: SavedThresholds,
     pub cluster_version: Version,
+    pub lessons: crate::routes::LessonPage,
+    /// The shards are far behind in filing refusals, so hosts must keep theirs until they have caught up.
+    pub is_behind_with_refusals: bool,
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.

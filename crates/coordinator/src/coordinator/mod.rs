@@ -205,7 +205,10 @@ impl Coordinator {
     }
 
     fn handle_synced(&mut self, synced: Synced) {
-        let Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds, cluster_version } = synced;
+        let Synced { unix_ms, roster, manual, tier, succession, rejoined, thresholds, cluster_version, .. } = synced;
+        self.common.routes.load(synced.lessons.lessons, self.common.now);
+        self.report.lessons_read = synced.lessons.read_version;
+        self.report.holds_back_refusals = synced.is_behind_with_refusals;
         if std::mem::replace(&mut self.common.cluster_version, cluster_version) < cluster_version {
             self.common.fleet.broadcast(&ToAgent::ClusterVersion(cluster_version));
         }

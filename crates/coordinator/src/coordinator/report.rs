@@ -9,7 +9,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
 
 use super::delay::Delay;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, Host};
 use crate::time::{Instant, Micros, millis};
 use crate::trace::Common;
 
@@ -32,6 +32,9 @@ pub(crate) struct Report {
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// The API triggers that the store has handed over and still shows as pending.
     manual_taken: BTreeSet<TriggerId>,
+    pub lessons_read: u64,
+    /// The store has no room for refusals, so statuses go without them and their hosts repeat them.
+    pub holds_back_refusals: bool,
     is_in_flight: bool,
     next_at: Instant,
 }
@@ -90,8 +93,13 @@ impl Report {
         let first = waiting.partition_point(|report| report.host <= self.last_host);
         waiting.rotate_left(first);
         let (mut statuses, mut listed) = (Vec::new(), 0);
-        for report in waiting {
+        for mut report in waiting {
             if listed < MOST_LISTED {
+                let may_repeat = |host: &Host| host.info.epoch == report.epoch && host.departure.is_none();
+                if self.holds_back_refusals && fleet.get(report.host).is_some_and(may_repeat) {
+                    let held_back = std::mem::take(&mut report.open.refused).len() as u64;
+                    report.open.refusals_made = report.open.refusals_made.saturating_sub(held_back);
+                }
                 listed += report.open.pending.len() + report.open.refused.len();
                 self.last_host = report.host;
                 statuses.push(report);
@@ -116,6 +124,7 @@ impl Report {
             goodbyes: std::mem::take(&mut self.goodbyes),
             tier: tier.clone(),
             thresholds: thresholds(),
+            lessons_read: self.lessons_read,
         };
         let has_left_for_good =
             |&id: &HostId| fleet.get(id).and_then(|host| host.departure.as_ref()).is_some_and(|it| !it.is_powering_off);
@@ -128,6 +137,7 @@ impl Report {
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             reserved: None,
+            lessons: common.routes.take_unsaved(),
             left_for_good: vitals.goodbyes.iter().map(|&(id, ..)| id).filter(has_left_for_good).collect(),
             vitals,
         })))

@@ -1,10 +1,11 @@
 //! Learns where calls lead, so that each seal can list its [open calls](backtrail_model::open_calls).
 //!
 //! A *route* is a calling service and the name that it dialled. What is learned here only ranks `unverified` traces.
-//! A route that is forgotten, or not yet known after a restart, is *new*: a call on it with no receiver may be on any host.
+//! A route that no coordinator has learned, or that is forgotten, is *new*: a call on it with no receiver may be on any host.
 
 mod deliveries;
 mod directory;
+mod lessons;
 mod route;
 mod stock_calls;
 mod table;
@@ -21,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::deliveries::Delivery;
 use self::directory::Directory;
+use self::lessons::Unsaved;
 use self::route::{Census, Copies, LATELY, Route};
 use self::table::Table;
 use crate::fleet::Fleet;
@@ -71,6 +73,7 @@ pub(crate) struct Routes {
     /// By a route and the service of one of its receivers.
     copies: Table<Copies>,
     directory: Directory,
+    unsaved: Unsaved,
     /// Most calls have one direct reply from their one receiver. Those are looked up only until this time, which moves
     /// on whenever such a call is seen with a second receiver.
     direct_calls_copied_until: AtomicI64,
@@ -139,7 +142,10 @@ impl<'a> Survey<'a> {
         let mut further = SmallVec::<[Text; 2]>::new();
         for service in received.services() {
             self.known.copies.update(hash(key, service), is_copied, |copies| {
-                copies.learn(&received, is_copied, self.now, |service| self.is_partly_unseen(service));
+                if is_copied {
+                    copies.learn(hash(key, service), &received, &self.known.unsaved, self.now);
+                }
+                copies.renew(&received, self.now, |service| self.is_partly_unseen(service));
                 further.extend(copies.beyond(&received).cloned());
             });
         }
@@ -154,7 +160,7 @@ impl<'a> Survey<'a> {
     fn add_unreceived(&mut self, delivery: &Delivery<'_>, key: u64, received: &Census, call: &OpenCall) {
         let is_short = delivery.receivers.len() < delivery.calls.len();
         let learned = self.known.routes.update(key, true, |route| {
-            route.learn(received, self.trace, self.now);
+            route.learn(key, received, self.trace, &self.known.unsaved, self.now);
             // Of calls that cannot be told apart, one may have two receivers and another none.
             (is_short || delivery.calls.len() > 1).then(|| route.clone())
         });

@@ -1,9 +1,11 @@
 //! What is known of one route.
 
 use backtrail_model::{HostId, Text};
+use backtrail_wire::routes::Lesson;
 use smallvec::SmallVec;
 
 use super::Sighting;
+use super::lessons::Unsaved;
 use crate::time::{Instant, Micros, millis};
 
 /// A second receiver is remembered for this long, and for at least [`LATELY_CALLS`] calls.
@@ -44,6 +46,10 @@ impl Census {
         other.0.iter().for_each(|(service, count)| self.raise(service, *count));
     }
 
+    fn total(&self) -> usize {
+        self.0.iter().map(|&(_, count)| usize::from(count)).sum()
+    }
+
     pub fn has(&self, service: &str) -> bool {
         self.count(service) > 0
     }
@@ -55,6 +61,12 @@ impl Census {
     /// The services that have more receivers here than in `other`.
     pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Text> {
         self.services().filter(|service| self.count(service) > other.count(service))
+    }
+}
+
+impl From<Vec<(Text, u8)>> for Census {
+    fn from(counts: Vec<(Text, u8)>) -> Self {
+        Self(counts.into_iter().take(MOST_SERVICES).collect())
     }
 }
 
@@ -71,17 +83,52 @@ pub(super) struct Route {
     known_from: Option<Instant>,
     /// The hosts that were blind spots in all of those traces, so that the route may lead to them unseen.
     unheard: Box<[HostId]>,
+    /// How many of those the store knows of. `None` while it takes the route for new.
+    saved_unheard: Option<u8>,
+    save_at: Instant,
 }
 
 impl Route {
-    pub fn learn(&mut self, received: &Census, trace: &Sighting<'_>, now: Instant) {
+    pub fn learn(&mut self, key: u64, received: &Census, trace: &Sighting<'_>, unsaved: &Unsaved, now: Instant) {
+        let has_grown = self.add(received);
+        self.count_trace(trace, now);
+        let unheard = (!self.is_new(now)).then_some(self.unheard.len() as u8);
+        if has_grown || unheard != self.saved_unheard || now >= self.save_at {
+            (self.saved_unheard, self.save_at) = (unheard, unsaved.add(self.lessons(key, received, now), now));
+        }
+    }
+
+    /// A call with receivers repeats only those, so that the store forgets a service which the route has left.
+    fn lessons(&self, route: u64, received: &Census, now: Instant) -> Vec<Lesson> {
+        let led = if received.0.is_empty() { self.receivers.0.chunks(1) } else { received.0.chunks(MOST_SERVICES) };
+        let known = (!self.is_new(now)).then(|| Lesson::Known { route, unheard: self.unheard.to_vec() });
+        led.map(|receivers| Lesson::Led { route, receivers: receivers.into() }).chain(known).collect()
+    }
+
+    /// Takes one call's receivers, and returns whether they are news.
+    pub fn add(&mut self, received: &Census) -> bool {
+        let before = (self.widest, self.receivers.total());
         self.receivers.raise_to(received);
         self.widest = self.widest.max(received.0.len() as u8);
+        before != (self.widest, self.receivers.total())
+    }
+
+    /// Takes another coordinator's word that the route is not new.
+    pub fn set_known(&mut self, unheard: &[HostId], now: Instant) {
+        self.unheard = self.still_unheard(unheard.iter().copied()).collect();
+        (self.whole_traces, self.known_from) = (NEW_TRACES, Some(now));
+        self.saved_unheard = Some(self.unheard.len() as u8);
+    }
+
+    fn still_unheard(&self, hosts: impl Iterator<Item = HostId>) -> impl Iterator<Item = HostId> {
+        hosts.filter(|host| self.whole_traces == 0 || self.unheard.contains(host))
+    }
+
+    fn count_trace(&mut self, trace: &Sighting<'_>, now: Instant) {
         if self.known_from.is_some() && self.unheard.is_empty() || !trace.is_whole() {
             return;
         }
-        let unheard = trace.blind_spots().filter(|host| self.whole_traces == 0 || self.unheard.contains(host));
-        let unheard: Box<[HostId]> = unheard.take(MOST_UNHEARD + 1).collect();
+        let unheard: Box<[HostId]> = self.still_unheard(trace.blind_spots()).take(MOST_UNHEARD + 1).collect();
         if unheard.len() > MOST_UNHEARD {
             return;
         } else if self.whole_traces == 0 {
@@ -95,10 +142,13 @@ impl Route {
         }
     }
 
+    fn is_new(&self, now: Instant) -> bool {
+        self.known_from.is_none_or(|from| now < from)
+    }
+
     /// Whether it is new, or picks among services as a shared proxy does.
     pub fn may_lead_anywhere(&self, now: Instant) -> bool {
-        self.known_from.is_none_or(|from| now < from)
-            || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
+        self.is_new(now) || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
     }
 
     pub fn unheard(&self) -> impl Iterator<Item = HostId> {
@@ -108,7 +158,10 @@ impl Route {
 
 /// The receivers of a route's calls that were lately mirrored, retried or delivered again.
 #[derive(Debug, Default)]
-pub(super) struct Copies(Vec<Recipient>);
+pub(super) struct Copies {
+    recipients: Vec<Recipient>,
+    save_at: Instant,
+}
 
 #[derive(Debug)]
 struct Recipient {
@@ -121,8 +174,8 @@ struct Recipient {
 
 impl Copies {
     /// A service is not forgotten while it `is_partly_unseen`, since that may be why its copies no longer show.
-    pub fn learn(&mut self, received: &Census, is_copied: bool, now: Instant, is_partly_unseen: impl Fn(&str) -> bool) {
-        self.0.retain_mut(|it| {
+    pub fn renew(&mut self, received: &Census, now: Instant, is_partly_unseen: impl Fn(&str) -> bool) {
+        self.recipients.retain_mut(|it| {
             let (count, is_stale) =
                 (received.count(&it.service), it.calls_since > LATELY_CALLS && now - it.seen_at > LATELY);
             let is_renewed = count >= it.count || is_stale && is_partly_unseen(&it.service);
@@ -132,15 +185,32 @@ impl Copies {
             }
             is_renewed || !is_stale
         });
-        for (service, count) in received.0.iter().filter(|_| is_copied) {
-            if self.0.len() < MOST_SERVICES && self.0.iter().all(|it| it.service != service) {
-                self.0.push(Recipient { service: service.clone(), count: *count, seen_at: now, calls_since: 0 });
-            }
+    }
+
+    /// Takes a call that was copied.
+    pub fn learn(&mut self, key: u64, received: &Census, unsaved: &Unsaved, now: Instant) {
+        if self.add(received, now) || now >= self.save_at {
+            self.save_at = unsaved.add([Lesson::Copied { key, receivers: received.0.to_vec() }], now);
         }
+    }
+
+    /// Returns whether the call's receivers are news.
+    pub fn add(&mut self, received: &Census, now: Instant) -> bool {
+        let mut is_news = false;
+        for &(ref service, count) in &received.0 {
+            let seen = || Recipient { service: service.clone(), count, seen_at: now, calls_since: 0 };
+            match self.recipients.iter().position(|it| it.service == service) {
+                Some(place) if self.recipients[place].count < count => self.recipients[place] = seen(),
+                None if self.recipients.len() < MOST_SERVICES => self.recipients.push(seen()),
+                _ => continue,
+            }
+            is_news = true;
+        }
+        is_news
     }
 
     /// The services that have had more receivers of one call than in `received`.
     pub fn beyond<'a>(&'a self, received: &'a Census) -> impl Iterator<Item = &'a Text> {
-        self.0.iter().filter(|it| it.count > received.count(&it.service)).map(|it| &it.service)
+        self.recipients.iter().filter(|it| it.count > received.count(&it.service)).map(|it| &it.service)
     }
 }

@@ -1,7 +1,7 @@
 //! Only a commit or a counted refusal ends a trigger or a revisit.
 
-use backtrail_model::Class;
-use backtrail_wire::link::{OfferReason, Outcome};
+use backtrail_model::{Class, OpenTriggers, RefusalReason, RefusedTriggers};
+use backtrail_wire::link::{OfferReason, Outcome, ToCoordinator};
 
 use crate::rig::{Rig, Via};
 
@@ -106,4 +106,20 @@ fn a_trace_that_is_only_judged_again_does_not_wait_for_its_open_call_again() {
     rig.start(3);
     rig.run(2000);
     assert_eq!(rig.verdicts()[1..], ["1 spans, ? unanswered"]);
+}
+
+#[test]
+fn refusals_wait_on_their_host_while_the_store_has_no_room_for_them() {
+    let mut rig = Rig::new(2);
+    let refused =
+        vec![RefusedTriggers { trace: rig.trace, class: Class::Slow, reason: RefusalReason::Overload, count: 1 }];
+    let passed_on = [true, false].map(|is_behind| {
+        rig.is_behind_with_refusals = is_behind;
+        rig.run(500);
+        let open = Box::new(OpenTriggers { refused: refused.clone(), refusals_made: 8, ..OpenTriggers::default() });
+        rig.send(1, ToCoordinator::Status { status: Box::default(), open });
+        rig.run(500);
+        rig.reports.pop().map(|report| (report.open.refused.len(), report.open.refusals_made))
+    });
+    assert_eq!(passed_on, [Some((0, 7)), Some((1, 8))]);
 }

@@ -144,6 +144,7 @@ fn a_new_coordinator_never_learns_from_a_dead_hosts_silence_that_a_route_leaves_
             rig.describe(dead, |info| info.uncounted = is_stock);
             dial(rig, "balancer", &[dead]);
             rig.kill(dead);
+            rig.lessons.clear();
         });
         assert_eq!(doubts, [&*format!("near, balancer on host-{dead}"); 5]);
     }
@@ -162,23 +163,31 @@ fn a_route_that_was_learned_beside_a_silent_host_is_cleared_of_it_once_that_has_
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: routes are not saved")]
-fn known_issue_a_call_to_an_outside_api_stays_remote_when_its_coordinator_restarts_beside_a_dead_host() {
+fn a_call_to_an_outside_api_stays_remote_when_its_coordinator_restarts_beside_a_dead_host() {
     let doubts = after_a_restart(|rig| {
         assert_eq!(dial(rig, "balancer", &[]), "complete");
         rig.kill(5);
         assert_eq!(dial(rig, "balancer", &[]), "remote");
     });
-    assert_eq!(doubts[4], "remote", "KNOWN ISSUE: routes are not saved");
+    assert_eq!(doubts[4], "remote");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its route seems to leave the fleet")]
-fn known_issue_a_call_to_a_stock_sdk_that_has_stopped_exporting_stays_near_when_its_coordinator_restarts() {
+fn a_call_to_a_stock_sdk_that_has_stopped_exporting_stays_near_when_its_coordinator_restarts() {
     let doubts = after_a_restart(|rig| {
         rig.describe(3, |info| info.uncounted = true);
         dial(rig, "balancer", &[3]);
         assert_eq!([(); 4].map(|()| dial(rig, "balancer", &[])), ["near, service-3 on host-3"; 4]);
     });
-    assert!(doubts[4].starts_with("near"), "KNOWN ISSUE: its route seems to leave the fleet");
+    assert!(doubts[4].starts_with("near"), "its route seems to leave the fleet");
+}
+
+#[test]
+fn a_mirror_on_a_dead_host_stays_near_when_the_coordinator_restarts() {
+    let mut rig = Rig::new(4);
+    assert_eq!(dial(&mut rig, "mirrored", &[1, 2]), "complete");
+    rig.kill(2);
+    rig.replace_coordinator();
+    rig.run(10_000);
+    assert_eq!(dial(&mut rig, "mirrored", &[1]), "near, service-2 on host-2");
 }

@@ -160,6 +160,10 @@ impl Books {
         self.progress.values().map(|cursor| cursor.taken).min().unwrap_or(0) < self.refused.first_number()
     }
 
+    pub(super) fn is_behind_with_refusals(&self) -> bool {
+        self.refused.is_crowded()
+    }
+
     /// Reads the refusals that are new, and counts their triggers. A status that has been overtaken may have some, too.
     pub(super) fn read_refusals(&mut self, origin: Origin, open: &OpenTriggers) -> u64 {
         let Some(account) = self.account(origin) else { return 0 };

@@ -127,6 +127,11 @@ impl Queue {
         self.first_number + self.rows.len() as u64
     }
 
+    /// The rest of the room is for the syncs that are on their way, and the pending triggers of lost pools.
+    pub fn is_crowded(&self) -> bool {
+        self.rows.len() >= MOST_QUEUED / 4
+    }
+
     pub fn add(&mut self, row: Row) {
         self.latest.insert(row.trace, self.next_number());
         self.rows.push_back(row);

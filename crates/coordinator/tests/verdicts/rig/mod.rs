@@ -13,7 +13,8 @@ use backtrail_coordinator::{Coordinator, LinkAction, Settings};
 use backtrail_model::tier::Tier;
 use backtrail_model::{Class, Epoch, HostInfo, RosterEntry, Seal, TraceId};
 use backtrail_wire::link::OfferReason;
-use backtrail_wire::store::{Manual, StoreRequest, Succession};
+use backtrail_wire::routes::Lesson;
+use backtrail_wire::store::{HostReport, Manual, StoreRequest, Succession};
 
 pub use self::agents::Host;
 pub use self::requests::Via;
@@ -45,6 +46,9 @@ pub struct Rig {
     pub succession: Option<Succession>,
     /// The store knows that every host which says goodbye has joined again.
     pub are_goodbyes_stale: bool,
+    pub is_behind_with_refusals: bool,
+    pub reports: Vec<HostReport>,
+    pub lessons: Vec<Lesson>,
     /// The last answer to [`StoreReply::IsPending`].
     pub pending: Option<Vec<backtrail_model::Text>>,
     /// For each coordinator process.
@@ -103,6 +107,9 @@ impl Rig {
             tier: Arc::default(),
             succession: None,
             are_goodbyes_stale: false,
+            is_behind_with_refusals: false,
+            reports: Vec::new(),
+            lessons: Vec::new(),
             pending: None,
             last_syncs_ms: BTreeMap::new(),
             links: 0,

@@ -1,6 +1,7 @@
 //! The scripted store's answers. Its revisions are in [`crate::shard`].
 
 use backtrail_model::{HostInfo, RefusalReason, RosterEntry};
+use backtrail_wire::routes::LessonPage;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Synced};
 
 use super::Rig;
@@ -47,10 +48,17 @@ impl Rig {
                 self.last_syncs_ms.insert(sync.vitals.sealer, self.now_ms);
                 self.manual.take_if(|_| !sync.manual_outcomes.is_empty());
                 sync.registered.into_iter().for_each(|info| self.register(info));
+                self.lessons.extend(sync.lessons);
+                self.reports.extend(sync.statuses);
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
                 StoreReply::Sync(Box::new(Synced {
                     thresholds: Default::default(),
+                    lessons: LessonPage {
+                        lessons: self.lessons[sync.vitals.lessons_read as usize..].into(),
+                        read_version: self.lessons.len() as u64,
+                    },
+                    is_behind_with_refusals: self.is_behind_with_refusals,
                     unix_ms: self.now_ms,
                     roster,
                     manual: self.manual.iter().cloned().collect(),

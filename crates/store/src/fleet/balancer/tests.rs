@@ -53,6 +53,7 @@ impl Rig {
                 self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
                 let vitals = Vitals {
                     thresholds: Default::default(),
+                    lessons_read: 0,
                     goodbyes: Vec::new(),
                     sealer: 0,
                     identity: identity(place),
