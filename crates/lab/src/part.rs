@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use crate::cluster::Death;
 use crate::link::{self, Bulletin, Links, Packet};
 use crate::load::{Absence, Schedule, Share, Stream};
-use crate::player::{Performance, Player, Remote, Setup};
+use crate::player::{Pace, Performance, Player, Remote, Setup};
 use crate::truth::{Clock, Facts};
 use crate::usage::Usage;
 
@@ -59,6 +59,8 @@ pub struct Part {
     /// For every host, its agent's data directory on the machine that has it.
     pub data_dirs: Vec<PathBuf>,
     pub threads: usize,
+    /// See [`Performance::untracked_threads`].
+    pub untracked_threads: usize,
     pub automatic_triggers: bool,
     pub is_mortal: bool,
     pub max_ring_bytes: u64,
@@ -87,19 +89,26 @@ impl Part {
         bulletins: B,
     ) -> impl Future<Output = Result<()>> + use<B> {
         let (script, run) = (&self.script, self.script.digest(clock));
-        let links = Links::new(&script.addresses, run, Duration::from_micros(script.batch_us));
+        let [batched, prompt] =
+            [script.batch_us, 0].map(|us| Links::new(&script.addresses, run, Duration::from_micros(us)));
         let is_playing = script.placement.contains(&self.machine);
-        script.placement.iter().filter(|&&of| is_playing && of != self.machine).for_each(|&of| links.open(of));
+        for &peer in script.placement.iter().filter(|&&of| is_playing && of != self.machine) {
+            [&batched, &prompt].iter().for_each(|links| links.open(peer));
+        }
         let remote = (script.addresses.len() > 1).then(|| Remote {
             placement: script.placement.clone(),
             own: self.machine,
             hop_us: script.batch_us,
-            send: Box::new(move |machine, message| links.send(machine, Packet::Load(message))),
+            send: Box::new(move |machine, message, pace| {
+                let links = if pace == Pace::Prompt { &prompt } else { &batched };
+                links.send(machine, Packet::Load(message));
+            }),
         });
         let stop_us = (script.stop_s * 1e6) as u64;
         let (inbox, played) = player.play(Performance {
             clock,
             threads: self.threads,
+            untracked_threads: self.untracked_threads,
             stop_us,
             may_skip: true,
             shortest_sleep: Duration::from_millis(1),

@@ -62,6 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (_, played) = player.play(Performance {
         clock,
         threads,
+        untracked_threads: 0,
         stop_us: u64::MAX / 4,
         may_skip: false,
         shortest_sleep: Duration::from_micros(250),

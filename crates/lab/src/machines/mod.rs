@@ -27,11 +27,13 @@ use self::programme::Programme;
 use crate::cluster::{Node, Site, product};
 use crate::load::{Stream, host_name};
 use crate::part::{CHECKER, Part, Script};
+use crate::player::threads_for;
 use crate::scenario::{Act, Scenario, ZONES};
 use crate::truth::Clock;
 use crate::usage::Meter;
 
-const REQUESTS_PER_THREAD: f64 = 8_000.0;
+/// A request that crosses machines costs so many times one that does not, since each callee makes its plan again.
+const CROSSING_COST: f64 = 4.0;
 /// Keeps a machine under 7,000 writes a second however many peers it has.
 const BATCH_US_PER_MACHINE: u64 = 150;
 
@@ -79,14 +81,17 @@ pub async fn run(args: Args) -> Result<bool> {
         stop_s: programme.stop_s,
         batch_us: args.batch_ms.map_or(BATCH_US_PER_MACHINE * players.len() as u64, |ms| 1000 * u64::from(ms)),
     };
-    let rps = Stream::peak_per_s(&programme.streams) / players.len() as f64;
-    let threads = ((rps / REQUESTS_PER_THREAD).ceil() as usize).min(crate::cores());
+    let [threads, untracked_threads] = [(true, CROSSING_COST), (false, 1.0)].map(|(is_tracked, cost)| {
+        let streams = Vec::from_iter(programme.streams.iter().filter(|it| it.tracked == is_tracked).cloned());
+        threads_for(cost * Stream::peak_per_s(&streams) / players.len() as f64).min(crate::cores())
+    });
     let part = Part {
         script,
         machine: args.index,
         untracked: players.contains(&args.index).then(|| (u64::from(args.index - players.start), players.len() as u64)),
         data_dirs: (0..args.hosts).map(|host| site.dir.join(host_name(host))).collect(),
-        threads: args.threads.map_or(threads, usize::from),
+        threads: args.threads.map_or(threads.max(1), usize::from),
+        untracked_threads,
         automatic_triggers: false,
         is_mortal: false,
         max_ring_bytes: args.ring_size,

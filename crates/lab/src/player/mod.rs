@@ -34,7 +34,20 @@ pub struct Remote {
     pub own: u32,
     /// The longest that a message is held back.
     pub hop_us: u64,
-    pub send: Box<dyn Fn(u32, Message) + Send + Sync>,
+    pub send: Box<dyn Fn(u32, Message, Pace) + Send + Sync>,
+}
+
+/// Whether a message may wait for others to share its packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Batched,
+    /// For a request with so many calls that batching would stretch it by seconds.
+    Prompt,
+}
+
+/// The threads that play so many requests a second at about half load, which leaves room for a machine that stalls.
+pub fn threads_for(requests_per_s: f64) -> usize {
+    (requests_per_s / 4_000.0).ceil() as usize
 }
 
 pub struct Setup {
@@ -58,6 +71,9 @@ pub struct Player {
 pub struct Performance {
     pub clock: Clock,
     pub threads: usize,
+    /// Further threads, which take the untracked streams from the others. A machine that falls behind with those then
+    /// still answers its peers' calls.
+    pub untracked_threads: usize,
     /// Visits that are still running then never end.
     pub stop_us: u64,
     /// Requests that are far behind their time may be left out.
@@ -124,13 +140,13 @@ impl Player {
 
     /// Starts the threads. The future ends when they have sent their last facts, and dropping it stops them.
     pub fn play(self: &Arc<Self>, performance: Performance) -> (Inbox, impl Future<Output = Result<()>> + use<>) {
-        let (senders, receivers): (Vec<_>, Vec<_>) = (0..performance.threads).map(|_| mpsc::channel()).unzip();
-        let (player, inbox) = (self.clone(), Inbox::new(senders));
+        let all_threads = performance.threads + performance.untracked_threads;
+        let (senders, receivers): (Vec<_>, Vec<_>) = (0..all_threads).map(|_| mpsc::channel()).unzip();
+        let (player, inbox) = (self.clone(), Inbox::new(senders[..performance.threads].into()));
         let (done, finished) = tokio::sync::oneshot::channel();
-        let open = inbox.clone();
         let thread = std::thread::spawn(move || {
             std::thread::scope(|scope| {
-                let shares = player.share_recorders(performance.threads);
+                let shares = player.share_recorders(all_threads);
                 for (thread, (messages, recorders)) in receivers.into_iter().zip(shares).enumerate() {
                     let (player, performance) = (&*player, &performance);
                     scope.spawn(move || Stage::new(player, performance, thread, recorders).run(&messages));
@@ -141,7 +157,7 @@ impl Player {
             let overflowed = processes.filter(|(_, recorder)| recorder.dropped_records() > 0);
             last.totals.overflowed.extend(overflowed.map(|(process, _)| process.host));
             performance.facts.send(last).ok();
-            drop((open, performance));
+            drop((senders, performance));
             done.send(()).ok();
         });
         let threads = Threads(self.clone(), Some(thread));

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
@@ -16,7 +17,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::message::{CallId, Delivery, Message};
-use super::{Performance, Player};
+use super::{Pace, Performance, Player};
 use crate::content::{Content, Value};
 use crate::load::{Cast, Hop, Key, Request, Visit};
 use crate::random::mix;
@@ -126,7 +127,8 @@ impl<'a> Stage<'a> {
         let Performance { clock, stop_us, ref remote, .. } = *self.performance;
         let missed_us = if remote.is_some() { clock.us() } else { 0 };
         for stream in 0..self.player.setup.load.streams() {
-            let mut next = self.nth_request(Key::new(stream, 0), self.thread);
+            let turn = self.threads_of(stream).position(|thread| thread == self.thread);
+            let mut next = turn.and_then(|turn| self.nth_request(Key::new(stream, 0), turn));
             while let Some((key, _)) = next.filter(|&(_, due_us)| due_us < missed_us) {
                 next = self.following(key);
             }
@@ -227,7 +229,13 @@ impl<'a> Stage<'a> {
 
     /// The threads take a stream's requests in turn.
     fn following(&self, key: Key) -> Option<(Key, u64)> {
-        self.nth_request(Key::new(key.stream(), key.index() + 1), self.performance.threads - 1)
+        self.nth_request(Key::new(key.stream(), key.index() + 1), self.threads_of(key.stream()).len() - 1)
+    }
+
+    fn threads_of(&self, stream: usize) -> Range<usize> {
+        let Performance { threads, untracked_threads, .. } = *self.performance;
+        let is_apart = untracked_threads > 0 && !self.player.setup.load.is_tracked(stream);
+        if is_apart { threads..threads + untracked_threads } else { 0..threads }
     }
 
     fn start(&mut self, key: Key) {
@@ -369,7 +377,7 @@ impl<'a> Stage<'a> {
                 Delivery { key, visit, traceparent, tracestate, reply_to: reply_to.take(), sent_us: self.now_us };
             self.stays[slot].next_call = plan.end;
             match self.machine_of(plan) {
-                Some(machine) => self.send(machine, Message::Call(delivery)),
+                Some(machine) => self.send(&request, machine, Message::Call(delivery)),
                 None => self.accept(request.clone(), delivery),
             }
         }
@@ -381,9 +389,10 @@ impl<'a> Stage<'a> {
         Some(remote.placement[self.cast.processes[plan.process as usize].host as usize]).filter(|&of| of != remote.own)
     }
 
-    fn send(&self, machine: u32, message: Message) {
+    fn send(&self, request: &Request, machine: u32, message: Message) {
         if let Some(remote) = &self.performance.remote {
-            (remote.send)(machine, message);
+            let is_large = request.visits.len() >= LARGE_PLAN_VISITS;
+            (remote.send)(machine, message, if is_large { Pace::Prompt } else { Pace::Batched });
         }
     }
 
@@ -430,7 +439,7 @@ impl<'a> Stage<'a> {
         if let Some(call) = reply_to {
             self.count_header(trail.as_bytes().len());
             match self.performance.remote.as_ref().filter(|remote| remote.own != call.machine) {
-                Some(_) => self.send(call.machine, Message::Reply { call, trail: trail.as_bytes().into() }),
+                Some(_) => self.send(&request, call.machine, Message::Reply { call, trail: trail.as_bytes().into() }),
                 None => self.conclude(call.slot as usize, call.serial, Some(trail.as_bytes())),
             }
         }

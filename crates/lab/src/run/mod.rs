@@ -23,7 +23,7 @@ use self::slowness::Slowness;
 use crate::cluster::{Node, Site, eventually, free_address};
 use crate::load::{Stream, Topology, host_number};
 use crate::part::{CHECKER, Part, Script};
-use crate::player::USUAL_RING_BYTES;
+use crate::player::{USUAL_RING_BYTES, threads_for};
 use crate::report::Setting;
 use crate::scenario::{self, Expect, Scenario, Size, Who, ZONES};
 use crate::truth::Clock;
@@ -235,7 +235,8 @@ impl Run<'_> {
             machine: CHECKER,
             untracked: Some((0, 1)),
             data_dirs: agents.iter().map(|agent| agent.data_dir.clone().unwrap_or_default()).collect(),
-            threads: self.args.threads.map_or((peak_rps / 8_000.0).ceil() as usize, usize::from),
+            threads: self.args.threads.map_or(threads_for(peak_rps), usize::from),
+            untracked_threads: 0,
             automatic_triggers: false,
             is_mortal: false,
             max_ring_bytes: USUAL_RING_BYTES,
