@@ -23,6 +23,8 @@ const RETRY: Duration = Duration::from_millis(500);
 const LEAST_LOOKS: u32 = 3;
 /// What is under way when the time is up has this long to end.
 const GRACE: Duration = Duration::from_secs(10);
+/// The index is asked about every trace that was not read back, which is 11 million in the full storm.
+const LEAST_LOOKUPS_PER_S: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -54,6 +56,8 @@ impl Audit {
         eprintln!("Read back {} traces after {:.1?}.", audited.outcomes.len(), start.elapsed());
         audited.place_among(census);
         // These come last, to see what was lost or stored meanwhile.
+        let lookups = Duration::from_secs(audited.outcomes.len() as u64 / LEAST_LOOKUPS_PER_S);
+        let limits = Limits { sample_until: limits.sample_until.max(Instant::now() + lookups), ..limits };
         let (completed, again) = tokio::join!(limits.hold(self.complete(&mut audited)), limits.hold(self.unflagged()));
         let again = again.map(|again| Audited { unflagged_checked: 0, ..again });
         let errors = [unflagged, again].map(|unflagged| unflagged.map(|unflagged| audited.merge(unflagged)).err());

@@ -90,7 +90,7 @@ pub async fn run(args: Args) -> Result<bool> {
         machine: args.index,
         untracked: players.contains(&args.index).then(|| (u64::from(args.index - players.start), players.len() as u64)),
         data_dirs: (0..args.hosts).map(|host| site.dir.join(host_name(host))).collect(),
-        threads: args.threads.map_or(threads.max(1), usize::from),
+        threads: args.threads.map_or(threads, usize::from),
         untracked_threads,
         automatic_triggers: false,
         is_mortal: false,
