@@ -140,23 +140,32 @@ impl Links {
     /// The best of the coordinators that are live or still connecting. A draining one comes last, after those that the
     /// trace [should leave](Self::should_leave). Among the rest, one that is collecting `pin` or has its offer comes first: a
     /// refusal from a second would end the triggers that the first is storing.
-    pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, now_ms: u64) -> Option<usize> {
+    pub fn owner(&self, trace: TraceId, pin: Option<&Pin>, was_called: bool, now_ms: u64) -> Option<usize> {
         let starting = self.starting_until_ms(now_ms).is_some();
         let usable = self.iter().enumerate().filter(|(_, link)| link.is_live() || starting && !link.has_ended);
         let rank = |&(place, link): &(usize, &Link)| {
             let is_collecting = pin.is_some_and(|pin| pin.subscription(place).is_some());
             let offered = pin.and_then(|pin| pin.offered).filter(|offered| usize::from(offered.link) == place);
-            let is_left = self.should_leave(link, trace, offered.map_or(0, |offered| now_ms - offered.at_ms));
-            (!link.draining, !is_left, is_collecting, offered.is_some(), claim(trace, link.id, link.weight))
+            let is_slow = self.should_leave(link, trace, offered.map_or(0, |offered| now_ms - offered.at_ms))
+                && !pin.is_some_and(|pin| self.is_well_into(place, pin, was_called, now_ms));
+            // A further trigger joins the collection, or the trace would be collected twice even if that ends in time.
+            let joins = is_collecting && offered.is_none() && link.weight > 0;
+            let claim = claim(trace, link.id, link.weight);
+            (!link.draining, !is_slow || joins, is_collecting, !is_slow, offered.is_some(), claim)
         };
         usable.max_by_key(rank).map(|(place, _)| place)
     }
 
     /// The trace's best coordinator apart from this one, among those that are live and not busy. Weights are left out:
-    /// one that is cut off from the store has none, and can still pin.
+    /// one that is cut off from the store has none, and can still pin. Two that are full would only double each other's work.
     pub fn idle_besides(&self, place: usize, trace: TraceId) -> Option<usize> {
-        let is_idle =
-            |&(other, link): &(usize, &Link)| other != place && link.is_live() && !link.draining && !link.is_busy;
+        let is_idle = |&(other, link): &(usize, &Link)| {
+            other != place
+                && link.is_live()
+                && !link.draining
+                && !link.is_busy
+                && !(link.is_full && self[place].is_full)
+        };
         let rank = |&(_, link): &(usize, &Link)| (link.weight > 0, claim(trace, link.id, FULL_WEIGHT));
         self.iter().enumerate().filter(is_idle).max_by_key(rank).map(|(other, _)| other)
     }
@@ -166,9 +175,21 @@ impl Links {
         link.draining && self.iter().any(|other| other.is_live() && !other.draining)
     }
 
+    pub fn is_any_slow(&self) -> bool {
+        self.iter().any(|link| link.up && (link.is_busy || link.weight < FULL_WEIGHT / 2))
+    }
+
     /// Whether a trace that was offered to it so long ago is better off with another coordinator.
     pub fn should_leave(&self, link: &Link, trace: TraceId, offered_for_ms: u64) -> bool {
         self.has_lost(link, trace) || offered_for_ms < MOVABLE_FOR_MS && self.spills(link, trace)
+    }
+
+    /// Whether the coordinator has pulled and pinned the trace, and can store it. Such a trace spends seconds in the wait for a
+    /// first export, where it costs that coordinator nothing, and moving it would double its whole cost.
+    pub fn is_well_into(&self, place: usize, pin: &Pin, was_called: bool, now_ms: u64) -> bool {
+        let has_begun = pin.subscription(place).is_some_and(|at| pin.subscriptions[at].ticket != Subscription::QUEUED);
+        let is_old = pin.asked.is_some_and(|asked| now_ms >= asked.since_ms + MOVABLE_FOR_MS);
+        has_begun && self[place].weight > 0 && (is_old || was_called)
     }
 
     /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new

@@ -29,11 +29,12 @@ enum Standing {
 }
 
 impl Links {
-    fn standing(&self, pin: &Pin, now_ms: u64) -> Standing {
+    fn standing(&self, pin: &Pin, was_called: bool, now_ms: u64) -> Standing {
         let Some(offered) = pin.offered else { return Standing::Lapsed { leaves: None } };
         let has_ended = |timer| pin.due_ms(timer).is_some_and(|due_ms| due_ms <= now_ms);
         let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
-        let is_leaving = self.should_leave(link, pin.trace, now_ms - offered.at_ms);
+        let is_leaving = !self.is_well_into(place, pin, was_called, now_ms)
+            && self.should_leave(link, pin.trace, now_ms - offered.at_ms);
         let leaves = is_leaving.then_some(place);
         let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
         if is_first
@@ -122,7 +123,10 @@ impl Agent {
     /// Makes an offer, unless one stands that has all of the pin's triggers.
     fn keep_on_offer(&mut self, hash: u64) -> Option<u64> {
         let (pin, now_ms) = (self.pins.get(hash)?, self.now.ms);
-        let (trace, is_late_work, standing) = (pin.trace, pin.is_late_work(), self.links.standing(pin, now_ms));
+        // The look-up misses the cache, and matters only while some coordinator is slow.
+        let was_called = self.links.is_any_slow() && self.was_called(hash);
+        let (trace, is_late_work) = (pin.trace, pin.is_late_work());
+        let standing = self.links.standing(pin, was_called, now_ms);
         let second_ms = pin.due_ms(Timer::SecondOffer).filter(|&due_ms| now_ms < due_ms);
         let (second, leaves) = match standing {
             Standing::Stands { is_leaving, .. } if pin.pending.iter().all(|pending| pending.offered) => {
@@ -138,7 +142,7 @@ impl Agent {
         };
         let caller = if is_late_work { self.roll_caller(hash, trace) } else { None };
         let pin = self.pins.get_mut(hash)?;
-        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), now_ms));
+        let owner = second.or(caller).or_else(|| self.links.owner(trace, Some(pin), was_called, now_ms));
         let Some(owner) = owner.filter(|&owner| self.links[owner].is_live()) else {
             // A silent coordinator keeps its offer while no other can take it. If it is only behind, it has the offer, and
             // a repeat of its whole queue would silence it again.

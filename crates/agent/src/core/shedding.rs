@@ -38,7 +38,7 @@ impl Agent {
         if cause.rank(class) > Rank::Slow || self.links.iter().all(|link| link.shed_from.is_none()) {
             return false;
         }
-        let owner = self.links.owner(trace, None, self.now.ms);
+        let owner = self.links.owner(trace, None, false, self.now.ms);
         let is_unwanted =
             owner.and_then(|link| self.links[link].shed_from).is_some_and(|from| trace.shed_rank() >= from);
         let is_taken_up = || self.pins.get(hash).is_some() || self.ending(hash).is_some() || self.was_called(hash);

@@ -91,7 +91,8 @@ impl Member {
         let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
         self.slow_rounds = if ratio > SLOWER { self.slow_rounds.saturating_add(1) } else { 0 };
         if self.slow_rounds >= SLOW_ROUNDS {
-            let traces_per_s = if self.lateness_ms(clock_ms) == 0 { self.traces_per_s } else { 0 };
+            // A sync is a commit, so a loaded store makes every coordinator a little late.
+            let traces_per_s = if self.lateness_ms(clock_ms) < REST_MS / 2 { self.traces_per_s } else { 0 };
             let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
             let cut = ((f64::from(self.capacity) / ratio).max(earned) as u8).min(self.capacity);
             let are_peers_full = peers.iter().all(|peer| peer.delay_ms >= FULL_FROM_MS);

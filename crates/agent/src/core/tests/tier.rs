@@ -114,6 +114,40 @@ fn a_young_trace_is_withdrawn_from_a_busy_coordinator_once_and_an_old_one_stays(
 }
 
 #[test]
+fn a_trace_that_only_waits_for_a_first_export_leaves_no_coordinator_that_has_some_weight() {
+    let [first, second, third] = choices(1);
+    for (age_ms, is_called) in [(900, true), (2_500, false)] {
+        let (mut rig, mut weights) = (rig(), [100; LINKS]);
+        rig.receive(0, table(1, weights));
+        rig.fire(1, Class::Error);
+        rig.ask(first, 1, Class::Error);
+        if is_called {
+            rig.call_roll(first, &[1]);
+        }
+        rig.wait(age_ms);
+        (weights[first], weights[third]) = (1, 0);
+        rig.receive(0, table(2, weights));
+        rig.receive(first, ToAgent::Busy(true));
+        rig.wait(1_000);
+        assert_eq!(rig.offered_to(), [first]);
+        weights[first] = 0;
+        rig.receive(0, table(3, weights));
+        rig.wait(1_000);
+        assert_eq!(rig.offered_to(), [second]);
+    }
+}
+
+#[test]
+fn a_trigger_on_a_second_host_goes_to_the_busy_coordinator_that_is_collecting_its_trace() {
+    let ([first, ..], mut rig) = (choices(1), rig());
+    rig.receive(0, table(1, [100; LINKS]));
+    rig.ask(first, 1, Class::Error);
+    rig.receive(first, ToAgent::Busy(true));
+    rig.fire(1, Class::Error);
+    assert_eq!(rig.offered_to(), [first]);
+}
+
+#[test]
 fn a_full_coordinator_takes_waiting_traces_only_from_one_with_no_weight() {
     let [first, second, third] = choices(1);
     let mut rig = rig();
