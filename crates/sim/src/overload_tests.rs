@@ -129,10 +129,9 @@ fn errors_are_stored_in_time_though_a_sudden_overload_silences_their_coordinator
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a pin takes")]
-fn known_issue_errors_are_pinned_in_time_as_a_sudden_overload_begins() {
+fn errors_are_pinned_in_time_as_a_sudden_overload_begins() {
     let (_, pin) = *SLOWEST_ERROR;
-    assert!(pin <= 2 * SECOND, "KNOWN ISSUE: a pin takes {pin} us");
+    assert!(pin <= 2 * SECOND, "a pin takes {pin} us");
 }
 
 #[test]

@@ -1,17 +1,16 @@
-//! The limit on the work in hand, in span bytes. Queueing delay drives it.
+//! The limit on the work in hand: the span bytes of the traces that are being pulled. The hosts' queueing delay drives it.
 //!
-//! Whatever is short (this machine's CPU, its link, the hosts' CPU or the store) shows as delay, so no cause needs a
-//! rule of its own. The delays are quantiles, so one slow host or shard holds up only its own traces.
+//! A narrow link or hosts that lack CPU show as that delay. It is a quantile, so one slow host holds up only its own traces.
+//! The store has [a bound of its own](super::Commits), since it gets a trace an export delay after it was pulled.
 
 use crate::time::{Micros, millis};
 
-/// The queueing allowed in a round trip to a host. A walk takes about four, and one that is not done in a second is put
-/// to the whole fleet. That must stay rare at the limit, or it would add to the load just when there is none to spare.
-const ROUND_TRIP_TARGET: Micros = millis(150);
-/// The queueing allowed in a commit: twice the longest that the store's client gathers a pack.
-const COMMIT_TARGET: Micros = millis(500);
-/// About 200 traces, which no machine that is worth running takes long over.
-const LEAST_BYTES: u64 = 4 << 20;
+/// The queueing allowed in a round trip to a host. An offer and a roll call then leave half a second of a pin's two.
+/// Machines that share their cores show 150 ms with no congestion. See journal/three-bounds-on-admission.md.
+const ROUND_TRIP_TARGET: Micros = millis(250);
+const LATE_REVIEW: Micros = millis(150);
+/// About 25 traces, which no machine that is worth running takes long over.
+const LEAST_BYTES: u64 = 512 << 10;
 /// The factors for the time that a change takes to show, which is the time that a trace takes. Were they for a fixed
 /// time, the limit would swing the more widely the longer the queues are. Near the target it grows slowly, so that it settles.
 /// It shrinks in proportion to the excess delay, between these bounds.
@@ -23,20 +22,15 @@ pub(crate) const PERIOD: Micros = millis(100);
 /// The round trips in a typical walk: the depth of a request that touches a dozen hosts.
 const WALK_ROUND_TRIPS: i64 = 4;
 
-/// The time that a trace takes once it has started.
-pub(crate) fn trace_time(round_trip: Micros, commit: Micros) -> Micros {
-    WALK_ROUND_TRIPS * round_trip + commit
+pub(crate) fn walk_time(round_trip: Micros) -> Micros {
+    WALK_ROUND_TRIPS * round_trip
 }
 
 /// What one period showed.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Load {
     pub round_trip: Option<Micros>,
-    /// `None` if nothing was committed.
-    pub commit: Option<Micros>,
     pub in_hand_bytes: u64,
-    /// Some trace waited for the limit.
-    pub is_blocked: bool,
 }
 
 /// A delay, and the part of it that is not queueing.
@@ -61,21 +55,15 @@ impl Delay {
 #[derive(Debug)]
 pub(crate) struct Limit {
     bytes: u64,
-    memory: u64,
+    /// Where it rests while hosts are prompt.
+    most_bytes: u64,
     round_trip: Delay,
-    commit: Delay,
+    was_late: bool,
 }
 
 impl Limit {
     pub(crate) fn new(memory: u64) -> Self {
-        let (round_trip, commit) = Default::default();
-        let limit = Self { bytes: 0, memory, round_trip, commit };
-        Self { bytes: limit.resting_bytes(), ..limit }
-    }
-
-    /// Where it rests while nothing waits. With the default memory, that is half a second of a storm.
-    fn resting_bytes(&self) -> u64 {
-        self.memory / 8
+        Self { bytes: memory / 2, most_bytes: memory / 2, round_trip: Delay::default(), was_late: false }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -86,27 +74,13 @@ impl Limit {
         self.round_trip.latest
     }
 
-    pub(crate) fn commit(&self) -> Micros {
-        self.commit.latest
-    }
-
-    /// The greater of the two queueing delays, as a share of its target.
+    /// The queueing delay, as a share of its target.
     fn pressure(&self) -> f64 {
-        let share = |delay: Delay, target: Micros| delay.queueing[0].0 as f64 / target.0 as f64;
-        share(self.round_trip, ROUND_TRIP_TARGET).max(share(self.commit, COMMIT_TARGET))
+        self.round_trip.queueing[0].0 as f64 / ROUND_TRIP_TARGET.0 as f64
     }
 
     pub(crate) fn is_near_target(&self) -> bool {
-        self.pressure() > 2.0 / 3.0
-    }
-
-    /// Whether hosts answer well within their target, so that any pressure is the store's.
-    pub(crate) fn are_hosts_prompt(&self) -> bool {
-        self.round_trip.queueing.iter().all(|&queueing| queueing < ROUND_TRIP_TARGET.over(2))
-    }
-
-    pub(crate) fn is_store_delayed(&self) -> bool {
-        self.commit.least.is_some_and(|least| self.commit.latest - least > COMMIT_TARGET)
+        self.pressure() > 0.5
     }
 
     /// Whether the round trips to hosts have been over their target for two periods in a row. Unlike a slow store, that
@@ -115,34 +89,29 @@ impl Limit {
         self.round_trip.queueing.iter().all(|&queueing| queueing > ROUND_TRIP_TARGET)
     }
 
-    /// A review that comes late with much in hand shows a shortage of CPU, before any round trip can. The offers that
-    /// have piled up meanwhile must not all begin.
-    pub(crate) fn note_late_review(&mut self, late_by: Micros, in_hand_bytes: u64) {
-        if late_by > ROUND_TRIP_TARGET && in_hand_bytes > LEAST_BYTES {
-            let kept = (ROUND_TRIP_TARGET.0 as f64 / late_by.0 as f64).max(SHRINK.0);
+    /// Reviews that come late show that the driver lacks CPU, before any round trip can. One alone is only a pause.
+    pub(crate) fn note_review(&mut self, late_by: Micros, in_hand_bytes: u64) {
+        let was_late = std::mem::replace(&mut self.was_late, late_by > LATE_REVIEW / 3);
+        if was_late && late_by > LATE_REVIEW && in_hand_bytes > LEAST_BYTES {
+            let kept = (LATE_REVIEW.0 as f64 / late_by.0 as f64).max(SHRINK.0);
             self.bytes = self.bytes.min(((kept * in_hand_bytes as f64) as u64).max(LEAST_BYTES));
         }
     }
 
     pub(crate) fn end_period(&mut self, load: Load) {
-        let least = LEAST_BYTES.min(self.resting_bytes());
+        let least = LEAST_BYTES.min(self.most_bytes / 4);
         let is_unloaded = self.bytes == least && load.in_hand_bytes <= 2 * least;
         self.round_trip.note(load.round_trip, is_unloaded);
-        self.commit.note(load.commit, is_unloaded);
-        let periods = trace_time(self.round_trip.latest, self.commit.latest).clamp(3 * PERIOD, 10 * PERIOD).0 as f64
-            / PERIOD.0 as f64;
-        let scaled = |factor: f64| (self.bytes as f64 * factor.powf(1.0 / periods)) as u64;
-        self.bytes = if self.pressure() > 1.0 {
-            // A limit that is far above the work in hand halves, since it has no effect until it is reached.
-            scaled((1.0 / self.pressure()).clamp(SHRINK.0, SHRINK.1))
-                .min(load.in_hand_bytes.max(self.bytes / 2))
-                .max(least)
-        } else {
-            let most = if load.is_blocked && load.commit.is_some() { self.memory / 2 } else { self.resting_bytes() };
-            let grown = scaled(if self.is_near_target() { GROW_NEAR_TARGET } else { GROW }).min(most);
-            // Above its resting place, it sinks back once nothing waits.
-            grown.max(if load.is_blocked { self.bytes } else { scaled(1.0 / GROW_NEAR_TARGET) })
+        let periods = walk_time(self.round_trip.latest).clamp(3 * PERIOD, 10 * PERIOD).0 as f64 / PERIOD.0 as f64;
+        let (factor, from) = match self.pressure() {
+            // A limit that is above the work in hand has no effect until it is reached.
+            pressure if self.are_hosts_delayed() => {
+                ((1.0 / pressure).clamp(SHRINK.0, SHRINK.1), self.bytes.min(load.in_hand_bytes))
+            }
+            1.0.. => (1.0, self.bytes),
+            _ => (if self.is_near_target() { GROW_NEAR_TARGET } else { GROW }, self.bytes),
         };
+        self.bytes = ((from as f64 * factor.powf(1.0 / periods)) as u64).clamp(least, self.most_bytes);
     }
 }
 
@@ -160,12 +129,7 @@ mod tests {
             let in_hand_bytes = limit.bytes();
             let queued = in_hand_bytes as f64 / bytes_per_s * 1e6;
             seen.push_back(fixed.max(Micros(queued as i64)));
-            limit.end_period(Load {
-                round_trip: seen.pop_front(),
-                commit: Some(Micros::ZERO),
-                in_hand_bytes,
-                is_blocked: true,
-            });
+            limit.end_period(Load { round_trip: seen.pop_front(), in_hand_bytes });
             if period >= 100 {
                 (used, longest) = (used + (queued / fixed.0 as f64).min(1.0) / 200.0, longest.max(seen[1]));
             }
@@ -191,9 +155,11 @@ mod tests {
     }
 
     #[test]
-    fn it_does_not_grow_while_the_store_commits_nothing() {
+    fn hiccups_and_the_jitter_of_shared_machines_do_not_cut_it() {
         let mut limit = Limit::new(2 << 30);
-        (0..100).for_each(|_| limit.end_period(Load { is_blocked: true, ..Load::default() }));
-        assert_eq!(limit.bytes(), 256 << 20);
+        for round_trip in [40, 120, 220, 210, 230, 600, 150].repeat(10) {
+            limit.end_period(Load { round_trip: Some(millis(round_trip)), in_hand_bytes: 200 << 20 });
+            assert_eq!(limit.bytes(), 1 << 30);
+        }
     }
 }

@@ -11,10 +11,10 @@ use std::ops::Bound;
 
 use backtrail_model::{Class, Rank, TraceId, Trigger};
 
-use crate::time::{DEADLINE, Instant, LAST_CALL, LONG_AGO, Micros, NEVER, WALK_LIMIT};
+use crate::time::{DEADLINE, Instant, LONG_AGO, Micros, NEVER};
 
-/// A trace that has waited no longer than this still ends its walk by the last call.
-const LONGEST_IN_ORDER: Micros = LAST_CALL.minus(WALK_LIMIT);
+/// A trace that has waited no longer than this can still be stored in time, since its wait for a first export is over.
+const LONGEST_IN_TIME: Micros = DEADLINE;
 /// The last tenth of the room is shared out by the hash of the ID. Most refusals are then of new offers, which cost
 /// nothing, and few are of traces that hosts have already pinned.
 const RATIONED_SHARE: usize = 10;
@@ -104,8 +104,8 @@ impl Queue {
     pub(crate) fn next(&mut self, lowest: Rank, now: Instant) -> Option<Seat> {
         let is_urgent = self.len_from(Rank::Error) > 0;
         let kinds = self.0[lowest as usize..].iter_mut().rfind(|kinds| kinds.len > 0)?;
-        let in_order_from = if is_urgent { now - LONGEST_IN_ORDER } else { NEVER };
-        kinds.next_newer_than(now - DEADLINE, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
+        let in_order_from = if is_urgent { now - LONGEST_IN_TIME } else { NEVER };
+        kinds.next_newer_than(now - LONGEST_IN_TIME, in_order_from).or_else(|| kinds.next_newer_than(LONG_AGO, NEVER))
     }
 
     /// The share of a common kind's slow traces that [`Self::admit`] takes.
@@ -211,8 +211,8 @@ mod tests {
     fn a_burst_of_errors_that_can_all_be_in_time_is_not_overtaken_by_later_ones() {
         let mut queue = Queue::default();
         (0..3).for_each(|seat| queue.push(Place { class: Class::Error, kind: 1, since: Instant(seat as i64) }, seat));
-        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_ORDER - Micros(1)), Some(0));
-        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_ORDER), Some(2));
+        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_TIME - Micros(1)), Some(0));
+        assert_eq!(queue.next(Rank::Related, Instant::START + LONGEST_IN_TIME), Some(2));
     }
 
     #[test]

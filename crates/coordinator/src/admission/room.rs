@@ -6,7 +6,7 @@
 
 use crate::time::{DELIVERY, Instant, LONG_AGO, SILENCE};
 
-/// A queue of this many costs little on any tier. It is all that a fleet of 2,000 hosts can keep pinned.
+/// A queue of this many costs little on any tier.
 const LEAST_TRACES: usize = 20_000;
 /// The weight of the newest period in the mean rate, which so follows about the last three seconds. Traces that waited for
 /// a first export together are stored together, at several times the rate that can be kept up.

@@ -1,20 +1,22 @@
 //! How long a trace that came now would take to be stored. The store weighs the coordinators by it.
 
-use crate::admission::{Load, trace_time};
+use crate::admission::walk_time;
 use crate::stats::Stats;
 use crate::time::{DELIVERY, Instant, Micros, SILENCE, millis};
 
-/// The rate is averaged over about this long: two of the longest waits for a pack, since traces end a pack at a time.
+/// The rate is averaged over about this long: a few rounds, since traces are sealed a round at a time.
 const AVERAGED_OVER: f64 = millis(500).0 as f64;
 /// Waiting slow traces count for at most this. In an overload every queue is full of them, and their length says nothing of
 /// which coordinator is slow: weights that followed it swung all the time.
 const LONGEST_SLOW_WAIT: Micros = SILENCE.times(2);
+/// A walk and a commit that take no longer than this make no trace late, so they count as equal when coordinators are weighed.
+const HARMLESS: Micros = SILENCE;
 
 #[derive(Debug, Default)]
 pub(super) struct Delay {
     round_trip: Sample,
-    commit: Sample,
-    /// Revisions stored: in all, and lately in each microsecond.
+    commit: Micros,
+    /// Seals made: in all, and lately in each microsecond. Commits would show the rate of an export delay ago.
     ended: u64,
     rate: f64,
     backlog: u64,
@@ -37,10 +39,17 @@ impl Sample {
 }
 
 impl Delay {
-    pub(super) fn note(&mut self, load: &Load, stats: &Stats, now: Instant) {
-        self.round_trip.note(load.round_trip, now);
-        self.commit.note(load.commit, now);
-        let ended = stats.revisions();
+    pub(super) fn note(
+        &mut self,
+        round_trip: Option<Micros>,
+        commit: Micros,
+        stats: &Stats,
+        committing: u64,
+        now: Instant,
+    ) {
+        self.round_trip.note(round_trip, now);
+        self.commit = commit;
+        let ended = self.ended.max(stats.revisions() + committing + stats.settling);
         let elapsed = (now - self.noted_at).0.max(1) as f64;
         let kept = (-elapsed / AVERAGED_OVER).exp();
         self.rate = self.rate * kept + (1.0 - kept) * ended.saturating_sub(self.ended) as f64 / elapsed;
@@ -53,10 +62,17 @@ impl Delay {
     }
 
     pub(super) fn expected(&self) -> Micros {
+        walk_time(self.round_trip.0) + self.commit + self.wait()
+    }
+
+    pub(super) fn for_weighing(&self) -> Micros {
+        self.expected().max(HARMLESS + self.wait())
+    }
+
+    fn wait(&self) -> Micros {
         let wait_behind =
             |traces: u64| Micros((traces as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY.0 as f64) as i64);
-        let wait = wait_behind(self.backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog));
-        trace_time(self.round_trip.0, self.commit.0) + wait
+        wait_behind(self.backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog))
     }
 }
 
@@ -65,13 +81,9 @@ fn the_delay_counts_the_backlog_and_passes_once_there_is_no_work() {
     let (mut delay, mut stats) = (Delay::default(), Stats { backlog: 2_000, ..Stats::default() });
     for period in 1..=50 {
         stats.complete += 100;
-        delay.note(
-            &Load { round_trip: Some(millis(100)), commit: Some(millis(300)), ..Load::default() },
-            &stats,
-            Instant(period * 100_000),
-        );
+        delay.note(Some(millis(100)), millis(300), &stats, 0, Instant(period * 100_000));
     }
     assert!((2_500_000..2_800_000).contains(&delay.expected().0), "{:?}", delay.expected());
-    delay.note(&Load::default(), &Stats { backlog: 0, ..stats }, Instant(7_000_000));
+    delay.note(None, Micros::ZERO, &Stats { backlog: 0, ..stats }, 0, Instant(7_000_000));
     assert_eq!(delay.expected(), Micros::ZERO);
 }

@@ -1,6 +1,7 @@
 //! Applying what a part has decided. The fleet may have changed since the snapshot on which it decided.
 
 use backtrail_wire::link::ToAgent;
+use backtrail_wire::store::StoreRequest;
 
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
@@ -33,8 +34,10 @@ impl Coordinator {
     pub(super) fn apply_output(&mut self, number: usize, Part { output, .. }: &mut Part, assumed: Assumed) {
         let Common { settings, fleet, rounds, now, .. } = &mut self.common;
         self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
+        self.parts[number].committing +=
+            output.to_store.iter().filter(|request| matches!(request, StoreRequest::Seal(_))).count() as u64;
         self.to_store.append(&mut output.to_store);
-        self.commits.append(&mut output.commits);
+        self.commits.samples.append(&mut output.commits);
         let mut has_missed_a_loss = None;
         for effect in output.effects.drain(..) {
             match effect {

@@ -23,7 +23,7 @@ use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;
 pub use self::turns::{Done, Job};
-use crate::admission::{Crowding, Limit, Room, Shedding};
+use crate::admission::{Commits, Crowding, Limit, Room, Shedding};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
@@ -48,8 +48,7 @@ pub struct Coordinator {
     limit: Limit,
     room: Room,
     shedding: Shedding,
-    /// How long this period's commits have taken.
-    commits: Vec<Micros>,
+    commits: Commits,
     delay: Delay,
     tier: Arc<Tier>,
     /// Its own, in that table.
@@ -89,7 +88,7 @@ impl Coordinator {
             links: Links::default(),
             room: Room::default(),
             shedding: Shedding::default(),
-            commits: Vec::new(),
+            commits: Commits::default(),
             delay: Delay::default(),
             tier: Arc::default(),
             weight: 0,
@@ -116,7 +115,7 @@ impl Coordinator {
             limit_bytes: self.limit.bytes(),
             is_shedding: self.common.now - self.refused_at < SILENCE || self.shedding.shed_from().is_some(),
             round_trip_us: self.limit.round_trip().0 as u64,
-            commit_us: self.limit.commit().0 as u64,
+            commit_us: self.commits.median().0 as u64,
             delay_us: self.delay.expected().0 as u64,
             weight: self.weight.into(),
             rulings: self.common.rounds.rulings.sent(),
@@ -195,6 +194,8 @@ impl Coordinator {
             StoreReply::Seal { attempt, result } => {
                 let unix_ms = self.common.store_clock.remote_us(self.common.now, self.common.now) / 1000;
                 self.names.note_result(attempt.ticket, result, &mut self.merger, unix_ms);
+                let committing = &mut self.parts[part_of_ticket(attempt.ticket)].committing;
+                *committing = committing.saturating_sub(1);
                 part_of_ticket(attempt.ticket)
             }
             StoreReply::Chunk { attempt, .. } => part_of_ticket(attempt.ticket),

@@ -9,7 +9,7 @@ use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use super::Coordinator;
 use crate::admission::{Drain, Load, PERIOD};
-use crate::fleet::{Revisit, quantile};
+use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
@@ -27,7 +27,7 @@ impl Coordinator {
         self.ticked_at = now;
         self.common.fleet.refresh(self.common.settings.cluster_key);
         if now >= self.chores_at {
-            self.limit.note_late_review(now - self.chores_at, self.stats.in_hand_bytes);
+            self.limit.note_review(now - self.chores_at, self.stats.in_hand_bytes);
             self.chores_at = now + PERIOD;
             self.do_chores();
             self.announce_load();
@@ -49,19 +49,15 @@ impl Coordinator {
     fn do_chores(&mut self) {
         let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
         fleet.note_reset(*now);
-        let load = Load {
-            round_trip: fleet.measure(*now),
-            commit: quantile(&mut self.commits, 2),
-            in_hand_bytes: self.stats.in_hand_bytes,
-            is_blocked: std::mem::take(&mut self.was_blocked),
-        };
-        self.commits.clear();
-        self.delay.note(&load, &self.stats, *now);
+        let load = Load { round_trip: fleet.measure(*now), in_hand_bytes: self.stats.in_hand_bytes };
+        let (has_committed, is_blocked) = (self.commits.end_period(*now), std::mem::take(&mut self.was_blocked));
+        let committing = self.parts.iter().map(|berth| berth.committing).sum();
+        self.delay.note(load.round_trip, self.commits.median(), &self.stats, committing, *now);
         self.limit.end_period(load);
         let drain = Drain {
             backlog: self.stats.backlog as usize,
             stored_per_s: self.delay.traces_per_s(),
-            has_committed: load.commit.is_some(),
+            has_committed,
             are_hosts_delayed: self.limit.are_hosts_delayed(),
         };
         self.room.end_period(drain, *now);
@@ -85,17 +81,21 @@ impl Coordinator {
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
-        let has_room = !load.is_blocked && !self.limit.is_near_target() && !self.is_draining;
+        let has_room =
+            !is_blocked && !self.commits.is_store_delayed() && !self.limit.is_near_target() && !self.is_draining;
         // A request that ran on has its 10 s to keep, so its revisit gives way only to an overload.
-        let is_overloaded =
-            self.crowding.has_standing_backlog(*now) || self.limit.is_store_delayed() || self.is_draining;
-        let [room, export_room] = [has_room, has_room || !is_overloaded]
-            .map(|is_any| if is_any { REVISITS.min(settings.max_traces.div_ceil(16)) } else { 0 });
+        let is_overloaded = self.crowding.has_standing_backlog(*now) || self.commits.is_store_delayed();
+        let most = REVISITS.min(settings.max_traces.div_ceil(16));
+        let room = if has_room { most } else { 0 };
+        // Hosts forget in a few minutes, after which nothing can lift the gap. So an overload only slows these revisits.
+        let (export_room, due_by) = if is_overloaded { (most.div_ceil(4), *now - DELIVERY) } else { (most, *now) };
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
         let mut due = self.absences.take_due(fleet, *now, room);
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
-        let exported = self.absences.take_exported(*now, export_room.saturating_sub(due.len()));
+        let exported = self
+            .absences
+            .take_exported(due_by, if self.is_draining { 0 } else { export_room.saturating_sub(due.len()) });
         for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));
         }

@@ -13,6 +13,9 @@ use crate::stats::Stats;
 use crate::time::next_beat;
 use crate::trace::Common;
 
+/// No more parts than this are expected to have a giant at once, so further parts do not make each one's share smaller.
+const GIANTS_AT_ONCE: usize = 4;
+
 /// What the coordinator keeps of a part, whether or not it is lent.
 #[derive(Debug)]
 pub(super) struct Berth {
@@ -21,6 +24,8 @@ pub(super) struct Berth {
     /// As they were after its last turn.
     pub stats: Stats,
     pub slow_share: f64,
+    /// Its seals that the store has yet to answer.
+    pub committing: u64,
     /// Links that have closed, and whose last messages may be in `input`.
     closed: Vec<LinkId>,
 }
@@ -28,7 +33,7 @@ pub(super) struct Berth {
 impl Berth {
     pub(super) fn new(number: usize) -> Self {
         let (input, stats, closed) = Default::default();
-        Self { part: Some(Box::new(Part::new(number))), input, stats, slow_share: 1.0, closed }
+        Self { part: Some(Box::new(Part::new(number))), input, stats, slow_share: 1.0, committing: 0, closed }
     }
 
     pub(super) fn is_at_rest(&self) -> bool {
@@ -47,7 +52,11 @@ pub struct Job {
 
 /// A job that has been run. Its part takes no further turn until this is given to [`Coordinator::handle_done`].
 #[derive(Debug)]
-pub struct Done(Job);
+pub struct Done {
+    number: usize,
+    part: Box<Part>,
+    assumed: Assumed,
+}
 
 impl Job {
     /// Under [`Settings::parts`](crate::Settings::parts).
@@ -55,9 +64,10 @@ impl Job {
         self.number
     }
 
+    /// It drops the snapshot, since the fleet must copy whatever it changes for as long as that lives.
     pub fn run(mut self) -> Done {
         self.part.take_turn(&self.snapshot, self.quota, true);
-        Done(self)
+        Done { number: self.number, part: self.part, assumed: Assumed::of(&self.snapshot) }
     }
 }
 
@@ -67,8 +77,8 @@ impl Coordinator {
         self.jobs.drain(..)
     }
 
-    pub fn handle_done(&mut self, Done(Job { number, part, snapshot, .. }): Done) {
-        self.take_back(number, part, Assumed::of(&snapshot));
+    pub fn handle_done(&mut self, Done { number, part, assumed }: Done) {
+        self.take_back(number, part, assumed);
         let closed = std::mem::take(&mut self.parts[number].closed);
         if !closed.is_empty() {
             self.take_turn(number, false);
@@ -111,27 +121,26 @@ impl Coordinator {
                 && let Some(part) = self.take_out(number)
             {
                 let snapshot = Arc::clone(snapshot.get_or_insert_with(|| Arc::new(self.common.clone())));
-                self.jobs.push(Job { number, part, snapshot, quota: self.quota() });
+                self.jobs.push(Job { number, part, snapshot, quota: self.quota(number) });
             }
         }
     }
 
     fn take_turn(&mut self, number: usize, decides: bool) {
         if let Some(mut part) = self.take_out(number) {
-            part.take_turn(&self.common, self.quota(), decides);
+            part.take_turn(&self.common, self.quota(number), decides);
             self.take_back(number, part, Assumed::of(&self.common));
         }
     }
 
-    fn quota(&self) -> Quota {
-        let parts = self.parts.len();
-        let follows_commits = self.limit.is_store_delayed()
-            && self.limit.are_hosts_prompt()
-            && !self.common.settings.export_delay.is_zero();
+    fn quota(&self, number: usize) -> Quota {
+        let (parts, settings) = (self.parts.len(), &self.common.settings);
         Quota {
             limit_bytes: self.limit.bytes() / parts as u64,
+            bulk_bytes: (self.limit.bytes() / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
+            window: self.commits.window(settings.export_delay.into()) / parts,
+            committing: self.parts[number].committing,
             most_queued: self.room.traces().div_ceil(parts),
-            follows_commits,
         }
     }
 
@@ -214,8 +223,8 @@ mod tests {
     #[test]
     fn a_part_whose_turn_takes_long_holds_up_no_other() {
         let (mut core, mut slow) = (offered(12_000, Class::Error, true), None);
-        for tick in 1..=3 {
-            core.tick(Duration::from_millis(200 * tick));
+        for tick in 1..=30 {
+            core.tick(Duration::from_millis(20 * tick));
             for job in core.poll_jobs().collect::<Vec<_>>() {
                 match job.part() {
                     0 => assert!(slow.replace(job).is_none(), "a part has one job at a time"),
@@ -224,10 +233,10 @@ mod tests {
             }
         }
         let without_it = asks_sent(&mut core);
-        assert!((10_000..11_000).contains(&without_it), "{without_it}");
+        assert!((9_000..10_000).contains(&without_it), "{without_it}");
         core.handle_done(slow.unwrap().run());
-        for tick in 4..=6 {
-            core.tick(Duration::from_millis(200 * tick));
+        for tick in 31..=60 {
+            core.tick(Duration::from_millis(20 * tick));
             core.poll_jobs().collect::<Vec<_>>().into_iter().for_each(|job| core.handle_done(job.run()));
         }
         assert_eq!(without_it + asks_sent(&mut core), 12_000);

@@ -12,7 +12,7 @@ use backtrail_wire::store::Watched;
 
 use super::inherited::watch_began_by;
 use super::{Fleet, Host, RemoteClock};
-use crate::time::{DEADLINE, DELIVERY, HORIZON, Instant, Micros, SILENCE};
+use crate::time::{DEADLINE, DELIVERY, Instant, Micros, SILENCE};
 
 /// At 16 bytes each, 64 MB. Further traces keep their gaps, unless those of hosts that have expired can make way.
 pub(super) const MOST_TRACES: usize = 4_000_000;
@@ -22,8 +22,6 @@ const MOST_RUNNING: usize = 4096;
 const MOST_DEPARTED: usize = 1024;
 /// A revisit that could not be made is tried again after this long.
 const RETRY: Micros = SILENCE.times(2);
-/// After this, busy hosts are about to forget the time since the seal, and a roll call would only add doubts.
-const EXPORTS_AWAITED_FOR: Micros = HORIZON.times(3).over(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Revisit {
@@ -106,12 +104,14 @@ impl Absences {
 
     pub(crate) fn await_export(&mut self, trace: TraceId, until: Instant) {
         self.unwaited.insert((until, trace));
+        if self.unwaited.len() > MOST_TRACES {
+            self.unwaited.pop_first();
+        }
     }
 
-    /// Takes up to `most` traces whose first export is now past due.
-    pub(crate) fn take_exported(&mut self, now: Instant, most: usize) -> impl Iterator<Item = TraceId> {
-        self.unwaited = self.unwaited.split_off(&(now + DEADLINE - EXPORTS_AWAITED_FOR, TraceId::default()));
-        let due = self.unwaited.extract_if(..(now, TraceId::default()), |_| true);
+    /// Takes up to `most` traces that were to be judged again before `time`.
+    pub(crate) fn take_exported(&mut self, time: Instant, most: usize) -> impl Iterator<Item = TraceId> {
+        let due = self.unwaited.extract_if(..(time, TraceId::default()), |_| true);
         due.take(most).map(|(_, trace)| trace)
     }
 
@@ -126,7 +126,7 @@ impl Absences {
                 false => traces.remove(trace),
             };
             let as_of = watch_began_by(watch.until_unix_s, store_clock, now);
-            match watch.awaits == Awaits::Export && now - as_of <= EXPORTS_AWAITED_FOR {
+            match watch.awaits == Awaits::Export {
                 true => unwaited.insert(*trace, as_of),
                 false => unwaited.remove(trace),
             };

@@ -5,6 +5,7 @@ use backtrail_wire::link::{Outcome, ToAgent};
 use backtrail_wire::store::ManualOutcome;
 use smallvec::smallvec;
 
+use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::admission::{Admission, Admitted, Place, Seat, most_held};
@@ -16,6 +17,22 @@ const LATE_WORK: (Class, u32) = (Class::Slow, 0);
 /// Errors alone may fill the queue's room this many times. An overload's first seconds store little, and that must delay
 /// errors without refusing them.
 const ERRORS_ROOMS: usize = 4;
+/// A turn begins at most so many traces, and so many span bytes. A part that lacks CPU then takes longer over each turn and
+/// so begins fewer, while its turns stay near 30 ms. Offers are therefore read, and pins made, in time at any load.
+const BEGUN_IN_A_TURN: (u64, u64) = (320, 8 << 20);
+
+/// A part's share of what the coordinator may take on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quota {
+    /// For the work in hand, and for the large pieces among that.
+    pub limit_bytes: u64,
+    pub bulk_bytes: u64,
+    /// The most traces that may have begun and not be stored.
+    pub window: usize,
+    /// The seals that it has sent, and that the store has yet to answer.
+    pub committing: u64,
+    pub most_queued: usize,
+}
 
 impl Turn<'_> {
     /// Gives the claim to its trace's collection or entry, or makes an entry. The error answers a claim that gets none.
@@ -63,7 +80,7 @@ impl Turn<'_> {
 
     /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
     pub(super) fn room(&self) -> (usize, usize) {
-        self.room_within(self.most_queued)
+        self.room_within(self.quota.most_queued)
     }
 
     fn most_held(&self) -> usize {
@@ -86,7 +103,7 @@ impl Turn<'_> {
         if admission != Admission::Refuse || place.rank() < Rank::Error {
             return admission;
         }
-        let (free, room) = self.room_within(ERRORS_ROOMS * self.most_queued);
+        let (free, room) = self.room_within(ERRORS_ROOMS * self.quota.most_queued);
         self.backlog.queue.admit(trace, place, free, room)
     }
 
@@ -117,13 +134,11 @@ impl Turn<'_> {
     }
 
     /// Begins the traces whose turn it is. The others' origins are told that they wait, and their pins are kept up.
-    /// The first `unlimited` traces begin even past the limit on work in hand.
-    pub(super) fn serve_backlog(&mut self, mut unlimited: u64) {
-        while let Some(lowest) = self.lowest_rank_to_begin(unlimited > 0)
-            && let Some(seat) = self.backlog.queue.next(lowest, self.shared.now)
-        {
+    pub(super) fn serve_backlog(&mut self) {
+        for _ in 0..BEGUN_IN_A_TURN.0.min(BEGUN_IN_A_TURN.1 / self.budget.usual_bytes.max(1)) {
+            let Some(lowest) = self.lowest_rank_to_begin() else { break };
+            let Some(seat) = self.backlog.queue.next(lowest, self.shared.now) else { break };
             self.begin(seat);
-            unlimited = unlimited.saturating_sub(1);
         }
         self.budget.was_blocked |= self.backlog.len() > 0;
         self.backlog.end_turn(|origin, trace| {
@@ -134,15 +149,18 @@ impl Turn<'_> {
         self.hold_due();
     }
 
-    /// Errors may take the work in hand to twice the limit. Otherwise slow traces that had begun would keep them waiting
-    /// whenever the limit shrank. Half the room for traces stays for those that wait, so that one of a higher class can
+    /// Errors may go to twice each bound. Otherwise slow traces that had begun would keep them waiting
+    /// whenever a bound shrank. Half the room for traces stays for those that wait, so that one of a higher class can
     /// always displace another.
-    fn lowest_rank_to_begin(&self, is_unlimited: bool) -> Option<Rank> {
+    fn lowest_rank_to_begin(&self) -> Option<Rank> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
             && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
-        let limits_in_hand = if is_unlimited { 0 } else { stats.in_hand_bytes / self.limit_bytes.max(1) };
-        [Rank::Related, Rank::Error].get(limits_in_hand as usize).copied().filter(|_| has_room)
+        let bounds_filled = (stats.in_hand_bytes / self.quota.limit_bytes.max(1))
+            .max(self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
+            .max((self.table.len() / self.quota.window) as u64)
+            .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
+        [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| has_room)
     }
 
     fn begin(&mut self, seat: Seat) {

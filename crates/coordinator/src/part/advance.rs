@@ -7,7 +7,7 @@ use crate::time::HORIZON;
 use crate::trace::{Charge, Collection, Next};
 
 /// Keeps a tick to a few milliseconds, so that walks go on, and so that a busy core does not take itself for stalled.
-pub(super) const DECISIONS_PER_TURN: usize = 1500;
+pub(super) const DECISIONS_PER_TURN: usize = 3000;
 
 impl Turn<'_> {
     fn memory(&self) -> u64 {
@@ -16,7 +16,7 @@ impl Turn<'_> {
 
     /// Large traces share half the limit, so neither they nor the others can be starved.
     pub(super) fn grant_in_line(&mut self) {
-        let most = (self.limit_bytes / 2).max(1);
+        let most = self.quota.bulk_bytes;
         while self.budget.bulk_bytes < most - most / 8
             && let Some(ticket) = self.budget.line.pop_front()
         {

@@ -169,8 +169,13 @@ impl Turn<'_> {
     fn handle_offer(&mut self, sender: Sender, offer: Box<Offer>) {
         self.shared.stats.offers += 1;
         let (trace, fired_at) = (offer.trace, self.shared.now - millis(offer.waited_ms.into()));
-        if let Err(outcome) = self.claim(trace, Claim::Offer(sender, offer), fired_at) {
-            self.shared.send(sender.host, ToAgent::Release { trace, ticket: None, outcome });
+        let is_late_work = offer.reason == OfferReason::Late;
+        match self.claim(trace, Claim::Offer(sender, offer), fired_at) {
+            // With no answer the host waits twice as long before each repeat. With one, every host of every such trace
+            // would repeat it every 2 s for as long as the overload lasts.
+            Err(Outcome::Later) if is_late_work => {}
+            Err(outcome) => self.shared.send(sender.host, ToAgent::Release { trace, ticket: None, outcome }),
+            Ok(()) => {}
         }
     }
 

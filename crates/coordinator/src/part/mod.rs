@@ -17,6 +17,7 @@ use std::sync::Arc;
 use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
+pub(crate) use self::admit::Quota;
 use self::backlog::Backlog;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
@@ -46,7 +47,7 @@ impl Sender {
 /// For each read of a batch.
 pub(crate) type Senders = Arc<[Option<Sender>]>;
 
-/// A few milliseconds' work, which up to four parts share. An offer that is left unread has no pins.
+/// A few milliseconds' work. An offer that is left unread has no pins.
 const OFFERS_PER_TURN: usize = 6000;
 /// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
 const USUAL_BYTES: u64 = 20_000;
@@ -93,16 +94,6 @@ impl Input {
     pub(crate) fn is_empty(&self) -> bool {
         self.shares.is_empty() && self.replies.is_empty() && self.errands.is_empty()
     }
-}
-
-/// A part's share of the limit on work in hand, and of the room for traces that wait.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Quota {
-    pub limit_bytes: u64,
-    pub most_queued: usize,
-    /// Every eight committed traces let seven begin, whatever the limit. A slow store is working through traces that were admitted
-    /// an export delay ago. If none began until it had, it would then have nothing to do for as long.
-    pub follows_commits: bool,
 }
 
 #[derive(Debug, Default)]
@@ -157,10 +148,7 @@ struct Turn<'a> {
     table: &'a mut Table,
     recently: &'a mut Memory,
     budget: &'a mut Budget,
-    /// This part's share of the limit on work in hand.
-    limit_bytes: u64,
-    /// And of the room for traces that wait.
-    most_queued: usize,
+    quota: Quota,
     /// How many more offers it may read.
     offers_left: usize,
     shared: Shared<'a>,
@@ -213,11 +201,8 @@ impl Part {
     /// Takes its input, and then if `decides` advances the collections that are due.
     pub(crate) fn take_turn(&mut self, common: &Common, quota: Quota, decides: bool) {
         let Self { backlog, table, recently, budget, input, output, stats } = self;
-        let first_revisions = |stats: &Stats| stats.revisions() - stats.later_revisions;
-        let stored_before = first_revisions(stats);
-        let (Quota { limit_bytes, most_queued, follows_commits }, shared) = (quota, Shared::new(common, stats, output));
-        let offers_left = OFFERS_PER_TURN / common.settings.parts.min(4);
-        let mut turn = Turn { backlog, table, recently, budget, limit_bytes, most_queued, offers_left, shared };
+        let shared = Shared::new(common, stats, output);
+        let mut turn = Turn { backlog, table, recently, budget, quota, offers_left: OFFERS_PER_TURN, shared };
         input.errands.retain(|errand| !turn.renumber(errand));
         input.errands.retain(|errand| !matches!(*errand, Errand::Hit(hit) if turn.take_early_hit(hit)));
         let mut shares = input.shares.drain(..);
@@ -238,8 +223,7 @@ impl Part {
         );
         input.errands.drain(..).for_each(|errand| turn.run_errand(errand));
         if decides {
-            let committed = first_revisions(turn.shared.stats) - stored_before;
-            turn.serve_backlog(if follows_commits { committed - committed / 8 } else { 0 });
+            turn.serve_backlog();
             turn.advance_settling();
             turn.advance_due();
             turn.grant_in_line();

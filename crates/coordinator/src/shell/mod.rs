@@ -44,7 +44,7 @@ pub struct Config {
     /// The store nodes, as host:port.
     #[arg(long, env = "BACKTRAIL_STORES", default_value = "127.0.0.1:7430", value_delimiter = ',', value_parser = parse::peer_address)]
     pub stores: Vec<String>,
-    /// The cores to use. Links, decisions and packing each get half as many threads. The default is every core, up to 8.
+    /// The cores to use. Decisions and packing can each use them all, and links half. The default is every core, up to 8.
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// Memory for spans. Past it, pulls are delayed. The process needs about twice this at its busiest.
@@ -80,9 +80,9 @@ impl Config {
         self.threads.map_or(cores, std::num::NonZeroUsize::get)
     }
 
-    /// The number of threads that the runtime should have. The links and the parts each get as many again.
+    /// The number of threads that the runtime should have.
     pub fn worker_threads(&self) -> usize {
-        self.cores().div_ceil(2)
+        self.cores()
     }
 }
 
@@ -122,7 +122,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let stopped = CancellationToken::new();
     let (store, mut replies) = StoreClient::start(&config.stores, &node);
     let mut resharded = std::pin::pin!(store.until_resharded());
-    let (parts, lends_parts) = (config.worker_threads().min(MOST_PARTS), config.cores() > 1);
+    let (parts, lends_parts) = (config.cores().min(MOST_PARTS), config.cores() > 1);
     let inbox = Arc::new(Inbox::new(parts));
     let mut too_old = std::pin::pin!(store.until_too_old());
     let asked = Arc::clone(&inbox);
@@ -130,7 +130,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
-    let lanes = Lanes::start(config.worker_threads(), &inbox, &door, &traffic, &mut strain)?;
+    let lanes = Lanes::start(config.cores().div_ceil(2), &inbox, &door, &traffic, &mut strain)?;
     let core = Coordinator::new(Settings {
         identity,
         cluster_key: node.cluster_key,

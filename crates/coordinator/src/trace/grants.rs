@@ -22,7 +22,7 @@ impl Stream {
 }
 
 impl Collection {
-    /// A trace counts from its first ask, as a usual trace until it proves larger. One that only waits for its request
+    /// A trace counts from its first ask to its seal, as a usual trace until it proves larger. One that only waits for its request
     /// or for a silent host takes nothing from this coordinator, and counts for nothing. Nor does a silent host's unused
     /// allowance, which would keep a live host from ever getting its grant.
     pub(crate) fn due_charge(&self, next: &Next, usual_bytes: u64, Common { fleet, now, .. }: &Common) -> Charge {
@@ -34,6 +34,7 @@ impl Collection {
         let bulk = granted + self.spool.on_its_way();
         let own = match next {
             Next::Wait(_) | Next::Settle(_) => 0,
+            _ if self.phase.is_committing() => 0,
             _ => usual_bytes.max(self.spool.buffered),
         };
         Charge { all: own + bulk, bulk }

@@ -47,8 +47,7 @@ fn a_trace_that_must_wait_is_held_on_every_host_and_stored_whole_later() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: the gap stays")]
-fn known_issue_a_gap_for_a_first_export_is_lifted_after_an_overload_of_a_minute() {
+fn a_gap_for_a_first_export_is_lifted_after_an_overload_of_a_minute() {
     let last_after = |seconds: u64| {
         let mut rig = Rig::on_defaults(8);
         rig.pair(Via::Direct);
@@ -67,7 +66,7 @@ fn known_issue_a_gap_for_a_first_export_is_lifted_after_an_overload_of_a_minute(
         rig.verdicts().pop().unwrap()
     };
     assert_eq!(last_after(20), "2 spans");
-    assert_eq!(last_after(60), "2 spans", "KNOWN ISSUE: the gap stays");
+    assert_eq!(last_after(60), "2 spans");
 }
 
 #[test]
@@ -92,7 +91,7 @@ fn a_large_piece_gets_half_of_its_parts_limit_ahead_of_it() {
     rig.pair(Via::Direct);
     rig.hosts[1].left = 1 << 30;
     rig.collect(0, 50);
-    assert!((32 << 20..33 << 20).contains(&rig.hosts[1].allowed), "{}", rig.hosts[1].allowed);
+    assert!((128 << 20..129 << 20).contains(&rig.hosts[1].allowed), "{}", rig.hosts[1].allowed);
     assert_eq!(rig.core.progress(TRACE).unwrap().pulling_from, ["host-1"]);
 }
 
@@ -106,13 +105,13 @@ fn an_error_starts_though_slow_traces_have_taken_the_whole_limit() {
 
 #[test]
 fn one_turn_reads_a_bounded_share_of_a_flood_of_offers_and_an_error_overtakes_the_rest() {
-    for traces in [15_000, 150_000] {
+    for traces in [60_000, 150_000] {
         let mut rig = finished_request(Settings::default());
         flood(&mut rig, Class::Slow, traces);
-        assert_eq!(rig.core.stats().offers, 6_000, "of {traces}");
+        assert_eq!(rig.core.stats().offers, 24_000, "of {traces}");
         rig.fire(0, Class::Error);
         rig.run(5);
-        assert_eq!(rig.core.stats().offers, 12_000, "of {traces}");
+        assert_eq!(rig.core.stats().offers, 48_000, "of {traces}");
         assert!(rig.core.progress(TRACE).is_some());
         rig.run(200);
         assert_eq!((rig.verdicts(), rig.core.stats().offers), (vec!["2 spans".to_string()], traces + 1));

@@ -209,8 +209,8 @@ fn a_gap_from_late_in_a_long_silence_closes_though_the_coordinator_was_replaced(
 }
 
 #[test]
-fn the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_time() {
-    for (down_ms, later) in [(0, &["1 spans"][..]), (20_000, &["1 spans"]), (50_000, &[])] {
+fn the_heir_closes_the_gap_for_a_first_export_however_long_no_coordinator_ran() {
+    for down_ms in [0, 20_000, 50_000] {
         let mut rig = Rig::on_defaults(4);
         let entry = rig.begin(0, 70, "");
         rig.collect(0, 3000);
@@ -221,7 +221,7 @@ fn the_heir_closes_the_gap_for_a_first_export_unless_hosts_have_forgotten_that_t
         rig.replace_coordinator();
         rig.inherit(&[]);
         rig.run(60_000);
-        assert_eq!(rig.verdicts()[1..], *later);
+        assert_eq!(rig.verdicts()[1..], ["1 spans"]);
     }
 }
 
