@@ -64,7 +64,7 @@ Those cannot be removed. The work may have called an unknown stock SDK, whose ex
 
 With faults about 230 more were of requests that had ended in time. The three that I read had waited in a ring for an agent that was down or paused, which dated them by their arrival. The agent now dates a whole
 visit that waited by its spans' ends. Those are on the wall clock, so it does that only if the visit's two start stamps show that the clock has not been stepped since.
-With the same seed and faults, one run each, those gaps fell from 231 to 55. The rest were not read.
+With the same seed and faults, one run each, those gaps fell from 231 to 55. The rest were not read. [Spans no longer date it](bugs/a-spans-end-shortened-the-wait.md).
 
 The first version also dated a visit of which only the beginning had waited. A span with an early end, which an application can set, then cut the wait short by seconds. Now all its records must have come
 within a second. A visit that ran wholly while its agent was down is still dated by such an end.

@@ -92,8 +92,27 @@ pub mod flag {
     pub const DIRECT: u8 = 1;
     /// End: written by the agent for a visit whose process died. Its count is meaningless.
     pub const CRASHED: u8 = 1;
+    /// End: these four bits [bound](super::lasted) how long the visit lasted.
+    pub const LASTED: u8 = 0b1_1110;
     /// Any kind: the record came through OTLP, where an exporter may send it twice. Equal ones count once.
     pub const REPEATABLE: u8 = 128;
+}
+
+/// The time from a visit's `start_boot_ms` to its End, by the recorder's own clock and rounded up. Spans cannot tell that, since
+/// an application may set their times.
+pub mod lasted {
+    const BOUNDS_MS: [u64; 15] =
+        [100, 200, 300, 400, 500, 700, 1_000, 1_400, 2_000, 2_800, 4_000, 5_600, 8_000, 11_000, 16_000];
+
+    /// The End's flags. They say nothing of a visit that is longer than the last bound.
+    #[inline]
+    pub fn to_flags(lasted_ms: u64) -> u8 {
+        BOUNDS_MS.iter().position(|&bound_ms| lasted_ms < bound_ms).map_or(0, |place| (place as u8 + 1) << 1)
+    }
+
+    pub fn at_most_ms(flags: u8) -> Option<u64> {
+        usize::from((flags & super::flag::LASTED) >> 1).checked_sub(1).map(|place| BOUNDS_MS[place])
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

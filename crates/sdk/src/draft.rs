@@ -16,7 +16,7 @@ use crate::quick;
 use crate::recorder::Shared;
 use crate::span::{Kind, Link};
 use crate::value::Value;
-use crate::visit::Visit;
+use crate::visit::{Ending, Visit};
 
 /// Names and status messages are cut here.
 pub const MAX_NAME_LEN: usize = 2048;
@@ -216,16 +216,16 @@ impl Draft {
         self.flags = self.flags & !flag::FAILED | if failed { flag::FAILED } else { 0 };
     }
 
-    /// Appends the span, and leaves the draft ready for another. `records` is the count for the visit's End record,
+    /// Appends the span, and leaves the draft ready for another. `ending` is for the visit's End record,
     /// if that is due.
     #[inline(always)]
-    pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
+    pub fn finish(&mut self, visit: &Visit, end_unix_ns: u64, ending: Option<Ending>, local: &Local) {
         // Two cores' counters may differ by a little.
         let end_unix_ns = end_unix_ns.max(self.fixed[2]);
-        if self.append_bare(visit, end_unix_ns, records, local).is_none() {
+        if self.append_bare(visit, end_unix_ns, ending, local).is_none() {
             match self.eventful || !self.fields.is_small() {
-                true => self.finish_eventful(visit, end_unix_ns, records, local),
-                false => self.append(visit, 0, end_unix_ns, records, local),
+                true => self.finish_eventful(visit, end_unix_ns, ending, local),
+                false => self.append(visit, 0, end_unix_ns, ending, local),
             }
         }
     }
@@ -233,12 +233,12 @@ impl Draft {
     /// Also fires for a span that failed at an entry.
     #[cold]
     #[inline(never)]
-    fn finish_eventful(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) {
+    fn finish_eventful(&mut self, visit: &Visit, end_unix_ns: u64, ending: Option<Ending>, local: &Local) {
         self.write_dropped_counts();
         const FIRES: u8 = flag::AUTOMATIC | flag::ENTRY | flag::FAILED;
         let fires = self.flags & FIRES == FIRES;
         self.flags |= if fires { flag::FIRED } else { 0 };
-        self.append(visit, self.source, end_unix_ns, records, local);
+        self.append(visit, self.source, end_unix_ns, ending, local);
         if fires {
             let mut head = SpanHead { name: self.fields.iter().name(), ..SpanHead::default() };
             head.read_status(self.fields.find(is_status).map_or(&[], |(status, _)| status.content));
@@ -303,7 +303,7 @@ impl Draft {
 
     /// Sends the values from where they are, if the span has a bare template. The duration overwrites the name's end.
     #[inline(always)]
-    fn append_bare(&mut self, visit: &Visit, end_unix_ns: u64, records: Option<u32>, local: &Local) -> Option<()> {
+    fn append_bare(&mut self, visit: &Visit, end_unix_ns: u64, ending: Option<Ending>, local: &Local) -> Option<()> {
         let [template, name_end] = self.bare;
         let (start, end) = (usize::from(name_end as u8).checked_sub(8)?, self.fields.values.near_len());
         (!self.eventful && self.fields.is_as_guessed() && self.fields.values.has_quick_room()).then_some(())?;
@@ -312,22 +312,22 @@ impl Draft {
         values[start..][..8].copy_from_slice(&duration);
         // The End record follows the values, so that one append takes both.
         let (start, mut with_end) = (start + 8 - len, end);
-        if let Some(records) = records {
-            with_end += size_of_val(&visit.end_record(records));
-            values[end..with_end].copy_from_slice(&visit.end_record(records));
+        if let Some(ending) = ending {
+            with_end += size_of_val(&visit.end_record(ending));
+            values[end..with_end].copy_from_slice(&visit.end_record(ending));
         }
         let head = || values_head(visit.header(self.flags), template, self.fixed, end - start);
-        let count = 1 + u64::from(records.is_some());
+        let count = 1 + u64::from(ending.is_some());
         visit.shared.writer.append_parts::<6, _, _>(&local.lane, head, [&values[start..with_end]], count);
         Some(())
     }
 
     /// The span goes as a template's values if a plan fits it, and otherwise inline.
     #[inline(never)]
-    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, records: Option<u32>, local: &Local) {
-        let (values_len, count) = (self.fields.values.len(), 1 + u64::from(records.is_some()));
-        if let Some(records) = records {
-            self.fields.values.push(&visit.end_record(records));
+    fn append(&mut self, visit: &Visit, source: u32, end_unix_ns: u64, ending: Option<Ending>, local: &Local) {
+        let (values_len, count) = (self.fields.values.len(), 1 + u64::from(ending.is_some()));
+        if let Some(ending) = ending {
+            self.fields.values.push(&visit.end_record(ending));
         }
         let (header, [id, parent, start]) = (Header { source, ..visit.header(self.flags) }, self.fixed);
         let (Shared { templates, writer, .. }, room) = (&*visit.shared, &mut *local.room.borrow_mut());

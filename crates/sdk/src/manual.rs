@@ -142,6 +142,7 @@ impl Ring {
             }
         };
         let flags = flag::AUTOMATIC | if is_entry { flag::ENTRY } else { 0 };
+        visit.start_clock();
         let start = (beginning.unix_ns, backtrail_ring::boot_clock().as_millis() as u32);
         visit.open(beginning.source, flags, start, beginning.parent, trail.unwrap_or_default(), beginning.operation);
         let context = Context { visit: Some(Handle::new(visit, 0)), span: 0 };

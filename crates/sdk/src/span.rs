@@ -15,7 +15,7 @@ use crate::handle::Handle;
 use crate::local::{Local, Spare};
 use crate::recorder::{Reason, Scope};
 use crate::value::{Attributes, Value};
-use crate::visit::{self, Visit};
+use crate::visit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -222,7 +222,7 @@ impl Span {
     }
 
     #[inline(always)]
-    fn finish(&mut self, end_unix_ns: impl FnOnce(&Visit) -> u64) {
+    fn finish(&mut self, end_unix_ns: impl FnOnce(u64) -> u64) {
         if let Some(handle) = self.context.visit.take() {
             finish(handle, self.draft.take(), end_unix_ns);
         }
@@ -261,17 +261,18 @@ impl Span {
 }
 
 #[inline(never)]
-fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(&Visit) -> u64) {
+fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(u64) -> u64) {
     let Some(mut draft) = draft else { return visit::release(handle, 0) };
     if thread::panicking() {
         draft.fail_unless_failed("panicked");
     }
-    let end_unix_ns = end_unix_ns(&handle);
+    let now_ns = handle.now();
+    let end_unix_ns = end_unix_ns(now_ns);
     Local::with(|local| {
         match handle.into_only() {
             Ok((visit, records)) => {
                 visit.unlist();
-                draft.finish(&visit, end_unix_ns, Some(records), local);
+                draft.finish(&visit, end_unix_ns, Some(visit.ending(records, now_ns)), local);
                 local.visits.put(visit);
             }
             Err(handle) => {
@@ -286,7 +287,7 @@ fn finish(handle: Handle, draft: Option<Box<Draft>>, end_unix_ns: impl FnOnce(&V
 impl Drop for Span {
     #[inline(always)]
     fn drop(&mut self) {
-        self.finish(Visit::now);
+        self.finish(|now_ns| now_ns);
     }
 }
 

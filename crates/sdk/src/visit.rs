@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use backtrail_model::TraceId;
-use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind};
+use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind, lasted};
 use backtrail_model::trail::Signature;
 use backtrail_ring::VisitSlot;
 
@@ -86,6 +86,8 @@ pub struct Visit {
     pub echo: Echo,
     /// The trace's signature, or zero until it is needed.
     signature: AtomicU64,
+    /// By `watch`.
+    began_ns: u64,
     pub was_served: AtomicBool,
     /// Other vendors' `tracestate` members, each after a comma.
     pub others: Vec<u8>,
@@ -120,6 +122,7 @@ impl Visit {
             is_stray: false,
             echo: Echo::default(),
             signature: AtomicU64::new(0),
+            began_ns: 0,
             was_served: AtomicBool::new(false),
             others: Vec::new(),
             next: None,
@@ -154,6 +157,14 @@ impl Visit {
     #[inline(never)]
     fn change_recorder(&mut self, shared: &Arc<Shared>) {
         *self = Self { others: std::mem::take(&mut self.others), ..Self::new(shared) };
+    }
+
+    /// Starts the visit's clock, and returns the time.
+    #[inline(always)]
+    pub fn start_clock(&mut self) -> u64 {
+        self.watch = self.shared.clock.watch();
+        self.began_ns = self.now();
+        self.began_ns
     }
 
     #[inline(always)]
@@ -288,18 +299,30 @@ impl Visit {
         self.slot.iter().for_each(|slot| self.shared.writer.end_visit(slot));
     }
 
-    /// The End record of a visit that had `records`.
+    /// For a visit that had `records`, and ends at a time that [`Self::now`] gave.
     #[inline(always)]
-    pub fn end_record(&self, records: u32) -> [u8; HEADER_LEN + 4] {
-        self.head(kind::END, 0, [&records.to_le_bytes()], 0)
+    pub fn ending(&self, records: u32, now_ns: u64) -> Ending {
+        Ending { records, flags: lasted::to_flags(now_ns.saturating_sub(self.began_ns) / 1_000_000) }
     }
+
+    #[inline(always)]
+    pub fn end_record(&self, ending: Ending) -> [u8; HEADER_LEN + 4] {
+        self.head(kind::END, ending.flags, [&ending.records.to_le_bytes()], 0)
+    }
+}
+
+/// What an End record says.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    records: u32,
+    flags: u8,
 }
 
 pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Span {
     let mut visit = Visit::take(shared);
     let (parent_span, trail) = visit.read(inbound);
     let id = backtrail_model::trail::mark_span_id(Local::with(Local::random_id));
-    (visit.id, visit.watch) = (id, shared.clock.watch());
+    visit.id = id;
     // The record of late work names its earlier visit as the parent, and its span names the parent span.
     let (is_entry, kind, caller, parent_span) = match inbound.earlier {
         Some((earlier, parent_span)) => (false, Kind::Internal, earlier, parent_span),
@@ -307,7 +330,7 @@ pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Sp
         None => (!visit.is_signed, Kind::Server, parent_span, parent_span),
     };
     let flags = visit.automatic_flag | if is_entry { flag::ENTRY } else { 0 };
-    let (id, start_unix_ns) = (visit.id, visit.now());
+    let start_unix_ns = visit.start_clock();
 
     let mut draft = Local::with(|local| local.drafts.take(Draft::new));
     draft.begin(&visit, id, parent_span, operation, kind, flags | flag::TOP, start_unix_ns);
@@ -328,8 +351,9 @@ pub fn release(handle: Handle, records: u32) {
 #[inline(never)]
 fn end(visit: Box<Visit>, records: u32) {
     visit.unlist();
+    let ending = visit.ending(records, visit.now());
     Local::with(|local| {
-        visit.shared.writer.append_parts::<2, _, _>(&local.lane, || visit.end_record(records), [], 1);
+        visit.shared.writer.append_parts::<2, _, _>(&local.lane, || visit.end_record(ending), [], 1);
         local.visits.put(visit);
     });
 }

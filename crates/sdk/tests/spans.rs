@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use backtrail_model::Epoch;
-use backtrail_model::record::{Body, flag};
+use backtrail_model::record::{Body, flag, lasted};
 use backtrail_sdk::{Class, InSpan, Inbound, Kind, Link, Peer, Reason, Recorder, Route, Value, current, span};
 use common::{Host, TRACEPARENT, TRAIL, show};
 use opentelemetry_proto::tonic::common::v1::InstrumentationScope;
@@ -312,4 +312,17 @@ fn a_visit_says_when_it_began_by_the_boot_clock() {
     };
     // The processor's counter drifts a little between its corrections.
     assert!((-50..=took_ms as i32 + 50).contains(&(start_boot_ms.wrapping_sub(before_ms) as i32)));
+}
+
+#[test]
+fn an_end_bounds_how_long_its_visit_lasted_whatever_time_the_application_gives() {
+    let mut host = Host::new("host-0");
+    let (began, visit) = (SystemTime::now(), host.recorder.visit("GET /", Inbound::default()));
+    let outliving = backtrail_sdk::Context::clone(&host.recorder.visit("GET /", Inbound::default()));
+    thread::sleep(Duration::from_millis(120));
+    visit.end_at(began);
+    drop(outliving);
+    let ends = host.drain().records().into_iter().filter(|record| matches!(record.body, Body::End { .. }));
+    let bounds_ms = Vec::from_iter(ends.map(|end| lasted::at_most_ms(end.header.flags)));
+    assert!(matches!(bounds_ms[..], [Some(200..), Some(200..)]), "{bounds_ms:?}");
 }

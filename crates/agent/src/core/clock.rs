@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use backtrail_model::proto::SpanHead;
-use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag, records};
-use backtrail_wire::link::{Piece, SAME_WALL_TIME_US};
+use backtrail_model::record::{Body, LOOSE_VISIT, Record, lasted, records};
+use backtrail_wire::link::SAME_WALL_TIME_US;
 
 use super::Now;
 use crate::pool::log::LONGEST_OPEN_MS;
@@ -19,47 +18,28 @@ impl Now {
     /// When the piece's visits had all ended, if they had waited long for the agent when they came at `came_ms`. Their
     /// arrival would make the request seem to have run on, and so put off the wait for a first export.
     ///
-    /// Only the spans tell that, by the wall clock. So it is `None` unless each visit is here from its Begin to its End,
-    /// and the wall clock has not been stepped since it began. An application can also set a span's end, so it is `None` if
-    /// the newest record came too late to have waited with the first.
-    pub(super) fn ended_in_ring_by(self, piece: &Piece, came_ms: u64, newest_ms: u64) -> Option<u64> {
-        if newest_ms > came_ms + LONGEST_OPEN_MS {
-            return None;
-        }
-        let boot_ms = |unix_ns: u64| (unix_ns / 1_000_000 + self.ms).checked_sub(self.unix_us / 1_000);
-        let (mut templates, mut decoded, error_ms) = (piece.templates.iter(), Vec::new(), SAME_WALL_TIME_US / 1_000);
-        // For each open visit: its start, and the latest end among its spans.
-        let (mut open, mut ended_ms) = (BTreeMap::new(), None);
-        for (Record { header, body }, _) in records(&piece.records).flatten() {
-            let span = match body {
+    /// It is `None` unless each visit is here from its Begin to its End, and its recorder has timed it by this host's clock.
+    pub(super) fn ended_in_ring_by(self, records_of_piece: &[u8], came_ms: u64) -> Option<u64> {
+        let (mut starts_ms, mut ended_ms) = (BTreeMap::new(), None);
+        for (Record { header, body }, _) in records(records_of_piece).flatten() {
+            match body {
                 Body::Begin { start_unix_ns, start_boot_ms: stamp @ 1.., .. } => {
-                    let is_unstepped =
-                        |ms: &u64| u64::from(((*ms as u32).wrapping_sub(stamp) as i32).unsigned_abs()) < error_ms;
-                    let start_ms =
-                        boot_ms(start_unix_ns).filter(is_unstepped).filter(|ms| ms + LONG_WAIT_MS < came_ms)?;
-                    open.insert(header.visit, (start_ms, None));
-                    continue;
+                    // A stamp that disagrees with the wall clock may be of another boot clock, as in a time namespace.
+                    let wall_ms = (start_unix_ns / 1_000_000 + self.ms).checked_sub(self.unix_us / 1_000)?;
+                    let lead_ms = i64::from(stamp.wrapping_sub(wall_ms as u32) as i32);
+                    let start_ms = wall_ms.checked_add_signed(lead_ms).filter(|ms| ms + LONG_WAIT_MS < came_ms)?;
+                    starts_ms.insert(
+                        header.visit,
+                        (lead_ms.unsigned_abs() < SAME_WALL_TIME_US / 1_000).then_some(start_ms)?,
+                    );
                 }
                 Body::End { .. } => {
-                    let (_, end_ms) = open.remove(&header.visit).filter(|_| header.flags & flag::CRASHED == 0)?;
-                    ended_ms = ended_ms.max(Some(end_ms?));
-                    continue;
+                    ended_ms = ended_ms.max(Some(starts_ms.remove(&header.visit)? + lasted::at_most_ms(header.flags)?));
                 }
-                Body::Span(span) => Some(span),
-                Body::Templated { values, .. } => {
-                    decoded.clear();
-                    templates.next()?.decode(values, &mut decoded).ok()?;
-                    Some(&decoded[..])
-                }
-                _ => None,
-            };
-            let (start_ms, end_ms): &mut (u64, Option<u64>) = open.get_mut(&header.visit)?;
-            if let Some(span) = span {
-                *end_ms =
-                    (*end_ms).max(Some(boot_ms(SpanHead::scan_timing(span).end_unix_ns).filter(|ms| ms >= start_ms)?));
+                _ => _ = starts_ms.get(&header.visit)?,
             }
         }
-        ended_ms.filter(|_| open.is_empty()).map(|ms| ms + error_ms)
+        ended_ms.filter(|_| starts_ms.is_empty())
     }
 
     /// The age that a record gives its trace. It reached the pool at `came_ms`, or up to [`LONGEST_OPEN_MS`] later.

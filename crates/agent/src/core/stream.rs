@@ -229,7 +229,7 @@ impl Agent {
             pin.read_up(&mut self.pool, self.now);
         }
         let came_ms = pin.records.parts.first().and_then(|part| Some(self.pool.log.extent_ms(part.extent?)));
-        if let Some(ended_ms) = came_ms.and_then(|ms| self.now.ended_in_ring_by(&piece, ms, newest_at_ms?)) {
+        if let Some(ended_ms) = came_ms.and_then(|ms| self.now.ended_in_ring_by(&piece.records, ms)) {
             newest_at_ms = newest_at_ms.min(Some(ended_ms));
         }
         let began_at_ms = pin.learnt.began_at_ms;

@@ -3,7 +3,7 @@
 mod calls;
 mod sdk;
 
-use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag};
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, lasted};
 use backtrail_model::{Class, Crumb, Epoch, HostId, TraceId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -405,7 +405,8 @@ impl Applications {
             self.agenda.add(now + self.rng.random_range(50..MS), Event::Answer { call, marks: Some(marks) });
         }
         if !visit.loose {
-            self.write(number, 0, Body::End { records: visit.records }, now, truth);
+            let flags = if visit.exported { 0 } else { lasted::to_flags((now - visit.begun) / MS) };
+            self.write(number, flags, Body::End { records: visit.records }, now, truth);
         }
     }
 }

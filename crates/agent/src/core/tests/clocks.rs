@@ -1,7 +1,7 @@
 //! Records that are older than their arrival shows.
 
 use backtrail_model::proto::{Value, write_field};
-use backtrail_model::record::flag;
+use backtrail_model::record::{flag, lasted};
 
 use super::*;
 
@@ -48,7 +48,7 @@ fn no_step_of_the_wall_clock_changes_the_age_of_a_request() {
 }
 
 #[test]
-fn a_whole_visit_that_waited_for_its_agent_is_dated_by_its_spans_unless_the_clock_was_stepped() {
+fn a_whole_visit_that_waited_for_its_agent_is_dated_by_its_recorder_and_never_by_its_spans() {
     let mut span = Vec::new();
     write_field(&mut span, 8, Value::Fixed64(at(5_200, LEAD_MS).unix_us * 1_000));
     let (begin, span) = (begun(1, at(5_000, LEAD_MS)), record(1, 1, 0, Body::Span(&span)));
@@ -58,12 +58,14 @@ fn a_whole_visit_that_waited_for_its_agent_is_dated_by_its_spans_unless_the_cloc
         rig.ask(0, 1, Class::Error);
         rig.pieces().pop().unwrap().newest_at_ms.unwrap()
     };
-    let (end, crash) = (end(1, 1), record(1, 1, flag::CRASHED, Body::End { records: 1 }));
-    assert_eq!(newest_at_ms(&[&begin, &span, &end], LEAD_MS), 5_300);
-    assert_eq!(newest_at_ms(&[&begin, &span, &end], LEAD_MS + 150), 9_000);
-    for records in [&[&begin[..], &span][..], &[&span, &end], &[&begin, &end], &[&begin, &span, &crash]] {
+    let [untimed, soon, late, crash] = [0, lasted::to_flags(200), lasted::to_flags(2_500), flag::CRASHED]
+        .map(|flags| record(1, 1, flags, Body::End { records: 1 }));
+    for records in [&[&begin[..], &span, &untimed][..], &[&begin, &span], &[&span, &soon], &[&begin, &span, &crash]] {
         assert_eq!(newest_at_ms(records, LEAD_MS), 9_000);
     }
+    assert_eq!(newest_at_ms(&[&begin, &span, &late], LEAD_MS), 7_800);
+    assert_eq!(newest_at_ms(&[&begin, &span, &soon], LEAD_MS), 5_300);
+    assert_eq!(newest_at_ms(&[&begin, &span, &soon], LEAD_MS + 150), 9_000);
 }
 
 #[test]
