@@ -82,3 +82,9 @@ write for each refusal, and one more index lookup for each stored trace, on its 
 - While a shard has no leader or no room at all, 1.8 million refusals can wait for it, or 65,536 on a replica that has restarted. A status names 16,384 pending
   triggers, and as many refusals of each class. Past these, `stored` is still exact.
 - A commit is missed if the fleet's group has no leader for longer than retention. Holding back expiry for it would keep data past its time.
+
+## Refusals wait on their hosts
+
+The first full-size run read 4,612 refused traces as `unknown`, probably because the fleet's queue had dropped their IDs while a shard was slow. A longer queue only moves that point, and costs 155 bytes a row on three nodes.
+Each host can already keep 600,000 refusals of each class until they are acknowledged. So once the queue is a quarter full, coordinators pass statuses on without their refusals, and the hosts repeat them.
+The price is that one shard with no leader delays the naming of every shard's refusals. A lookup says meanwhile that some refusals have no name, and the counts are never delayed.

@@ -60,3 +60,16 @@ One run passed while its player was 10 s behind, so these scenarios and `fleet-c
 The stock runs begin with the coordinators, so every route is new for 6 of their 40 s. That would give about 8,000 of the 8,495 near traces. They were not counted by time.
 
 The routes' own functions took 1.1% of a coordinator's samples in one of the release runs. That was about 4 µs of the 350 that a trace then cost on that machine. The aim was 1 to 2 µs.
+
+## Saving the routes
+
+Routes lived only in a coordinator's memory, which was wrong in both directions after a restart. A call to an outside API stayed `near` to any host that was already dead, so a rolling upgrade beside one dead host made most doubts near.
+And a route to a stock SDK that had stopped exporting looked like one that leaves the fleet, which gave a false `remote`.
+
+| Option | Result |
+| --- | --- |
+| Ask a peer at start | Not built. It fails with one coordinator, and when all restart. |
+| Save each route whole, by compare and set, as thresholds are | Not built. Coordinators would overwrite each other's receivers, and a service that a route had left would be kept for good. |
+| **Save single facts, which merge in any order** | Chosen. A coordinator sends a fact when it is news, and again each hour from a real call. The store forgets one after a week. Coordinators now also learn from each other. |
+
+The two known issues' tests pass unchanged. The cost in a storm was not measured by itself: it adds two comparisons to a route's update, and at most 500 facts to a sync.

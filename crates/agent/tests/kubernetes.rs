@@ -2,15 +2,15 @@
 
 use clap::{Args, Command, FromArgMatches};
 
-const MANIFEST: &str = include_str!("../../../deploy/kubernetes/agent.yaml");
+const MANIFEST: &str = include_str!("../../../deploy/helm/templates/agent.yaml");
+const VALUES: &str = include_str!("../../../deploy/helm/values.yaml");
 
 #[test]
 fn the_memory_request_covers_the_default_pool_as_the_manual_reckons_it() {
     let flags = backtrail_agent::Config::augment_args(Command::new("agent")).get_matches_from(["agent"]);
     let pool_mib = backtrail_agent::Config::from_arg_matches(&flags).unwrap().pool_size >> 20;
-    let (_, request) = MANIFEST.split_once("memory: ").unwrap();
-    let request_mib: u64 = request.split_once("Mi").unwrap().0.parse().unwrap();
-    assert!(request_mib >= pool_mib * 7 / 6 + 200, "{request_mib} MiB for a pool of {pool_mib} MiB");
+    assert!(VALUES.contains(&format!("poolMiB: {pool_mib}\n")));
+    assert!(MANIFEST.contains("memory: {{ add 200 (div (mul .Values.agent.poolMiB 5) 4) }}Mi"));
 }
 
 #[test]

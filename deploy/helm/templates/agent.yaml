@@ -11,6 +11,7 @@ spec:
       # A node that shuts down stops its critical pods last, so the agent outlives the applications.
       priorityClassName: system-node-critical
       enableServiceLinks: false
+      nodeSelector: {{ toJson .Values.agent.nodeSelector }}
       tolerations: [{operator: Exists}]
       securityContext: {runAsUser: 7400, runAsGroup: 7400, fsGroup: 7400}
       volumes:
@@ -19,17 +20,18 @@ spec:
         - {name: pool, hostPath: {path: /dev/shm/backtrail, type: DirectoryOrCreate}}
       initContainers:
         - name: folders
-          image: backtrail
+          image: {{ .Values.image | quote }}
           command: [sh, -c, "install -d -o 7400 -g 7400 -m 0710 /pool && install -d -o 7400 -g 7400 -m 3770 /pool/rings"]
           securityContext: {runAsUser: 0}
           volumeMounts: [{name: pool, mountPath: /pool}]
       containers:
         - name: agent
-          image: backtrail
+          image: {{ .Values.image | quote }}
           args:
             - agent
             - --config=/etc/backtrail/agent.toml
             - --data-dir=/pool
+            - --pool-size={{ int .Values.agent.poolMiB }}MiB
             - --http=[::]:7410
             - --otlp-grpc=[::]:4317
             - --otlp-http=[::]:4318
@@ -53,8 +55,11 @@ spec:
                     "https://kubernetes.default.svc/api/v1/nodes/$BACKTRAIL_NAME"
                     | grep -qE 'node is shutting down|"ToBeDeletedByClusterAutoscaler"|"karpenter.sh/disrupted"'
                     && kill -USR1 1 || true
-          # The default pool of 300 MiB, a quarter of that for its indexes, 144 MiB of OTLP requests, and the program.
-          resources: {requests: {cpu: 100m, memory: 576Mi}}
+          # The pool, a quarter of that for its indexes, 144 MiB of OTLP requests, and the program.
+          resources:
+            requests:
+              cpu: {{ .Values.agent.cpu | quote }}
+              memory: {{ add 200 (div (mul .Values.agent.poolMiB 5) 4) }}Mi
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -77,7 +82,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
 metadata: {name: backtrail-agent}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-agent}
-subjects: [{kind: ServiceAccount, name: agent, namespace: backtrail}]
+subjects: [{kind: ServiceAccount, name: agent, namespace: {{ .Release.Namespace | quote }} }]
 ---
 # Leads each pod to the agent on its own node, and is not reachable from outside the cluster.
 apiVersion: v1

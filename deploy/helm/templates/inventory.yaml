@@ -1,5 +1,7 @@
+{{- if .Values.inventory }}
+{{- $labels := list }}
+{{- range $key, $value := .Values.agent.nodeSelector }}{{ $labels = append $labels (printf "%s=%s" $key $value) }}{{ end }}
 # Declares every 10 s that the cluster's Linux nodes are the fleet's hosts; see docs/inventory.md.
-# It is not among the default resources, because it would also clear any silent host outside this cluster.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: inventory}
@@ -17,7 +19,7 @@ spec:
         - {name: credentials, secret: {secretName: oncall, defaultMode: 0440}}
       containers:
         - name: inventory
-          image: backtrail
+          image: {{ .Values.image | quote }}
           workingDir: /var/run/secrets/kubernetes.io/serviceaccount
           command:
             - sh
@@ -34,8 +36,8 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             # The nodes on which the agent's DaemonSet runs.
-            - {name: NODES, value: kubernetes.io/os=linux}
-            - {name: BACKTRAIL_URL, value: "https://web.backtrail.svc:7431"}
+            - {name: NODES, value: {{ join "," $labels | quote }} }
+            - {name: BACKTRAIL_URL, value: "https://web.{{ .Release.Namespace }}.svc:7431"}
             - {name: BACKTRAIL_CREDENTIALS, value: /etc/backtrail}
           volumeMounts: [{name: credentials, mountPath: /etc/backtrail, readOnly: true}]
 ---
@@ -52,4 +54,5 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
 metadata: {name: backtrail-inventory}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: backtrail-inventory}
-subjects: [{kind: ServiceAccount, name: inventory, namespace: backtrail}]
+subjects: [{kind: ServiceAccount, name: inventory, namespace: {{ .Release.Namespace | quote }} }]
+{{- end }}

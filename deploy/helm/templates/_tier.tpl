@@ -1,0 +1,70 @@
+{{/* What coordinators and store nodes have in common. It ends inside the StatefulSet's spec. */}}
+{{- define "backtrail.tier" }}
+{{- $values := index .root.Values .role }}
+{{- $labels := dict "app" (print "backtrail-" .role) | toJson }}
+# Each pod is dialled by its own name, also before it is ready.
+apiVersion: v1
+kind: Service
+metadata: {name: {{ .role }} }
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{ $labels }}
+  ports: [{name: nodes, port: {{ .port }} }, {name: https, port: {{ add1 .port }} }]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: {{ .role }} }
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {{ $labels }} }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: {{ .role }} }
+spec:
+  serviceName: {{ .role }}
+  replicas: {{ $values.replicas }}
+  podManagementPolicy: Parallel
+  selector: {matchLabels: {{ $labels }} }
+  template:
+    metadata: {labels: {{ $labels }} }
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
+      nodeSelector: {{ toJson $values.nodeSelector }}
+      tolerations: {{ toJson $values.tolerations }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: {matchLabels: {{ $labels }} }
+      {{- if .root.Values.zones }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector: {matchLabels: {{ $labels }} }
+      {{- end }}
+      volumes:
+        - {name: settings, secret: {secretName: {{ .role }}, defaultMode: 0440}}
+      containers:
+        - name: {{ .role }}
+          image: {{ .root.Values.image | quote }}
+          args: {{ concat (list .role (printf "--config=/etc/backtrail/%s.toml" .role)) .flags | toJson }}
+          ports: [{name: nodes, containerPort: {{ .port }} }, {name: https, containerPort: {{ add1 .port }} }]
+          readinessProbe: {httpGet: {path: /ready, port: https, scheme: HTTPS}, periodSeconds: 2}
+          resources: {{ toJson $values.resources }}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          env:
+            - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - name: BACKTRAIL_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - {name: BACKTRAIL_ADVERTISE, value: "$(BACKTRAIL_NAME).{{ .role }}.{{ .root.Release.Namespace }}.svc:{{ .port }}"}
+          volumeMounts:
+            - {name: settings, mountPath: /etc/backtrail, readOnly: true}
+            {{- range .mounts }}
+            - {{ toJson . }}
+            {{- end }}
+{{- end }}
