@@ -39,9 +39,14 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
   A test put back the disk and the receipts a few seconds after the node had run on, and acknowledged traces read `unknown`. Each poll now carries its process's random number. The callee keeps each node's last eight
   beside its own receipts, and returns them. A receipt is void if a process came after its writer that the writer's machine does not know. One number would not do: a rolled-back node that crashed once more would
   be its own predecessor. A callee that has lost that list has lost its receipts too, and hears every voter itself. This costs 9 to 80 bytes a poll, and one write for each new process.
-  The minute still covers a snapshot whose later process went on by its receipt, and so never called the third node.
+- **A receipt names its witnesses.** One loss was left, where 0.5.0 had none. B is killed and its machine snapshotted. It goes on by its receipt with C while A is cut off, and within a minute goes back and uses the
+  same receipt with A, while C is silent. A test elected leaders without the acknowledged traces. Two uses of one receipt must meet in some other node. So a receipt lists the live nodes, up to 15, and a process that uses it must have called
+  most of them, or half with the first. They need not hold the group. Only a node that has run since it heard the writer counts, so other nodes' lineages are no longer saved: two machines that went back together would have vouched for each other.
 
 ## What remains
+
+In a cluster of three, B's deciding witness is the node that it heard last. If that very node falls silent within half a second of B's death, or while B is down, B waits for it. No rule avoids that: B's files are the same whichever of A and C
+falls silent, and if they let it go on with either, a snapshot of them does so with both. From four nodes on, any one may fall silent at any time. Two voters that restart together beside a silent third wait too.
 
 A *reboot* beside a silent voter still waits, since it cannot be told from a machine that was restored from a snapshot. So does a pod that is replaced, as opposed to a container that is
 restarted. A clean shutdown first has the silent node lose its vote, so this takes a loss of power in the 30 s before that happens by itself.

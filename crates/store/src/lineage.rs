@@ -2,19 +2,33 @@
 //!
 //! A [receipt](crate::receipts) vouches for a disk only if no process has acknowledged anything without updating it. Such a
 //! process ran on another machine, or was erased by a snapshot of this one. It had to call other nodes first, so they name it.
+//!
+//! A receipt lists its *witnesses*: the nodes that its writer heard last. Each process that goes on by it must have called a
+//! quorum of them. So of two that start from one snapshot, the second meets a node that has heard the first.
 
 use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
 
 /// A node that starts this often without rejoining a group has to hear every voter.
 const KEPT: usize = 8;
 
+pub const MOST_WITNESSES: usize = 15;
+
+/// Whether most of the witnesses testify, or half of them with the first. Any two such sets share a node.
+pub fn is_quorum(witnesses: &[u64], testifies: impl Fn(&u64) -> bool) -> bool {
+    let first = witnesses.first().is_some_and(&testifies);
+    2 * witnesses.iter().filter(|witness| testifies(witness)).count() + usize::from(first) > witnesses.len()
+}
+
 /// By node ID, the last processes, oldest first.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Lineages(BTreeMap<u64, Vec<u64>>);
 
 impl Lineages {
+    /// A process knows other nodes' lineages only from its own life, since its machine may have been rolled back.
+    pub fn with_own(node: u64, lineage: Vec<u64>) -> Self {
+        Self([(node, lineage)].into())
+    }
+
     /// Returns whether the process is new.
     pub fn note(&mut self, node: u64, process: u64) -> bool {
         let lineage = self.0.entry(node).or_default();
@@ -55,6 +69,17 @@ mod tests {
         }
         for seen in [&[1, 99, 3][..], &[1, 99, 2, 3], &[99, 3]] {
             assert!(!own.accounts_for(0, 1, seen), "{seen:?}");
+        }
+    }
+
+    #[test]
+    fn any_two_quorums_of_witnesses_share_one() {
+        for count in 0..=6 {
+            let witnesses = Vec::from_iter(0..count);
+            let is_quorum = |set: &u64| is_quorum(&witnesses, |witness| set >> witness & 1 == 1);
+            let quorums = Vec::from_iter((0..1 << count).filter(is_quorum));
+            assert_eq!(quorums.len(), (1 << count) / 2, "of each set and its complement, one is a quorum");
+            assert!(quorums.iter().all(|one| quorums.iter().all(|other| one & other != 0)));
         }
     }
 

@@ -4,7 +4,7 @@
 //! receipt is written after each sync and before the answer that depends on it, and is not copied or rolled back with the
 //! disk. So a disk that has all of its receipt has forgotten nothing, and its replica may go on as if it had been paused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -17,12 +17,14 @@ use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::lineage::Lineages;
+use crate::lineage::{Lineages, MOST_WITNESSES, is_quorum};
 use crate::node::{WallClock, boot_id};
 use crate::raft::{Group, Leader, LogId, node_id};
 
 /// Each group has this much of the file.
-const SLOT_BYTES: usize = 256;
+const SLOT_BYTES: usize = 512;
+const LINEAGE_SUFFIX: &str = "-lineages";
+const PREFIX: &str = "backtrail-receipts-";
 /// An older receipt proves nothing: the node may have run on another machine since, or its machine may have gone back to
 /// a snapshot of its memory.
 const VALID_FOR: Duration = Duration::from_secs(60);
@@ -40,15 +42,18 @@ pub struct Receipt {
     pub generation: Generation,
 }
 
-/// A receipt, with the boot in which it was written, the boot clock and the wall clock at that moment, and its process.
-type Slot = (String, i64, u64, u64, Receipt);
+/// A receipt, with the boot in which it was written, the boot clock and the wall clock at that moment, its process, and
+/// its [witnesses](crate::lineage).
+type Slot = (String, i64, u64, u64, Vec<u64>, Receipt);
 
 pub struct Receipts {
     file: Option<File>,
     node: u64,
     process: u64,
     lineages: Mutex<Lineages>,
+    /// It has this node's own lineage.
     lineage_file: Option<File>,
+    witnesses: Mutex<Vec<u64>>,
     boot_id: String,
     clock: WallClock,
     /// Of the replicas that have joined their groups in this process.
@@ -59,17 +64,20 @@ impl Receipts {
     /// Without its file a node is as safe, and hears every voter at each start.
     pub fn open(run_dir: &Path, address: &str, process: u64, clock: WallClock) -> Self {
         let node = node_id(address);
-        let [file, lineage_file] = ["", "-lineages"].map(|suffix| {
-            let path = run_dir.join(format!("backtrail-store-{node:016x}{suffix}"));
+        let [file, lineage_file] = ["", LINEAGE_SUFFIX].map(|suffix| {
+            let path = run_dir.join(format!("{PREFIX}{node:016x}{suffix}"));
             let file = open_own(&path).inspect_err(|error| {
                 let cost = "so after a crash this node must hear every other voter";
                 tracing::warn!(path = %path.display(), %error, "cannot keep receipts in --run-dir, {cost}");
             });
             file.ok()
         });
-        let lineages = lineage_file.as_ref().and_then(read_lineages).unwrap_or_default().into();
-        let (file, issued) = (file.filter(|_| lineage_file.is_some()), <_>::default());
-        let receipts = Self { file, node, process, lineages, lineage_file, boot_id: boot_id(), clock, issued };
+        remove_lapsed(run_dir);
+        let lineages =
+            Lineages::with_own(node, lineage_file.as_ref().and_then(read_lineage).unwrap_or_default()).into();
+        let (file, (issued, witnesses)) = (file.filter(|_| lineage_file.is_some()), <_>::default());
+        let receipts =
+            Self { file, node, process, lineages, lineage_file, witnesses, boot_id: boot_id(), clock, issued };
         receipts.note_process(address, process);
         receipts
     }
@@ -78,23 +86,41 @@ impl Receipts {
     pub fn note_process(&self, address: &str, process: u64) -> Vec<u64> {
         let (node, mut lineages) = (node_id(address), self.lineages.lock());
         if lineages.note(node, process)
+            && node == self.node
             && let Some(file) = &self.lineage_file
         {
-            self.write(file, &postcard::to_stdvec(&*lineages).expect("numbers can be encoded"), 0);
+            self.write(file, &postcard::to_stdvec(lineages.of(node)).expect("numbers can be encoded"), 0);
         }
         lineages.of(node).into()
     }
 
-    /// The group's last receipt, if it was still valid this long ago. A snapshot takes this machine's clock and files back
-    /// with it, so other machines must bear it out: by their time, and by the lineages that they have `seen` of this node.
-    pub fn read(&self, group: Group, ago: Duration, unix_us: u64, seen: &[&[u64]]) -> Option<Receipt> {
+    /// The group's last receipt, if it was still valid this long ago, and the nodes that have run since they heard its writer.
+    ///
+    /// A snapshot takes this machine's clock and files back with it, so other machines must bear the receipt out: by their
+    /// time, and by the lineage that each has `seen` of this node.
+    pub fn read(
+        &self,
+        group: Group,
+        ago: Duration,
+        unix_us: u64,
+        seen: &[(u64, &[u64])],
+    ) -> Option<(Receipt, BTreeSet<u64>)> {
         let mut bytes = [0; SLOT_BYTES];
         self.file.as_ref()?.read_exact_at(&mut bytes, offset(group)).ok()?;
-        let (boot_id, written_us, written_unix_us, writer, receipt): Slot = postcard::from_bytes(&bytes).ok()?;
+        let (boot_id, written_us, written_unix_us, writer, witnesses, receipt): Slot =
+            postcard::from_bytes(&bytes).ok()?;
         let steady_age_us: u64 = (self.clock.steady_us() - written_us).try_into().ok()?;
         let age = Duration::from_micros(steady_age_us.max(unix_us.saturating_sub(written_unix_us)));
-        let is_last = seen.iter().all(|seen| self.lineages.lock().accounts_for(self.node, writer, seen));
-        (is_last && !boot_id.is_empty() && boot_id == self.boot_id && age < VALID_FOR + ago).then_some(receipt)
+        let testifying: BTreeSet<_> = seen.iter().filter(|(_, seen)| seen.contains(&writer)).map(|it| it.0).collect();
+        let is_last = is_quorum(&witnesses, |witness| testifying.contains(witness))
+            && seen.iter().all(|(_, seen)| self.lineages.lock().accounts_for(self.node, writer, seen));
+        let is_recent = !boot_id.is_empty() && boot_id == self.boot_id && age < VALID_FOR + ago;
+        (is_last && is_recent).then_some((receipt, testifying))
+    }
+
+    /// For the receipts from now on: the other live nodes, with the one that was heard last at their head.
+    pub fn set_witnesses(&self, nodes: impl IntoIterator<Item = u64>) {
+        *self.witnesses.lock() = nodes.into_iter().filter(|node| *node != self.node).take(MOST_WITNESSES).collect();
     }
 
     /// Call it before the replica takes any part in Raft.
@@ -108,7 +134,8 @@ impl Receipts {
         let Some((receipt, file)) = issued.get_mut(&group).zip(self.file.as_ref()) else { return };
         change(receipt);
         let mut bytes = [0; SLOT_BYTES];
-        let slot = (&self.boot_id, self.clock.steady_us(), self.clock.unix_us(), self.process, *receipt);
+        let witnesses = &*self.witnesses.lock();
+        let slot = (&self.boot_id, self.clock.steady_us(), self.clock.unix_us(), self.process, witnesses, *receipt);
         postcard::to_slice(&slot, &mut bytes).expect("a receipt fits its slot");
         self.write(file, &bytes, offset(group));
     }
@@ -122,7 +149,7 @@ impl Receipts {
     }
 }
 
-fn read_lineages(mut file: &File) -> Option<Lineages> {
+fn read_lineage(mut file: &File) -> Option<Vec<u64>> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
     postcard::from_bytes(&bytes).ok()
@@ -138,7 +165,23 @@ fn open_own(path: &Path) -> io::Result<File> {
     let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
     let found = file.metadata()?;
     let is_own = found.is_file() && found.nlink() == 1 && found.uid() == rustix::process::geteuid().as_raw();
-    is_own.then_some(file).ok_or_else(|| io::Error::other("the file is not this user's own"))
+    let file = is_own.then_some(file).ok_or_else(|| io::Error::other("the file is not this user's own"))?;
+    file.lock_shared().map(|()| file)
+}
+
+/// Removes the files that no process has open, and whose receipts are too old to prove anything.
+fn remove_lapsed(run_dir: &Path) {
+    let files = run_dir.read_dir().into_iter().flatten().flatten();
+    for path in files.filter(|file| file.file_name().to_string_lossy().starts_with(PREFIX)).map(|file| file.path()) {
+        let (mut lineage, modified) = (path.clone().into_os_string(), path.metadata().and_then(|it| it.modified()));
+        lineage.push(LINEAGE_SUFFIX);
+        if modified.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > VALID_FOR))
+            && let Ok(file) = open_own(&path)
+            && file.try_lock().is_ok()
+        {
+            std::fs::remove_file(lineage).and_then(|()| std::fs::remove_file(path)).ok();
+        }
+    }
 }
 
 #[cfg(test)]
@@ -153,13 +196,33 @@ mod tests {
         let longest = Some(log_id(u64::MAX, u64::MAX, u64::MAX));
         let (vote, generation) = (longest.map(|id| id.leader_id), Generation::of(u64::MAX));
         let receipt = Receipt { vote, next_vote: vote, last: longest, floor: longest, generation };
-        open("a:1").begin(3, receipt);
-        assert_eq!([2, 3, 4].map(|group| open("a:1").read(group, Duration::ZERO, 0, &[])), [None, Some(receipt), None]);
-        assert_eq!(open("b:1").read(3, Duration::ZERO, 0, &[]), None);
-        assert_eq!(Receipts { boot_id: "another".into(), ..open("a:1") }.read(3, Duration::ZERO, 0, &[]), None);
-        assert_eq!(open("a:1").read(3, Duration::ZERO, clock.unix_us() + 61_000_000, &[]), None);
+        let (writer, seen) = (open("a:1"), [(u64::MAX, &[u64::MAX][..])]);
+        writer.set_witnesses([u64::MAX; 99]);
+        writer.begin(3, receipt);
+        let read = |receipts: Receipts, group, ago, unix_us| {
+            receipts.read(group, Duration::from_secs(ago), unix_us, &seen).map(|(receipt, _)| receipt)
+        };
+        assert_eq!([2, 3, 4].map(|group| read(open("a:1"), group, 0, 0)), [None, Some(receipt), None]);
+        assert_eq!(read(open("b:1"), 3, 0, 0), None);
+        assert_eq!(read(Receipts { boot_id: "another".into(), ..open("a:1") }, 3, 0, 0), None);
+        assert_eq!(read(open("a:1"), 3, 0, clock.unix_us() + 61_000_000), None);
+        assert_eq!(writer.read(3, Duration::ZERO, 0, &[(u64::MAX, &[])]), None, "the witness has restarted");
         clock.set_skipped(61);
-        assert_eq!([0, 61].map(|ago| open("a:1").read(3, Duration::from_secs(ago), 0, &[])), [None, Some(receipt)]);
+        assert_eq!([0, 61].map(|ago| read(open("a:1"), 3, ago, 0)), [None, Some(receipt)]);
+    }
+
+    #[test]
+    fn a_start_removes_only_the_files_of_nodes_that_ended_over_a_minute_ago() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |address| Receipts::open(dir.path(), address, 1, WallClock::default());
+        let files = || BTreeSet::from_iter(dir.path().read_dir().unwrap().map(|file| file.unwrap().path()));
+        std::fs::write(dir.path().join("other"), "").unwrap();
+        let (_paused, kept) = (open("paused:1"), files());
+        drop(open("ended:1"));
+        let lapsed = &files() - &kept;
+        files().iter().for_each(|path| File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
+        ["just-ended:1", "new:1"].into_iter().for_each(|address| drop(open(address)));
+        assert!(files().is_superset(&kept) && files().is_disjoint(&lapsed) && files().len() == 7, "{:?}", files());
     }
 
     #[test]

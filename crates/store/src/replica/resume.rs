@@ -1,23 +1,28 @@
 //! Going on by a [receipt](crate::receipts), when a voter that the replica should hear is silent.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Instant;
 
 use openraft::LogIdOptionExt;
 
 use super::Replica;
+use crate::handshake::Testimony;
 use crate::raft::{Vote, node_id};
 use crate::receipts::Receipt;
 
 impl Replica {
     /// The receipt that this replica had when it was `opened`, if its disk has all of it and going on would be of use.
     pub(super) fn honoured_receipt(&self, opened: Instant) -> Option<Receipt> {
-        self.has_quorum_in_reach().then_some(())?;
         let live = self.context.view.live();
         let latest_clock_us = live.iter().map(|(_, status)| status.unix_us).max()?;
-        let seen: Vec<_> = live.iter().map(|(_, status)| status.callers_lineage.as_slice()).collect();
-        let receipt = self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us, &seen)?;
+        let seen: Vec<_> =
+            live.iter().map(|(_, status)| (node_id(&status.address), status.callers_lineage.as_slice())).collect();
+        let (receipt, mut testifying) =
+            self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us, &seen)?;
+        testifying.insert(self.context.id);
+        self.has_quorum_among(&testifying).then_some(())?;
         let is_purged = receipt.last.index() <= self.log.purged().index();
         let has_last = is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last));
         let has_vote = [receipt.vote, receipt.next_vote].contains(&self.log.vote().map(|vote| vote.leader_id));
@@ -26,14 +31,20 @@ impl Replica {
         (has_last && has_vote && !is_outdated && !is_copy).then_some(receipt)
     }
 
-    /// Whether this replica and other live voters with logs are a majority.
-    fn has_quorum_in_reach(&self) -> bool {
-        let live = self.context.view.live().into_iter().map(|(_, status)| status);
-        let with_logs = live.filter(|status| status.replica(self.group).is_some_and(|it| it.last_term.is_some()));
-        let in_reach: BTreeSet<_> = with_logs.map(|status| node_id(&status.address)).collect();
-        let membership = self.log.testimony().membership;
-        let is_majority = |voters: &BTreeSet<u64>| 2 * voters.intersection(&in_reach).count() > voters.len();
-        membership.voter_ids().count() > 1 && membership.get_joint_config().iter().all(is_majority)
+    /// Whether those of the nodes that are live voters with logs are a majority.
+    ///
+    /// A later process that went on without a receipt has called every voter, but only of the membership of its time. So
+    /// no log may have a voter that this one lacks.
+    fn has_quorum_among(&self, nodes: &BTreeSet<u64>) -> bool {
+        let live = self.context.view.live().into_iter();
+        let heard = live.filter_map(|(_, it)| Some((node_id(&it.address), Testimony::of(it.replica(self.group)?)?)));
+        let logs: BTreeMap<_, _> = heard.filter(|(node, it)| it.last.is_some() && nodes.contains(node)).collect();
+        let own = self.log.testimony().membership;
+        let newer = logs.values().map(|it| &it.membership).filter(|it| it.log_id() > own.log_id());
+        let knows_voters = newer.flat_map(|it| it.voter_ids()).all(|voter| own.voter_ids().any(|id| id == voter));
+        let is_majority =
+            |voters: &BTreeSet<u64>| 2 * logs.keys().filter(|it| voters.contains(it)).count() > voters.len();
+        knows_voters && own.voter_ids().count() > 1 && own.get_joint_config().iter().all(is_majority)
     }
 
     pub(super) async fn resume(&self, receipt: Receipt) -> io::Result<()> {
@@ -55,12 +66,20 @@ impl Replica {
         let (floor, generation) = (*self.floor.lock(), *self.joined.generation.lock());
         let vote = self.log.vote().map(|vote| vote.leader_id);
         let receipt = Receipt { vote, next_vote: vote, last: self.log.last(), floor, generation };
+        self.name_witnesses();
         self.context.receipts.begin(self.group, receipt);
     }
 
     /// Keeps the receipt valid while nothing is written.
     pub(super) fn renew_receipt(&self) {
         let floor = *self.floor.lock();
+        self.name_witnesses();
         self.context.receipts.update(self.group, |receipt| receipt.floor = floor);
+    }
+
+    fn name_witnesses(&self) {
+        let mut live = self.context.view.live();
+        live.sort_by_cached_key(|(peer, _)| Reverse(peer.seen().answered));
+        self.context.receipts.set_witnesses(live.iter().map(|(_, status)| node_id(&status.address)));
     }
 }

@@ -93,7 +93,7 @@ impl Cluster {
             listen,
             advertise: Some(advertise.to_string()),
             data_dir: self.dir.path().join(format!("store-{node}")),
-            run_dir: self.run_dir.path().into(),
+            run_dir: tempfile::tempdir_in(&self.run_dir).unwrap().keep(),
             peers: self.addresses(),
             retention: Some(Duration::from_secs(3600)),
             max_disk: None,

@@ -236,6 +236,23 @@ async fn the_survivor_of_an_abandon_restarts_alone() {
     assert_eq!(cluster.answer(0, "/api/v1/fleet").await.1["roster_confirmed"], false);
 }
 
+/// Its folder and settings are also those of a node that was rolled back after the others had joined it again.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the survivor waits for an operator")]
+async fn known_issue_a_survivor_whose_peers_name_abandoned_nodes_restarts_along_with_its_coordinators() {
+    let mut cluster = Cluster::start(2, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.crash(1).await;
+    cluster.abandon(1).await;
+    writer.store(3).await;
+    cluster.settle().await;
+    cluster.stop(0).await;
+    let mut writer = writer.restarted(&cluster);
+    cluster.run(0);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(5), writer.store(3)).await;
+    assert!(stored.is_ok(), "KNOWN ISSUE: the survivor waits for an operator");
+}
+
 #[tokio::test]
 async fn a_node_that_is_stopped_beside_a_silent_one_comes_back_without_it() {
     let mut cluster = Cluster::start(3, |_| {}).await;

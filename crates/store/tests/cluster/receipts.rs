@@ -4,12 +4,22 @@ use futures::future::join_all;
 
 use crate::harness::{Cluster, SHARDS, copy, until};
 
+/// Cuts a node off, until node 1 has noticed.
+async fn silence(cluster: &Cluster, node: usize) {
+    cluster.cut(node, true);
+    until("its silence is noticed", async || {
+        let stores = cluster.get(1, "/api/v1/cluster").await.1["stores"].take();
+        stores.as_array().unwrap().iter().any(|it| it["address"] == cluster.address(node) && it["up"] == false)
+    })
+    .await;
+}
+
 /// Each node leads a group, so the killed one and the silent one each lead one too.
 #[tokio::test]
 async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    cluster.cut(2, true);
+    silence(&cluster, 2).await;
     cluster.crash(1).await;
     cluster.run(1);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
@@ -18,6 +28,19 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.cut(2, false);
     cluster.settle().await;
     cluster.check(&[2], &writer.stored).await;
+}
+
+/// Whichever node falls silent, two of the killed one's three witnesses are left.
+#[tokio::test]
+async fn one_of_four_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
+    let mut cluster = Cluster::start(4, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(10).await;
+    cluster.cut(2, true);
+    cluster.crash(1).await;
+    cluster.run(1);
+    writer.store(10).await;
+    cluster.check(&[0, 1, 3], &writer.stored).await;
 }
 
 #[tokio::test]
@@ -37,12 +60,20 @@ async fn a_machine_that_goes_back_within_a_minute_waits_for_the_silent_node() {
     check_old_logs_wait_for_the_silent_node(Rollback::Machine).await;
 }
 
+/// The node went on by its receipt with one voter, and must not do so again with the other.
+#[tokio::test]
+async fn a_machine_that_goes_back_within_a_minute_waits_although_no_live_node_has_heard_it_since() {
+    check_old_logs_wait_for_the_silent_node(Rollback::MachineThatOnlyOneHeard).await;
+}
+
 #[derive(PartialEq)]
 enum Rollback {
     Disk,
     Machine,
     /// Two minutes pass, and no node can name a process that the snapshot does not know.
     UnheardMachine,
+    /// Node 0 is cut off for all the time that the snapshot undoes.
+    MachineThatOnlyOneHeard,
 }
 
 /// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
@@ -50,14 +81,21 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
-    cluster.stop(1).await;
+    if rollback == Rollback::MachineThatOnlyOneHeard {
+        silence(&cluster, 0).await;
+        cluster.crash(1).await;
+    } else {
+        cluster.stop(1).await;
+    }
     let [old, old_memory] = ["old", "old-memory"].map(|name| cluster.dir.path().join(name));
     let memory = cluster.stores[1].config.run_dir.clone();
     copy(&cluster.data(1), &old);
     copy(&memory, &old_memory);
     cluster.run(1);
-    cluster.settle().await;
-    cluster.cut(0, true);
+    if rollback != Rollback::MachineThatOnlyOneHeard {
+        cluster.settle().await;
+        cluster.cut(0, true);
+    }
     writer.store(30).await;
     cluster.crash_together(&[1, 2]).await;
     for group in (0..SHARDS).map(|shard| format!("group-{shard}")) {
