@@ -10,7 +10,7 @@ use super::backlog::Claim;
 use crate::ids::HostIndex;
 use crate::stats::Reopening;
 use crate::time::{Instant, SILENCE};
-use crate::trace::{Alarm, Batch, BatchId, Fate, Finished, Next, wants_pins_back};
+use crate::trace::{Batch, BatchId, Fate, Finished, wants_pins_back};
 
 /// A trace leaves for about a quarter of a decision's work.
 const LEAVING_PER_TURN: usize = 4 * DECISIONS_PER_TURN;
@@ -80,16 +80,12 @@ impl Turn<'_> {
         let Some((trace, _)) = self.table.finished_mut(ticket).filter(|(it, _)| it.batch() == Some(batch)) else {
             return;
         };
-        if let Some(charge) = trace.leave_packed(fate, self.budget.usual_bytes, &mut self.shared) {
-            self.shared.stats.in_hand_bytes += charge.all;
+        if trace.leave_packed(fate, &mut self.shared) {
             self.table.finished -= 1;
             return;
         }
         let collection = self.table.unsettle(ticket, Reopening::Round, |trace| trace.leave(fate, &mut self.shared));
-        if collection.phase.is_committing() {
-            let charge = collection.due_charge(&Next::Work(Alarm::NONE), self.budget.usual_bytes, self.shared.common());
-            self.recharge(ticket, charge);
-        } else {
+        if !collection.phase.is_committing() {
             self.table.touch(ticket);
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use backtrail_model::Ticket;
 use backtrail_proof::Closing;
 
-use super::collection::{Charge, Collection, LastCall};
+use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
 use super::last_call::may_be_stalled;
 use super::rolls::Roll;
@@ -94,9 +94,9 @@ impl Finished {
         is_unchanged.then(|| closing.last.asked_at())
     }
 
-    /// Sends the seal of a packed trace to the store, if it may leave as it is. Returns the trace's charge.
-    pub(crate) fn leave_packed(&mut self, fate: Fate<'_>, usual_bytes: u64, shared: &mut Shared) -> Option<Charge> {
-        self.commit(self.cleared_until(fate)?, usual_bytes, shared)
+    /// Sends the seal of a packed trace to the store, if it may leave as it is. Returns whether it did.
+    pub(crate) fn leave_packed(&mut self, fate: Fate<'_>, shared: &mut Shared) -> bool {
+        self.cleared_until(fate).is_some_and(|until| self.commit(until, shared))
     }
 
     /// The trace as a collection. That is committing, unless it needs another decision.

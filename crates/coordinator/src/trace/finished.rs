@@ -9,7 +9,7 @@ use backtrail_model::fetch::fetch;
 use backtrail_model::{GapReason, Rank, Seal, Ticket, TraceId};
 use backtrail_proof::{Obligation, Since, Visit};
 
-use super::collection::{Charge, Collection, Phase, Schedule, Walking};
+use super::collection::{Collection, Phase, Schedule, Walking};
 use super::dates::Dates;
 use super::exports::ExportWait;
 use super::packed::Packed;
@@ -40,8 +40,8 @@ pub(super) enum Stage {
     Waiting,
     /// It entered its closing round at this time.
     Closing(Instant),
-    /// Its seal is on its way to the store, and counts for this much as work in hand.
-    Committing(Charge),
+    /// Its seal is on its way to the store.
+    Committing,
 }
 
 /// When a settling trace's seal may leave.
@@ -157,7 +157,7 @@ impl Finished {
     }
 
     pub(crate) fn is_committing(&self) -> bool {
-        matches!(self.stage, Stage::Committing(_))
+        self.stage == Stage::Committing
     }
 
     /// Prefetches what its next stage reads.
@@ -211,8 +211,8 @@ impl Finished {
     pub(crate) fn reopen(self) -> Box<Collection> {
         let (stage, (mut collection, clearance)) = (self.stage, self.unpack());
         match (stage, clearance) {
-            (Stage::Committing(charge), Some(Clearance { sealed, .. })) => {
-                (collection.phase, collection.schedule.charge) = (Phase::Committing(sealed), charge);
+            (Stage::Committing, Some(Clearance { sealed, .. })) => {
+                collection.phase = Phase::Committing(sealed);
                 collection.walk.take_received();
             }
             _ => collection.spool.unlend(),

@@ -11,7 +11,7 @@ use backtrail_wire::link::{Offer, OfferReason, Outcome, ToAgent};
 use backtrail_wire::store::StoreRequest;
 use backtrail_wire::uplink::Label;
 
-use super::collection::{Charge, Collection, History};
+use super::collection::{Collection, History};
 use super::dates::Dates;
 use super::filing::Filer;
 use super::finished::{Body, Finished, Stage};
@@ -108,7 +108,7 @@ impl Finished {
     ) -> bool {
         let dates = Dates { fired_at: self.dates.fired_at.min(fired_at), ..self.dates };
         let keeps_its_times = match self.stage {
-            Stage::Committing(_) => false,
+            Stage::Committing => false,
             _ if dates.fired_at == self.dates.fired_at => true,
             Stage::Closing(_) => false,
             Stage::Waiting => {
@@ -155,9 +155,8 @@ impl Finished {
     }
 
     /// Sends the seal to the store, if the trace is packed. Its search has reached `until`, and found nothing more.
-    /// Returns what it now counts for as work in hand.
-    pub(super) fn commit(&mut self, until: Instant, usual_bytes: u64, shared: &mut Shared) -> Option<Charge> {
-        let Body::Packed(Packed { history, streams, spool, .. }) = &mut self.body else { return None };
+    pub(super) fn commit(&mut self, until: Instant, shared: &mut Shared) -> bool {
+        let Body::Packed(Packed { history, streams, spool, .. }) = &mut self.body else { return false };
         let clearance = self.terms.clearance.as_mut().expect("only a trace that is clear is packed");
         let filer = Filer {
             trace: self.trace,
@@ -171,9 +170,8 @@ impl Finished {
         Arc::make_mut(seal).filing = Filing { cohort, heeded: 0 };
         shared.output.to_store.push(StoreRequest::Seal(Arc::clone(seal)));
         history.written_as.get_or_insert(self.rank);
-        let charge = Charge { all: usual_bytes.max(spool.buffered), bulk: 0 };
-        (clearance.sealed.sent_at, self.stage) = (shared.now, Stage::Committing(charge));
-        Some(charge)
+        (clearance.sealed.sent_at, self.stage) = (shared.now, Stage::Committing);
+        true
     }
 
     /// Whether [`Self::release`] does all that the commit of its seal calls for.
@@ -187,13 +185,12 @@ impl Finished {
 
     /// Ends a trace whose seal the store has committed. Returns the length of its spans as OTLP.
     pub(crate) fn release(self, ticket: Ticket, shared: &mut Shared) -> u64 {
-        let (Body::Packed(mut packed), Stage::Committing(charge), Ok(clearance)) =
+        let (Body::Packed(mut packed), Stage::Committing, Ok(clearance)) =
             (self.body, self.stage, self.terms.clearance)
         else {
             panic!("the trace has committed while it was packed")
         };
         let (sealed, first) = (clearance.sealed, packed.triggers.first.map(|first| first.id));
-        shared.stats.in_hand_bytes -= charge.all;
         shared.output.commits.push(shared.common().now - sealed.sent_at);
         sealed.count_commit(packed.spool.lent_to.as_deref().expect("a finished trace has its seal"), shared);
         packed.spool.close(shared);

@@ -57,7 +57,7 @@ impl Finished {
         let (state, next_timer) = match self.stage {
             Stage::Waiting => ("settling", Timer::FirstExport),
             Stage::Closing(_) => ("settling", Timer::Deadline),
-            Stage::Committing(_) => ("committing", Timer::None),
+            Stage::Committing => ("committing", Timer::None),
         };
         Progress {
             state,
