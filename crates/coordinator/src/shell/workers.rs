@@ -1,9 +1,9 @@
 //! The threads that run the parts' turns.
 //!
-//! A thread that wakes finds its caches cold, so as few are woken as keep up. Each takes job after job, and there is
-//! one for every [`SHIFT`] of work. See journal/parts-on-snapshots.md.
+//! A thread that wakes finds its caches cold, and memory is dear to free on another thread than made it. So each part stays
+//! with one thread, and only as many threads as keep up have any: the *crew*. See journal/parts-on-snapshots.md.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
@@ -12,30 +12,57 @@ use super::driver::{Event, Inbox};
 use super::strain::Strain;
 use crate::Job;
 
-/// The work that is worth a thread of its own, and so about the longest that a job waits.
-const SHIFT: Duration = Duration::from_millis(6);
+/// The crew doubles when a job has waited this long, so a giant's verdict holds up no other part.
+const LONGEST_WAIT: Duration = Duration::from_millis(10);
+/// It halves after a period in which its threads were at work for under a fifth of the time.
+const PERIOD: Duration = Duration::from_millis(500);
+const SLACK: u32 = 5;
 
 struct Queue {
     /// Each with the time at which it came.
     jobs: VecDeque<(Job, Instant)>,
-    /// A moving mean of the time that a job takes.
-    usual: Duration,
-    /// The threads that wait to be woken. The lowest is woken first, so the others stay asleep.
-    idle: BTreeSet<usize>,
+    /// A power of two, or all the threads. A part's thread is its number modulo this.
+    crew: usize,
+    /// By thread, whether it waits to be woken.
+    is_idle: Vec<bool>,
+    /// The time that jobs have taken since the crew was last reviewed.
+    worked: Duration,
+    reviewed_at: Instant,
+}
+
+impl Queue {
+    /// A thread that finds no job counts as idle from then on.
+    fn next_job(&mut self, thread: usize, last_took: Duration) -> Option<Job> {
+        let place = self.jobs.iter().position(|(job, _)| job.part() % self.crew == thread);
+        (self.worked, self.is_idle[thread]) = (self.worked + last_took, place.is_none());
+        self.jobs.remove(place?).map(|(job, _)| job)
+    }
+
+    fn review_crew(&mut self, now: Instant) {
+        let period = now - self.reviewed_at;
+        if self.jobs.front().is_some_and(|&(_, came_at)| period.min(now - came_at) > LONGEST_WAIT) {
+            self.crew = (2 * self.crew).min(self.is_idle.len());
+        } else if period < PERIOD {
+            return;
+        } else if SLACK * self.worked < period * self.crew as u32 {
+            self.crew = self.crew.next_power_of_two().div_ceil(2);
+        }
+        (self.worked, self.reviewed_at) = (Duration::ZERO, now);
+    }
 }
 
 fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
     queue.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// A thread that finds no job counts as idle from then on.
-fn next_job(queue: &Mutex<Queue>, thread: usize, last_took: Option<Duration>) -> Option<Job> {
-    let mut queue = lock(queue);
-    queue.usual = (7 * queue.usual + last_took.unwrap_or(queue.usual)) / 8;
-    if queue.jobs.is_empty() {
-        queue.idle.insert(thread);
+fn run_jobs(queue: &Mutex<Queue>, thread: usize, inbox: &Inbox) {
+    let mut took = Duration::ZERO;
+    loop {
+        let Some(job) = lock(queue).next_job(thread, took) else { return };
+        let began = Instant::now();
+        inbox.push(Event::Done(catch_unwind(AssertUnwindSafe(|| job.run()))));
+        took = began.elapsed();
     }
-    queue.jobs.pop_front().map(|(job, _)| job)
 }
 
 /// The threads end when it is dropped.
@@ -46,8 +73,8 @@ pub(super) struct Workers {
 
 impl Workers {
     pub(super) fn start(count: usize, inbox: &Arc<Inbox>, strain: &mut Strain) -> std::io::Result<Self> {
-        let queue =
-            Arc::new(Mutex::new(Queue { jobs: VecDeque::new(), usual: Duration::ZERO, idle: (0..count).collect() }));
+        let (jobs, is_idle, reviewed_at) = (VecDeque::new(), vec![true; count], Instant::now());
+        let queue = Arc::new(Mutex::new(Queue { jobs, crew: 1, is_idle, worked: Duration::ZERO, reviewed_at }));
         let start = |thread| {
             let ((waker, wakes), rests) = (mpsc::channel(), strain.add_thread());
             let (queue, inbox) = (Arc::clone(&queue), Arc::clone(inbox));
@@ -55,12 +82,7 @@ impl Workers {
                 rests.begin();
                 for () in wakes {
                     rests.end();
-                    let mut took = None;
-                    while let Some(job) = next_job(&queue, thread, took) {
-                        let began = Instant::now();
-                        inbox.push(Event::Done(catch_unwind(AssertUnwindSafe(|| job.run()))));
-                        took = Some(began.elapsed());
-                    }
+                    run_jobs(&queue, thread, &inbox);
                     rests.begin();
                 }
             };
@@ -71,15 +93,13 @@ impl Workers {
 
     /// Call it after every tick, even with no jobs.
     pub(super) fn run(&self, jobs: impl Iterator<Item = Job>) {
-        let (mut queue, now) = (lock(&self.queue), Instant::now());
+        let (queue, now) = (&mut *lock(&self.queue), Instant::now());
+        queue.review_crew(now);
         queue.jobs.extend(jobs.map(|job| (job, now)));
-        let (waiting, awake) = (queue.jobs.len(), self.wakers.len() - queue.idle.len());
-        let wanted = (queue.usual.div_duration_f64(SHIFT) * (waiting + awake) as f64) as usize + 1;
-        // A giant's verdict, or a thread that has lost its core, must hold up no other part.
-        let is_overdue = queue.jobs.front().is_some_and(|&(_, came_at)| now - came_at > SHIFT);
-        for _ in 0..wanted.saturating_sub(awake).max(is_overdue.into()).min(waiting) {
-            let Some(thread) = queue.idle.pop_first() else { break };
-            self.wakers[thread].send(()).expect("a worker outlives its waker");
+        for thread in queue.jobs.iter().map(|(job, _)| job.part() % queue.crew) {
+            if std::mem::take(&mut queue.is_idle[thread]) {
+                self.wakers[thread].send(()).expect("a worker outlives its waker");
+            }
         }
     }
 }
