@@ -20,6 +20,8 @@ pub const PACKS_IN_FLIGHT: usize = 4;
 const PROMISE: Duration = Duration::from_secs(10);
 /// An item that has waited this long is unlikely to be in time.
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
+/// A slow trace counts as having this much more time, so that a store which falls behind makes no error late.
+const SLOW_YIELDS: Duration = Duration::from_secs(4);
 
 pub enum Write {
     Seal(Arc<Seal>),
@@ -75,7 +77,8 @@ impl Write {
             _ => None,
         };
         let age = fired_us.map(|fired_us| Duration::from_micros(unix_us.saturating_sub(fired_us)));
-        age.and_then(|age| PROMISE.checked_sub(age)).unwrap_or(LONGEST_WAIT).min(LONGEST_WAIT)
+        let yielded = if self.class() == Class::Slow { SLOW_YIELDS } else { Duration::ZERO };
+        age.and_then(|age| PROMISE.checked_sub(age)).map_or(LONGEST_WAIT, |left| left + yielded).min(LONGEST_WAIT)
     }
 }
 
@@ -154,9 +157,13 @@ mod tests {
 
     /// The tickets in each pack, for seals that each came at some time, so many seconds after their triggers.
     fn packs(seals: &[(Instant, u64)]) -> Vec<Vec<u64>> {
+        packs_by_class(seals, |_| Class::Error)
+    }
+
+    fn packs_by_class(seals: &[(Instant, u64)], class_of: fn(u64) -> Class) -> Vec<Vec<u64>> {
         let mut lane = Lane::new();
         for (&(since, age_s), ticket) in seals.iter().zip(0..) {
-            let (class, unix_us) = (Class::Error, UNIX_US - age_s * 1_000_000);
+            let (class, unix_us) = (class_of(ticket), UNIX_US - age_s * 1_000_000);
             let triggers = vec![TriggerNote { host: "host".into(), class, unix_us, cause: <_>::default() }];
             let (trace, attempt) = (1.into(), Attempt { sealer: 1, ticket: Ticket(ticket) });
             let (base, chunks, spans, gaps, headline, skeleton) = <_>::default();
@@ -192,6 +199,14 @@ mod tests {
         let (overdue, timely) = (Instant::now() - LONGEST_WAIT * 2, Instant::now() + LONGEST_WAIT * 100);
         let seals = [vec![(overdue, 0); 4], vec![(timely, 0); 5]].concat();
         assert_eq!(packs(&seals), [[4, 5, 0], [6, 7, 1], [8, 2, 3]]);
+    }
+
+    #[test]
+    fn an_error_overtakes_the_slow_traces_that_have_queued_for_three_seconds() {
+        let since = Instant::now() + LONGEST_WAIT * 100;
+        let seals = [0, 0, 0, 0, 0, 3].map(|later_s| (since + Duration::from_secs(later_s), 6));
+        let class_of = |ticket| if ticket == 5 { Class::Error } else { Class::Slow };
+        assert_eq!(packs_by_class(&seals, class_of), [[5, 0, 1], [2, 3, 4]]);
     }
 
     #[test]
