@@ -92,7 +92,10 @@ impl Evidence<'_> {
                 let counted: u64 = report.by_second.iter().map(|second| second.work.stored).sum();
                 let stored = report.figures.stored;
                 let holds = own > 0.0 && own >= 0.95 * steady && (counted <= stored || !self.audited.is_whole);
+                let ramp = report.by_second.iter().skip(self.stream("step 1").1.from_s.ceil() as usize);
+                let is_measured = begins_unsaturated(ramp.map(|second| (second.flagged, second.work.backlog)));
                 unless(holds, format!("{own:.0} stored/s against {steady:.0}; {counted} counted, and {stored} stored"))
+                    .or(unless(is_measured, "the ramp began above the capacity, so it shows no steady rate".into()))
             }
             Expect::NoMoreTraffic(base, other) => {
                 // Status reports are seconds apart, so a short window may hold one more of them.
@@ -247,8 +250,20 @@ fn steady_and_overloaded(stored: &[u64], overload: std::ops::Range<usize>, lag: 
     (ramp.windows(5).map(mean).fold(0.0, f64::max), mean(during))
 }
 
+/// Whether no queue stood in the ramp's first five seconds, each given as its flagged requests and its backlog. A tier that
+/// is overloaded from the start would be compared only with itself.
+fn begins_unsaturated(ramp: impl Iterator<Item = (u64, u64)>) -> bool {
+    ramp.take(5).all(|(flagged, backlog)| 4 * backlog <= flagged)
+}
+
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_ramp_that_has_a_queue_from_the_start_measures_no_steady_rate() {
+        let with = |backlogs: [u64; 6]| super::begins_unsaturated(backlogs.into_iter().map(|backlog| (1_000, backlog)));
+        assert!(with([0, 30, 0, 0, 0, 900]) && !with([0, 200, 500, 900, 900, 900]));
+    }
+
     #[test]
     fn the_steady_rate_is_not_that_of_a_queue_which_drains_in_the_calm() {
         let stored = [[50; 5], [100; 5], [90; 5], [150; 5]].concat();

@@ -38,22 +38,24 @@ fn burst(size: &Size, name: &str, shape: Shape, at: f64, count: u32) -> Stream {
 }
 
 /// A ramp up to `times` the rate, beside a rare kind of error, and then calm. Waits count again 10 s into the calm.
-/// The ramp passes through the tier's capacity, which measures the steady rate.
+/// The ramp passes through the tier's capacity in small steps, which measures the steady rate.
 fn overload(size: &Size, flood: Mix, times: f64) -> Vec<Stream> {
-    let mut streams: Vec<_> = [
-        ("before", Mix::USUAL, (0.0, 0.075), 0.1),
-        ("half", Mix::USUAL, (0.075, 0.15), 0.5),
-        ("storm", Mix::USUAL, (0.15, 0.225), 1.0),
-        ("first step", flood, (0.225, 0.31), times.powf(0.25)),
-        ("second step", flood, (0.31, 0.39), times.powf(0.5)),
-        ("third step", flood, (0.39, 0.475), times.powf(0.75)),
-        ("overload", flood, (0.475, 0.7375), times),
+    const STEPS: u8 = 12;
+    let (start, end, least) = (0.075, 0.475, 0.4_f64);
+    let ramp = (0..STEPS).flat_map(|step| {
+        let [from, until] = [step, step + 1].map(|step| f64::from(step) / f64::from(STEPS));
+        let rate = least * (times / least).powf(from);
+        let when = (start + (end - start) * from, start + (end - start) * until);
+        size.traffic(&format!("step {}", step + 1), if rate > 1.0 { flood } else { Mix::USUAL }, when, rate)
+    });
+    let rest = [
+        ("overload", flood, (end, 0.7375), times),
         ("calming", Mix::USUAL, (0.7375, 0.91), 0.1),
         ("after", Mix::USUAL, (0.91, 1.0), 0.1),
-    ]
-    .into_iter()
-    .flat_map(|(name, mix, when, times)| size.traffic(name, mix, when, times))
-    .collect();
+    ];
+    let mut streams = size.traffic("before", Mix::USUAL, (0.0, start), 0.1);
+    streams.extend(ramp);
+    streams.extend(rest.into_iter().flat_map(|(name, mix, when, times)| size.traffic(name, mix, when, times)));
     let rare = Shape::Lingering { spans: 3, work_us: 500 };
     streams.push(Stream::flagged("rare", rare, size.window(0.475, 0.7375), 5.0));
     streams
