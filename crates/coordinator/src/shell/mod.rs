@@ -80,9 +80,9 @@ impl Config {
         self.threads.map_or(cores, std::num::NonZeroUsize::get)
     }
 
-    /// The number of threads that the runtime should have.
+    /// The number of threads that the runtime should have. The links get as many again.
     pub fn worker_threads(&self) -> usize {
-        self.cores()
+        self.cores().div_ceil(2)
     }
 }
 
@@ -130,7 +130,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));
-    let lanes = Lanes::start(config.cores().div_ceil(2), &inbox, &door, &traffic, &mut strain)?;
+    let lanes = Lanes::start(config.worker_threads(), &inbox, &door, &traffic, &mut strain)?;
     let core = Coordinator::new(Settings {
         identity,
         cluster_key: node.cluster_key,
