@@ -85,8 +85,3 @@ To reach 2 ms, a plug-in must implement OpenTelemetry's API itself, as Python's 
   Reporting a loss would have put the whole fleet's traces in doubt at each deploy. Holding up the SDK's shutdown would have kept the spans, but delayed the exit of a server that does not wait.
 - Go took a global provider of any unknown type for a wrapper, so a no-op one hid otelhttp's spans from a `complete` trace. The watcher now starts a span there, and sees whether its own sampler is asked.
 - Spring's WebClient wraps the exception of a refused connection, which left a needless gap. Go's gRPC streams gave trails to the application through `grpc.Header` and `grpc.Trailer`.
-
-## Still open
-
-A Java handler that copies a response's headers passes the trail on. The Java agent can capture a client's header but not remove it, so a fix needs a hook in each HTTP client,
-or a way for a caller to ask for a reply with no hosts. Neither was tried.

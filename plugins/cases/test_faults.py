@@ -96,9 +96,21 @@ def test_a_request_that_hangs_fires_and_a_stream_does_not(own, tmp_path, languag
 
 @pytest.mark.xdist_group("java_sdk")
 def test_a_request_that_outlasts_the_sdk_is_not_complete(own, tmp_path):
-    """The Java agent shuts its SDK down while a server that stops gracefully is still finishing its requests."""
     fleet = own(Fleet(tmp_path, 2, NO_WAIT))
     service = own(Service(fleet, 0, "java_sdk", COMMANDS["java_sdk"]))
     other = own(Service(fleet, 1, "rust", COMMANDS["rust"]))
     gaps = fleet.first(get(f"{other}/call/{service}/shutdown/call/{other}/fail")).stored["gaps"]
     assert [(gap["reason"], gap["host"]) for gap in gaps] == [("evicted", "host-0")]
+
+
+@pytest.mark.xdist_group("java")
+def test_a_request_that_spring_finishes_as_the_jvm_exits_is_complete(own, tmp_path):
+    fleet = own(Fleet(tmp_path, 2, NO_WAIT))
+    service = own(Service(fleet, 0, "java", COMMANDS["java"]))
+    other = own(Service(fleet, 1, "rust", COMMANDS["rust"]))
+    request = Request(f"{other}/call/{service}/drain/call/{other}/fail")
+    wait_for(lambda: service.printed("draining"))
+    service.process.terminate()
+    trace = fleet.first(request.finish())
+    assert (trace.is_complete, trace.counts) == (True, {"rust": 3, "java": 2}), trace
+    assert service.process.wait() == 128 + signal.SIGTERM

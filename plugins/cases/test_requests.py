@@ -74,10 +74,13 @@ def test_another_traces_trail_is_answered_without_hosts(service, peer, outside):
     assert stray.headers["backtrail-trail"] == f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the Java agent cannot remove a header that it captures")
 @pytest.mark.xdist_group("java")
-def test_known_issue_a_java_handler_that_copies_headers_passes_no_trail_on(running, peer):
-    assert "backtrail-trail" not in get(f"{running('java')}/relay/{peer}").headers
+def test_a_java_handler_that_copies_headers_passes_no_trail_on(running, peer, outside):
+    relay = f"{running('java')}/relay/{peer}"
+    assert "backtrail-trail" not in get(relay).headers
+    parent, state = get(f"{peer}/call/{outside}/api").body.split()
+    stray = get(relay, tracestate=state)
+    assert stray.headers.get_all("backtrail-trail") == [f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"]
 
 
 def test_a_consumers_failure_brings_its_producer(fleet, service, peer):

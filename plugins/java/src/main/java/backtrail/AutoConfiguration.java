@@ -5,6 +5,7 @@ import backtrail.internal.Replies;
 import backtrail.internal.TrailPropagator;
 import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizer;
 import io.opentelemetry.sdk.autoconfigure.spi.ConfigProperties;
 import io.opentelemetry.sdk.common.CompletableResultCode;
@@ -26,12 +27,22 @@ final class AutoConfiguration {
     /** The attributes of the headers that are captured for the plug-in alone. */
     private final Set<String> hidden = new HashSet<>();
 
+    private Processor processor;
+    private boolean needsExitHook;
+
     void customize(AutoConfigurationCustomizer sdk) {
+        needsExitHook = Exit.removeStockHook(sdk);
         sdk.addPropertiesCustomizer(this::captureHeaders);
         sdk.addPropagatorCustomizer(
                 (stock, config) -> stock instanceof W3CTraceContextPropagator ? new TrailPropagator() : stock);
         sdk.addSpanProcessorCustomizer((stock, config) -> exportsOtlp(stock) ? new UnlessDelivered(stock) : stock);
         sdk.addTracerProviderCustomizer(this::install);
+    }
+
+    void onBuilt(OpenTelemetrySdk sdk) {
+        if (needsExitHook) {
+            Exit.addHook(sdk, processor);
+        }
     }
 
     private Map<String, String> captureHeaders(ConfigProperties config) {
@@ -46,7 +57,7 @@ final class AutoConfiguration {
     }
 
     private SdkTracerProviderBuilder install(SdkTracerProviderBuilder builder, ConfigProperties config) {
-        Processor processor = Processor.install(builder, Processor.Settings.read(config::getString, hidden));
+        processor = Processor.install(builder, Processor.Settings.read(config::getString, hidden));
         if (!config.getList("otel.propagators", List.of("tracecontext")).contains("tracecontext")) {
             processor.reportUnfit("OTEL_PROPAGATORS lacks tracecontext");
         }

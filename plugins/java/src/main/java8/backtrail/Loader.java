@@ -1,7 +1,9 @@
 package backtrail;
 
+import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizer;
 import io.opentelemetry.sdk.autoconfigure.spi.AutoConfigurationCustomizerProvider;
+import io.opentelemetry.sdk.autoconfigure.spi.internal.AutoConfigureListener;
 import java.util.logging.Logger;
 
 /**
@@ -10,7 +12,9 @@ import java.util.logging.Logger;
  * <p>This class alone is compiled for Java 8. A provider that cannot be loaded stops the whole Java agent, and then
  * nothing tells Backtrail that the process exists.
  */
-public final class Loader implements AutoConfigurationCustomizerProvider {
+public final class Loader implements AutoConfigurationCustomizerProvider, AutoConfigureListener {
+    private AutoConfiguration plugin;
+
     /** The plug-in comes last, so that it wraps whatever sampler and ID generator the others have set. */
     @Override
     public int order() {
@@ -20,9 +24,17 @@ public final class Loader implements AutoConfigurationCustomizerProvider {
     @Override
     public void customize(AutoConfigurationCustomizer sdk) {
         try {
-            new AutoConfiguration().customize(sdk);
+            plugin = new AutoConfiguration();
+            plugin.customize(sdk);
         } catch (UnsupportedClassVersionError tooOld) {
             Logger.getLogger("backtrail").warning("Backtrail cannot prove traces complete: its plug-in needs Java 17");
+        }
+    }
+
+    @Override
+    public void afterAutoConfigure(OpenTelemetrySdk sdk) {
+        if (plugin != null) {
+            plugin.onBuilt(sdk);
         }
     }
 }

@@ -8,9 +8,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.context.event.ContextClosedEvent;
+import org.springframework.context.event.EventListener;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -20,6 +23,7 @@ import org.springframework.web.bind.annotation.RestController;
 @SpringBootApplication(proxyBeanMethods = false)
 @RestController
 public class SpringService {
+    private final CountDownLatch closing = new CountDownLatch(1);
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Plans plans = new Plans(
@@ -46,6 +50,24 @@ public class SpringService {
     void stream(HttpServletResponse response) throws IOException {
         response.flushBuffer();
         plans.released.acquireUninterruptibly();
+    }
+
+    @GetMapping("/drain/{*plan}")
+    ResponseEntity<String> drain(@PathVariable("plan") String plan) throws InterruptedException {
+        System.out.println("draining");
+        closing.await();
+        // Shutdown hooks run side by side. OpenTelemetry's has no name, and the plug-in's takes its place.
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread.getName().matches("Thread-0|backtrail-exit")) {
+                thread.join();
+            }
+        }
+        return run(plan);
+    }
+
+    @EventListener(ContextClosedEvent.class)
+    void onClosing() {
+        closing.countDown();
     }
 
     @GetMapping("/relay/{address}")

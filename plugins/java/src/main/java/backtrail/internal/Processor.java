@@ -20,6 +20,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,6 +40,9 @@ public final class Processor implements SpanProcessor {
     private final Source own;
     private final Link link;
     private final Watcher watcher;
+    /** The application's span processors. */
+    private final SpanProcessor others;
+
     private volatile boolean isShutDown;
 
     /**
@@ -64,7 +68,8 @@ public final class Processor implements SpanProcessor {
         }
     }
 
-    private Processor(Settings settings, Resource resource, Clock clock) {
+    private Processor(Settings settings, Resource resource, Clock clock, SpanProcessor others) {
+        this.others = others;
         this.resource = resource;
         this.clock = clock;
         hidden = new HashSet<>(settings.hidden());
@@ -81,10 +86,15 @@ public final class Processor implements SpanProcessor {
     public static Processor install(SdkTracerProviderBuilder builder, Settings settings) {
         Optional<Resource> resource = setting(builder, Resource.class);
         Optional<Sampler> sampler = setting(builder, Sampler.class);
+        List<?> others = setting(builder, List.class).orElse(List.of());
         Processor processor = new Processor(
                 settings,
                 resource.orElse(Resource.getDefault()),
-                setting(builder, Clock.class).orElse(Clock.getDefault()));
+                setting(builder, Clock.class).orElse(Clock.getDefault()),
+                SpanProcessor.composite(others.stream()
+                        .filter(SpanProcessor.class::isInstance)
+                        .map(SpanProcessor.class::cast)
+                        .toList()));
         if (resource.isEmpty() || sampler.isEmpty()) {
             processor.reportUnfit("the plug-in cannot read the settings of this version of the SDK");
         }
@@ -283,6 +293,12 @@ public final class Processor implements SpanProcessor {
     @Override
     public CompletableResultCode forceFlush() {
         return link.flush();
+    }
+
+    /** Shuts down the application's span processors. The plug-in goes on recording until the JVM halts. */
+    public CompletableResultCode prepareForExit() {
+        watcher.recordForgotten();
+        return CompletableResultCode.ofAll(List.of(others.shutdown(), link.flush()));
     }
 
     @Override

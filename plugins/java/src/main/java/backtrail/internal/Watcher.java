@@ -35,9 +35,13 @@ final class Watcher {
                 () -> look(YOUNG_LOOKS), Link.INTERVAL_MS, Link.INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Keeps forgotten spans from making an orderly exit a crash. Work that the exit cuts short still is one. */
     void close() {
         thread.shutdown();
+        recordForgotten();
+    }
+
+    /** Keeps forgotten spans from making an orderly exit a crash. Work that the exit cuts short still is one. */
+    void recordForgotten() {
         if (!places.isEmpty()) {
             look(0);
             System.gc();
