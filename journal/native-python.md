@@ -5,7 +5,7 @@ JSON and the spool 17%, the stock SDK 18%, the stock instrumentation 22% and the
 
 ## What each change gained
 
-`plugins/python/benchmark/run.py` made the request figures: CPU added in µs, with its share of what the stock SDK added in the same run. The machine had 32 cores and a load of 25 to 100, so
+`plugins/benchmark/run.py` made the request figures: CPU added in µs, with its share of what the stock SDK added in the same run. The machine had 32 cores and a load of 25 to 100, so
 only the shares mean much, and their 95% intervals are about ±0.06. A span has ten attributes, and its figure is the best of 300 warm batches.
 
 | step | a span | Flask | FastAPI |

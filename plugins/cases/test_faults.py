@@ -15,6 +15,11 @@ from services import COMMANDS, Service
 with_spool = pytest.mark.parametrize("language", each("go", "java_sdk", "node"))
 
 
+def spools(agent):
+    """Node's spool is a ring."""
+    return [path for path in Path(agent["data_dir"], "rings").iterdir() if path.suffix in (".spool", ".ring")]
+
+
 @pytest.fixture
 def own():
     with ExitStack() as stack:
@@ -30,7 +35,8 @@ def test_a_process_that_lives_and_dies_while_the_agent_is_down_loses_nothing(own
     failed, hung = get(f"{service}/fail"), Request(f"{service}/hang")
     wait_for(lambda: service.printed("hanging"))
     # A response may leave before its span ends, and a kill between the two is rightly a crash.
-    wait_for(lambda: any(b"end 1" in spool.read_bytes() for spool in Path(agent["data_dir"]).glob("rings/*.spool")))
+    wait_for(lambda: any((b"/fail" if language == "node" else b"end 1") in path.read_bytes() for path in spools(agent)))
+    get(f"{service}/ok")
     service.close()
     with subprocess.Popen(agent["command"]) as restarted:
         try:
@@ -48,11 +54,14 @@ def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
     service = own(Service(fleet, 0, language, COMMANDS[language]))
     hung = Request(f"{service}/hang")
     wait_for(lambda: service.printed("hanging"))
-    [spool] = Path(service.agent["data_dir"]).glob("rings/*.spool")
+    [spool] = spools(service.agent)
     with spool.open() as old:
         harm(spool)
         assert get(f"{service}/ok").status == 200
-        wait_for(lambda: spool.exists() and not os.path.samestat(spool.stat(), os.fstat(old.fileno())))
+        if language == "node":
+            wait_for(lambda: set(spools(service.agent)) - {spool})
+        else:
+            wait_for(lambda: spool.exists() and not os.path.samestat(spool.stat(), os.fstat(old.fileno())))
     assert fleet.first(get(f"{service}/fail")).counts == {language: 1}
     service.close()
     assert fleet.first(hung.finish()).triggers == {("crash", language)}

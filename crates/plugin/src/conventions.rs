@@ -41,8 +41,18 @@ fn address_in(url: &str) -> Option<String> {
     Some([address, if has_port { "" } else { usual_port }].concat())
 }
 
-/// Puts the fields that can show a failure to the agent's own rule.
+/// Puts the span to the agent's own rule.
 pub fn has_failed(span: &Finished<'_>) -> bool {
+    outcome::has_failed(&telling_fields(span))
+}
+
+/// The worst gRPC code that the span has, in any convention's spelling.
+pub fn grpc_code(span: &Finished<'_>) -> Option<u16> {
+    outcome::Outcome::scan(&telling_fields(span)).grpc
+}
+
+/// The fields that can show a failure, as an OTLP span.
+fn telling_fields(span: &Finished<'_>) -> Vec<u8> {
     let mut otlp = Vec::with_capacity(128);
     let mut nest = |outer, inner, value| {
         let mut message = Vec::new();
@@ -65,5 +75,5 @@ pub fn has_failed(span: &Finished<'_>) -> bool {
     for pair in proto::repeated(&encode_resource(&telling), field::RESOURCE_ATTRIBUTES) {
         write_field(&mut otlp, field::SPAN_ATTRIBUTES, Value::Bytes(pair));
     }
-    outcome::has_failed(&otlp)
+    otlp
 }

@@ -20,7 +20,7 @@ pub use backtrail_sdk::manual::{
     Event, Finished, Status, Traceparent, find_trail, forks, new_span_id, new_trace_id, other_members, remote_flags,
 };
 pub use backtrail_sdk::{Attributes, Kind, Link, Value};
-pub use conventions::{STAMP_KEY, dialled, has_failed, takes_request};
+pub use conventions::{STAMP_KEY, dialled, grpc_code, has_failed, takes_request};
 pub use outlet::{Origin, Outlet, Scope};
 pub use place::{Caller, Fault, Ids, Marks, Place, Role, Start, Trail};
 pub use relay::{Line, Relay, note};

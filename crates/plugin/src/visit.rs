@@ -120,6 +120,12 @@ impl Visit {
         }
     }
 
+    /// The same from a server that listens on `address`, which lets its caller prove the call direct.
+    pub fn reply_trail_from(&self, address: &str) -> Option<String> {
+        let trail = self.reply_trail()?;
+        Some(if self.is_stray || address.is_empty() { trail } else { [&trail, ".", address].concat() })
+    }
+
     /// IDs that are a few steps from their visit's take one byte in the agent's pool.
     pub(crate) fn new_span_id(&self) -> u64 {
         self.id.wrapping_add(u64::from(self.span_ids.fetch_add(1, Ordering::Relaxed)) * SPAN_ID_STEP)

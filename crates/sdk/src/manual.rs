@@ -255,6 +255,8 @@ pub struct Finished<'a> {
     pub id: u64,
     pub parent: u64,
     pub is_parent_remote: bool,
+    /// W3C's flags, such as *sampled*.
+    pub trace_flags: u8,
     pub trace_state: &'a str,
     pub name: &'a str,
     pub kind: Option<Kind>,
@@ -274,7 +276,7 @@ pub struct Finished<'a> {
 impl Finished<'_> {
     /// OTLP's `SpanFlags`.
     pub fn flags(&self) -> u32 {
-        remote_flags(self.is_parent_remote)
+        u32::from(self.trace_flags) | remote_flags(self.is_parent_remote)
     }
 }
 

@@ -12,7 +12,8 @@ const INTRODUCTION_PATH = "/api/v1/crumb";
 const TIMEOUT_MS = 2000;
 const connections = new Agent({ keepAlive: true });
 // The instrumentations of `net` and `dns` lie beneath that module. This key is how the SDK's exporters avoid them.
-const UNTRACED = ROOT_CONTEXT.setValue(createContextKey("OpenTelemetry SDK Context Key SUPPRESS_TRACING"), true);
+const SUPPRESS_TRACING = createContextKey("OpenTelemetry SDK Context Key SUPPRESS_TRACING");
+const UNTRACED = ROOT_CONTEXT.setValue(SUPPRESS_TRACING, true);
 // It is text, and not this file, because a bundler makes this file the whole application.
 const ASKING_WORKER = `
   const { url, done, port } = require("node:worker_threads").workerData;
@@ -45,11 +46,11 @@ function agentAddress() {
 
 /**
  * @param {string} url
- * @param {string} [body] Makes it a POST.
+ * @param {Buffer} [body] Makes it a POST.
  * @returns {Promise<string>}
  */
 async function send(url, body) {
-  const [method, headers] = [body ? "POST" : "GET", { "content-type": "application/json" }];
+  const [method, headers] = [body ? "POST" : "GET", { "content-type": "application/x-protobuf" }];
   const options = { method, headers, agent: connections, signal: AbortSignal.timeout(TIMEOUT_MS) };
   /** @type {import("node:http").IncomingMessage} */
   const response = await new Promise((resolve, reject) => {
@@ -107,14 +108,14 @@ class Hotline {
     this.#socket = socket.setTimeout(0).resume().unref();
   }
 
-  /** @param {string} body An export request. It is left out while the agent is not reading. */
+  /** @param {Buffer} body An export request. It is left out while the agent is not reading. */
   post(body) {
     if (!this.#socket?.writable) return;
-    const head = `POST /v1/traces HTTP/1.1\r\nHost: agent\r\nContent-Type: application/json\r\nContent-Length: ${Buffer.byteLength(body)}`;
-    this.#socket.write(`${head}\r\n\r\n${body}`);
+    const head = `POST /v1/traces HTTP/1.1\r\nHost: agent\r\nContent-Type: application/x-protobuf\r\nContent-Length: ${body.length}\r\n\r\n`;
+    this.#socket.write(Buffer.concat([Buffer.from(head), body]));
     // A write that the kernel has not taken would keep the process from ending.
     if (this.#socket.writableLength > 0) this.#socket.destroy();
   }
 }
 
-module.exports = { Hotline, Refusal, addressOf, agentAddress, ask, askAndWait, send };
+module.exports = { Hotline, Refusal, SUPPRESS_TRACING, addressOf, agentAddress, ask, askAndWait, send };

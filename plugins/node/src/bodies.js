@@ -29,8 +29,8 @@ function watchBody({ response, socket }) {
     sent += typeof data === "string" ? Buffer.byteLength(data, encoding) : (data?.byteLength ?? 0);
     return stockSend.call(response, data, encoding, ...rest);
   };
-  Object.defineProperty(response, "_send", { value: send, configurable: true, writable: true });
-  response.once("prefinish", () => {
+  Object(response)._send = send;
+  response.on("prefinish", () => {
     body.isLate = socket.destroyed;
     body.isPending = socket.writableLength > 0;
     if (body.isPending && Reflect.get(socket, "encrypted")) watchTls({ response, socket }, body);
@@ -42,7 +42,7 @@ function watchBody({ response, socket }) {
     body.isShort = sent < promised && socket.bytesWritten - earlierBytes < head.length + promised && !LEFT_TO_PROXY.test(head);
   });
   // A response also finishes when its socket is destroyed and drops those bytes.
-  response.prependOnceListener("finish", () => void (body.isPending &&= socket.destroyed));
+  response.prependListener("finish", () => void (body.isPending &&= socket.destroyed));
   return body;
 }
 

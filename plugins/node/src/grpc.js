@@ -4,10 +4,13 @@
 
 const { errorMonitor } = require("node:events");
 const { SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
+const { REPLY_HEADER } = require("./http.js");
 const { onLoad } = require("./modules.js");
-const trail = require("./trail.js");
+const native = require("./native.js");
+const { NO_SLOT, placeOf } = require("./place.js");
 
 /** @typedef {import("@opentelemetry/api").Span} Span */
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
 // The instrumentation may be an ES module, which cannot be changed. So these hooks lie between it and the handler.
 const SERVER_FILE = /\/@grpc\/grpc-js\/.*\/server\.js$/;
@@ -19,6 +22,8 @@ const ANSWER_WAIT_MS = 5000;
 const RESET_WAIT_MS = 25;
 // What a pipeline or a write gives for a call that its client has closed.
 const CLOSED_STREAM = /^ERR_STREAM_(PREMATURE_CLOSE|DESTROYED|UNABLE_TO_PIPE)$/;
+// The reply to a stray trail names no host.
+const STRAY_REPLY = /^1A{12}/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
@@ -33,9 +38,7 @@ const abortedUnanswered = new WeakMap();
 
 /**
  * @typedef {object} Hooks
- * @property {(span: Span, respond: () => import("./streams.js").Response) => void} onStream
- * @property {(span: Span, code: number, type: string) => void} onLateFailure For a span that has ended.
- * @property {(span: Span, tracestate: string) => string | undefined} strayReply
+ * @property {(span: ReadableSpan, code: number, type: string, isEntry: boolean) => void} onLateFailure For a span that has ended.
  * @property {(tracestate: string, header: string) => void} onStrayReply For a client's call.
  */
 
@@ -72,10 +75,10 @@ function isStockServerSpan({ kind, instrumentationScope: scope }) {
 /**
  * A call, as far as it is like an HTTP response.
  * @param {import("node:stream").Writable} call
- * @returns {import("./streams.js").Response}
+ * @returns {import("./place.js").Place["response"]}
  */
 function responseOf(call) {
-  const [response, stockWrite] = [{ headersSent: false, statusCode: 200, once: call.once.bind(call) }, call.write];
+  const [response, stockWrite] = [{ headersSent: false, statusCode: 200 }, call.write];
   /** @type {(...message: unknown[]) => unknown} */
   const write = (...message) => {
     response.headersSent = true;
@@ -92,16 +95,17 @@ function responseOf(call) {
  * @param {Hooks} hooks
  * @returns {[Answer | undefined, (error: unknown, code?: number) => void]} The handler's answer, and what fails the call.
  */
-function watchCall(span, call, answer, { onStream, onLateFailure }) {
-  /** @type {import("./streams.js").Response | undefined} */
-  let response;
+function watchCall(span, call, answer, { onLateFailure }) {
+  const place = placeOf(span.spanContext());
+  const isEntry = place !== undefined && native.isEntry(place.slot);
+  const response = isEntry && typeof call.write === "function" ? (place.response = responseOf(call)) : undefined;
   let hasFailed = false;
   /** @type {(error: unknown, code?: number) => void} */
   const fail = (error, code = UNKNOWN) => {
     if (hasFailed) return;
     hasFailed = true;
     const type = error instanceof Error ? error.name : "Error";
-    if (!span.isRecording()) return onLateFailure(span, code, type);
+    if (!span.isRecording()) return onLateFailure(Object(span), code, type, isEntry);
     span.setAttributes({ [CODE_KEY]: code, "error.type": type }).setStatus({ code: SpanStatusCode.ERROR }).end();
   };
   let isLeft = false;
@@ -131,7 +135,6 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
     leave(Date.now());
   };
   call.prependListener(errorMonitor, holdAbort);
-  if (typeof call.write === "function") onStream(span, () => (response = responseOf(call)));
   watchEncoding(call, () => fail(undefined, INTERNAL));
   call.on(errorMonitor, noteError).once("cancelled", () => {
     // Every call gets this event in the end. A handler that has read all of its request may still answer.
@@ -150,13 +153,13 @@ function watchCall(span, call, answer, { onStream, onLateFailure }) {
 /**
  * Every response begins through its stream, one with only trailers too.
  * @param {Call} call
- * @param {string | undefined} reply
+ * @param {string | null} reply
  */
 function addReply(call, reply) {
   const stream = reply && baseOf(call)?.stream;
   if (!stream) return;
   const stockRespond = stream.respond.bind(stream);
-  stream.respond = (headers, options) => stockRespond({ ...headers, [trail.REPLY_HEADER]: reply }, options);
+  stream.respond = (headers, options) => stockRespond({ ...headers, [REPLY_HEADER]: reply }, options);
 }
 
 /** @param {Hooks} hooks */
@@ -167,8 +170,8 @@ function watchStrayReplies({ onStrayReply }) {
     const start = function (request, listener) {
       /** @type {(response?: Metadata) => void} */
       const read = (response) => {
-        const reply = String(response?.get(trail.REPLY_HEADER)[0]);
-        if (reply.startsWith(trail.UNKNOWN_CRUMB, 1)) onStrayReply(request.get("tracestate").join(), reply);
+        const reply = String(response?.get(REPLY_HEADER)[0]);
+        if (STRAY_REPLY.test(reply)) onStrayReply(request.get("tracestate").join(), reply);
       };
       /** @type {Listener} */
       const watched = {
@@ -190,7 +193,7 @@ function watchGrpcHandlers(hooks) {
     function (call, answer) {
       const span = trace.getActiveSpan();
       if (!(span?.isRecording() && isStockServerSpan(/** @type {object} */ (span)))) return Reflect.apply(handler, this, arguments);
-      addReply(call, hooks.strayReply(span, call.metadata?.get("tracestate").join() ?? ""));
+      addReply(call, native.strayReply(placeOf(span.spanContext())?.slot ?? NO_SLOT));
       const [watchedAnswer, fail] = watchCall(span, call, answer, hooks);
       try {
         return watchedAnswer ? handler.call(this, call, watchedAnswer) : handler.call(this, call);

@@ -9,7 +9,7 @@
 const MOST_KEPT = 32_768;
 /** @type {WeakMap<SpanLimits, number>} The application's limit on links, by the limits that replace it. */
 const ownLimits = new WeakMap();
-/** @type {WeakMap<object, ReadableSpan["links"]>} By span. */
+/** @type {WeakMap<object, ReadableSpan["links"]>} By the span's own list. */
 const kept = new WeakMap();
 
 /** @param {{_spanLimits?: SpanLimits}} tracer */
@@ -27,17 +27,17 @@ function raiseLimit(tracer) {
 function applyLimit(span) {
   const excess = span.links.length - ((span._spanLimits && ownLimits.get(span._spanLimits)) ?? Infinity);
   if (excess <= 0) return;
-  kept.set(span, span.links.splice(0, excess));
+  kept.set(span.links, span.links.splice(0, excess));
   span._droppedLinksCount = span.droppedLinksCount + excess;
 }
 
 /**
  * @param {ReadableSpan} span
- * @returns {[ReadableSpan["links"], number]} Its links, and how many more it had.
+ * @returns {ReadableSpan["links"]} With those that the limit has taken off.
  */
 function linksOf(span) {
-  const more = kept.get(span);
-  return more ? [[...more, ...span.links], span.droppedLinksCount - more.length] : [span.links, span.droppedLinksCount];
+  const more = span.droppedLinksCount > 0 && kept.get(span.links);
+  return more ? [...more, ...span.links] : span.links;
 }
 
 module.exports = { applyLimit, linksOf, raiseLimit };

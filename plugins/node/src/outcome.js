@@ -2,11 +2,19 @@
 // How a request or a call ended, where its span's status does not say.
 
 const { SpanStatusCode } = require("@opentelemetry/api");
-const { grpcCodes } = require("./failure.js");
 const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
 const { endedHere, errorOrigins } = require("./http.js");
+const { message } = require("./message.js");
+const native = require("./native.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
+
+/**
+ * @typedef {object} Interruption
+ * @property {string} [error] The type of the error with which this server broke the request off.
+ * @property {string} [message]
+ * @property {boolean} [isCancelled] The client gave up before the response began.
+ */
 
 // The gRPC codes that a client also makes up when it has had no answer.
 const GRPC_UNANSWERED = [1, 4, 13, 14];
@@ -14,13 +22,32 @@ const DATABASE_KEYS = ["db.system.name", "db.system"];
 const CLIENT_LEFT = /^(ECONNRESET|EPIPE|ETIMEDOUT|HPE_|ERR_HTTP_REQUEST_TIMEOUT)/;
 
 /**
+ * By the agent's own rule.
+ * @param {ReadableSpan} span
+ * @returns {boolean}
+ */
+function hasFailed(span) {
+  const { numbers, texts } = message.clear().span(span);
+  return native.hasFailed(span.parentSpanContext !== undefined && !span.parentSpanContext.isRemote, numbers, texts);
+}
+
+/**
+ * @param {ReadableSpan} span
+ * @returns {number | null}
+ */
+function grpcCode(span) {
+  const { numbers, texts } = message.clear().span(span);
+  return native.grpcCode(numbers, texts);
+}
+
+/**
  * Whether a client span shows that its call, which was not plain HTTP, has had its answer.
  * @param {ReadableSpan} span
  * @returns {boolean}
  */
-function isAnswered({ status, attributes }) {
-  const [code] = grpcCodes(attributes);
-  if (code !== undefined) return !GRPC_UNANSWERED.includes(code);
+function isAnswered(span) {
+  const [code, { status, attributes }] = [grpcCode(span), span];
+  if (code !== null) return !GRPC_UNANSWERED.includes(code);
   // An SQL commenter makes a query a call.
   return status.code !== SpanStatusCode.ERROR && DATABASE_KEYS.some((key) => key in attributes);
 }
@@ -28,19 +55,18 @@ function isAnswered({ status, attributes }) {
 /**
  * What became of a response that closed unfinished, for which the stock instrumentation reports the status 200.
  * @param {import("./http.js").Exchange} exchange
- * @returns {{error?: string, isCancelled?: boolean}} The type of the error with which this server broke it off, or
- *   whether the client gave up before it began. A client that leaves a stream has done neither.
+ * @returns {Interruption | undefined} Nothing for a client that leaves a stream.
  */
-function interruption({ socket, response, body }) {
+function httpFailure({ socket, response, body }) {
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
-  if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return {};
+  if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return undefined;
   /** @type {(NodeJS.ErrnoException | null)[]} */
   const [own, sockets] = [response.errored, socket.errored];
   // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.
   const isCallees = sockets && (errorOrigins.get(sockets) === "callee" || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
   const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;
   const hasBegun = body?.isLate ? body.hasBegun : response.headersSent;
-  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return { isCancelled: !hasBegun };
+  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return hasBegun ? undefined : { isCancelled: true };
   const error = own ?? sockets;
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }
@@ -48,13 +74,35 @@ function interruption({ socket, response, body }) {
 /**
  * The stock instrumentation gives a gRPC server's span a code, unless its handler's error has none. The client then gets UNKNOWN.
  * @param {ReadableSpan} span
- * @returns {{error?: string, message?: string, isCancelled?: boolean}}
+ * @returns {Interruption | undefined}
  */
 function grpcFailure(span) {
+  if (!isStockServerSpan(span)) return undefined;
   if (leftUnanswered.has(span)) return { isCancelled: true };
-  const { attributes } = span;
-  if (!isStockServerSpan(span) || grpcCodes(attributes).length) return {};
-  return { error: String(attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
+  if (grpcCode(span) !== null) return undefined;
+  return { error: String(span.attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
 
-module.exports = { grpcFailure, interruption, isAnswered };
+/**
+ * How a request was cut short, unless its span already says that it has failed or succeeded.
+ * @param {ReadableSpan} span
+ * @param {import("./http.js").Exchange | undefined} exchange
+ * @returns {Interruption | undefined}
+ */
+function interruption(span, exchange) {
+  const found = exchange ? httpFailure(exchange) : grpcFailure(span);
+  return found && span.status.code !== SpanStatusCode.OK && !hasFailed(span) ? found : undefined;
+}
+
+/**
+ * The span as it is recorded. Exporters get it as the SDK made it.
+ * @param {ReadableSpan} span
+ * @param {Interruption} interruption
+ * @returns {ReadableSpan}
+ */
+function amended(span, { error, message = "the server broke off its response" }) {
+  const attributes = { ...span.attributes, ...(error ? { "error.type": error } : { "backtrail.cancelled": true }) };
+  return Object.assign(Object.create(span), { attributes, status: error ? { code: SpanStatusCode.ERROR, message } : span.status });
+}
+
+module.exports = { amended, grpcFailure, hasFailed, interruption, isAnswered };

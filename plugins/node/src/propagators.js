@@ -4,13 +4,16 @@
 const { createContextKey, defaultTextMapGetter, diag, trace } = require("@opentelemetry/api");
 const { API_GLOBALS } = require("./globals.js");
 const { onLoad } = require("./modules.js");
-const trail = require("./trail.js");
 
 /** @typedef {import("@opentelemetry/api").TextMapPropagator & {_propagators?: Propagator[]}} Propagator */
 /** @typedef {import("@opentelemetry/api").Context} Context */
+/** @typedef {import("@opentelemetry/api").SpanContext} SpanContext */
+/** @typedef {{parent: SpanContext | undefined, tracestate: string}} Extracted */
 
-// The span context that the W3C propagator extracted. A later propagator replaces the parent, and loses its trail.
-const W3C_PARENT = createContextKey("backtrail-w3c-parent");
+// What the W3C propagator read. A later propagator replaces the parent, and loses its trail.
+const EXTRACTED = createContextKey("backtrail-extracted");
+// The SDK would write such a `tracestate` as it is.
+const ONLY_TRAIL = /^bt=[\w.-]{1,256}$/;
 const CLASS_FILE = /\/W3CTraceContextPropagator\.c?js$/;
 const ownSetters = new WeakSet();
 
@@ -20,16 +23,16 @@ class Propagators {
   #checked;
   #seesCalls = false;
   #call;
-  #key;
+  #signedParent;
 
   /**
    * Patches the class in each copy of `@opentelemetry/core`, since npm gives a library its own for another version.
    * @param {(context: Context) => string | undefined} call Records a call, and returns its `tracestate`.
-   * @param {() => string} key Gives the fleet's trail key, or nothing.
+   * @param {(lines: string, tracestate: string) => string | null | undefined} signedParent Picks the caller's among several `traceparent` lines.
    */
-  constructor(call, key) {
+  constructor(call, signedParent) {
     this.#call = call;
-    this.#key = key;
+    this.#signedParent = signedParent;
     onLoad(CLASS_FILE, ({ W3CTraceContextPropagator: found }) => found?.prototype && this.#patchClass(found.prototype));
   }
 
@@ -65,12 +68,16 @@ class Propagators {
   #patchClass(prototype) {
     if (this.#patched.has(prototype)) return;
     this.#patched.add(prototype);
-    const [{ inject: stockInject, extract: stockExtract }, call, trailKey] = [prototype, this.#call, this.#key];
+    const [{ inject: stockInject, extract: stockExtract }, call, signedParent] = [prototype, this.#call, this.#signedParent];
     prototype.extract = function (context, carrier, getter) {
-      const single = withOneParent(carrier, getter, trailKey());
-      const extracted = stockExtract.call(this, context, single ?? carrier, single ? defaultTextMapGetter : getter);
-      const parent = trace.getSpanContext(extracted);
-      return parent?.traceState ? extracted.setValue(W3C_PARENT, parent) : extracted;
+      // `String` joins an array's items by commas.
+      const tracestate = String(getter.get(carrier, "tracestate") ?? "");
+      if (!tracestate) return stockExtract.call(this, context, carrier, getter);
+      // Where a hop has added a second `traceparent`, the stock propagator would begin a new trace.
+      const lines = String(getter.get(carrier, "traceparent"));
+      const traceparent = lines.includes(",") && signedParent(lines, tracestate);
+      const extracted = stockExtract.call(this, context, traceparent ? { traceparent, tracestate } : carrier, traceparent ? defaultTextMapGetter : getter);
+      return extracted.setValue(EXTRACTED, { parent: extracted === context ? undefined : trace.getSpanContext(extracted), tracestate });
     };
     prototype.inject = function (context, carrier, setter) {
       /** @type {string | undefined} */
@@ -91,19 +98,21 @@ class Propagators {
 }
 
 /**
- * The caller's own headers, where a hop has added a second `traceparent`. The stock propagator would begin a new trace.
- * @param {unknown} carrier
- * @param {import("@opentelemetry/api").TextMapGetter} getter
- * @param {string} key
- * @returns {{traceparent: string, tracestate: string} | undefined}
+ * The `tracestate` that came with a request or a message.
+ * @param {SpanContext | undefined} parent
+ * @param {Context} context
+ * @returns {{tracestate: string, isParents: boolean, serialized?: string}} Unless it is the parent's, a hop has dropped or replaced
+ *   the `traceparent`. `serialized` is the parent's own state, if that is known without parsing it.
  */
-function withOneParent(carrier, getter, key) {
-  // `String` joins an array's items by commas.
-  const lines = String(getter.get(carrier, "traceparent")).split(",");
-  const tracestate = lines.length > 1 ? String(getter.get(carrier, "tracestate")) : "";
-  const down = trail.findDown(tracestate);
-  const traceparent = down && trail.signedParent(lines, down, key);
-  return traceparent ? { traceparent, tracestate } : undefined;
+function inboundOf(parent, context) {
+  const read = /** @type {Extracted | undefined} */ (context.getValue(EXTRACTED));
+  if (!parent?.isRemote) return { tracestate: parent ? "" : (read?.tracestate ?? ""), isParents: false };
+  if (read?.parent?.traceId === parent.traceId) {
+    const { tracestate } = read;
+    return { tracestate, isParents: true, serialized: read.parent === parent && ONLY_TRAIL.test(tracestate) ? tracestate : undefined };
+  }
+  const serialized = parent.traceState?.serialize?.() ?? "";
+  return { tracestate: serialized || (read?.tracestate ?? ""), isParents: serialized !== "", serialized };
 }
 
 /**
@@ -116,4 +125,4 @@ function withoutBrokenState(context) {
   return own?.traceState && !own.traceState.serialize ? trace.setSpanContext(context, { ...own, traceState: undefined }) : context;
 }
 
-module.exports = { Propagators, W3C_PARENT };
+module.exports = { Propagators, inboundOf };

@@ -4,8 +4,10 @@ const { once } = require("node:events");
 const fs = require("node:fs");
 const { tmpdir } = require("node:os");
 const { join } = require("node:path");
-const { json } = require("node:stream/consumers");
+const { buffer } = require("node:stream/consumers");
 const { Worker, isMainThread, parentPort, workerData } = require("node:worker_threads");
+const { Relay } = require("../src/native.js");
+const { spansOf, stampOf } = require("./otlp.js");
 
 const OWN = "OWNOWNOWNOWN";
 const { key: KEY } = require("../../../docs/trail-vectors.json");
@@ -25,22 +27,47 @@ async function startAgent({ mounted = true } = {}) {
   return { address: `127.0.0.1:${port}`, dataDir, rings, up, received, stop };
 }
 
-/** The contents of the spools in a folder. */
-function spools(folder) {
-  const names = fs.readdirSync(folder).filter((name) => name.endsWith(".spool"));
-  return names.map((name) => ({ path: join(folder, name), bytes: fs.readFileSync(join(folder, name)) }));
+const ringsIn = (folder) => fs.readdirSync(folder).filter((name) => name.endsWith(".ring")).map((name) => join(folder, name));
+
+/** Returns a function that gives all that a ring has held so far, as stamped spans and notes. */
+function follow(ring) {
+  const [relay, lines, replies] = [new Relay(ring), [], new Map()];
+  return () => {
+    for (const { request, visit } of relay.read(0)) {
+      const [span] = spansOf(request);
+      const stamp = (span.attributes.at(-1).value.stringValue = stampOf(span).replace("\n", `\n${replies.get(visit) ?? ""}`));
+      // A reply goes with its visit's next line, whenever the ring is read.
+      replies.set(visit, /^1 \w+ note 0\n((reply .*\n)+)\.$/.exec(stamp)?.[1]);
+      if (!replies.get(visit)) lines.push(span);
+    }
+    return lines;
+  };
 }
 
-const stampOf = (span) => span.attributes.at(-1).value.stringValue;
+/** Runs a program with an agent of its own. Gives its output, and the lines of its rings. */
+async function runAlone(program, ...options) {
+  const own = await startAgent();
+  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces`, BACKTRAIL_DATA_DIR: own.dataDir };
+  Object.assign(env, { OTEL_TRACES_SAMPLER: "always_on", OTEL_METRICS_EXPORTER: "none", OTEL_LOGS_EXPORTER: "none" });
+  const run = require("node:util").promisify(require("node:child_process").execFile);
+  try {
+    const { stdout } = await run(process.execPath, [...options, "-e", program], { cwd: __dirname, env });
+    return { stdout, lines: ringsIn(own.rings).flatMap((ring) => follow(ring)()) };
+  } finally {
+    await own.stop();
+  }
+}
 
 if (!isMainThread) {
   const { rings, up, mounted } = workerData;
   const { dev, ino } = fs.statSync(rings, { bigint: true });
   const spans = [];
   const server = require("node:http").createServer(async (request, response) => {
-    const body = request.method === "POST" && (await json(request).catch(() => null));
+    // The SDK's own exporter sends JSON.
+    const read = request.headers["content-type"] === "application/json" ? (json) => JSON.parse(json).resourceSpans.flatMap((each) => each.scopeSpans[0].spans) : spansOf;
+    const body = request.method === "POST" && (await buffer(request).then(read).catch(() => null));
     if (body === null) return response.writeHead(400).end();
-    if (body && up[0]) spans.push(...body.resourceSpans.flatMap((each) => each.scopeSpans[0].spans));
+    if (body && up[0]) spans.push(...body);
     response.writeHead(up[0] ? 200 : 503);
     response.end(JSON.stringify({ crumb: OWN, trail_key: KEY, rings, rings_id: mounted ? `${dev}:${ino}` : "0:0" }));
   });
@@ -48,4 +75,4 @@ if (!isMainThread) {
   parentPort.on("message", () => parentPort.postMessage(spans));
 }
 
-module.exports = { OWN, spools, stampOf, startAgent };
+module.exports = { OWN, follow, ringsIn, runAlone, stampOf, startAgent };

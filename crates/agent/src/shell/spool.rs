@@ -16,7 +16,7 @@
 //!
 //! Integers are little-endian. The file only grows, and a line counts once its last byte is there, so a writer needs
 //! only one `write` for it and may be killed at any instant. The reader frees memory by punching a hole over what it has
-//! read. Node has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file. One that
+//! read. Java has no `flock`, so a writer shows that it lives by listening on a Unix socket beside the file. One that
 //! may have its descriptors closed also holds an exclusive `flock` on the file.
 //! A writer replaces a file that is removed or ruined by one with the same name and the same sources.
 //!

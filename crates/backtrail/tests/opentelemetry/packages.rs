@@ -35,11 +35,16 @@ fn plugin(language: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../plugins").join(language)
 }
 
+/// The folders from which a binding's native module is built.
+fn native_sources(binding: &str) -> [PathBuf; 6] {
+    let folder = |name| Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{name}/src"));
+    [binding, "plugin", "sdk", "ring", "span", "model"].map(folder)
+}
+
 fn install_python(venv: &Path) {
     let (plugin, requirements) = (plugin("python"), app("requirements.txt"));
     let own = [&requirements, &plugin.join("pyproject.toml"), &plugin.join("src/backtrail_opentelemetry")];
-    let crates = ["python", "plugin", "sdk", "ring", "span", "model"]
-        .map(|name| plugin.join(format!("../../crates/{name}/src")));
+    let crates = native_sources("python");
     if_changed(venv, &Vec::from_iter(own.into_iter().chain(&crates)), || {
         run(Command::new("python3").args(["-m", "venv"]).arg(venv));
         run(Command::new(venv.join("bin/pip")).args(["install", "-r"]).args([&requirements, &plugin]));
@@ -48,13 +53,17 @@ fn install_python(venv: &Path) {
 
 fn install_node(folder: &Path) {
     let (plugin, manifest) = (plugin("node"), app("package.json"));
-    if_changed(folder, &[&manifest, &plugin.join("package.json"), &plugin.join("src")], || {
+    let own = [&manifest, &plugin.join("package.json"), &plugin.join("src"), &plugin.join("src/quick")];
+    if_changed(folder, &Vec::from_iter(own.into_iter().chain(&native_sources("nodejs"))), || {
         let _ = fs::remove_dir_all(folder);
         fs::create_dir(folder).unwrap();
         fs::copy(&manifest, folder.join("package.json")).unwrap();
-        // With `--install-links` npm packs the folder instead of linking to it.
-        let flags = ["install", "--install-links", "--ignore-scripts", "--no-audit", "--no-fund"];
-        run(Command::new("npm").args(flags).arg(&plugin).current_dir(folder));
+        run(Command::new("npm").arg("pack").arg(&plugin).current_dir(folder));
+        // With no scripts, the package cannot need Rust.
+        let package = concat!("backtrail-opentelemetry-", env!("CARGO_PKG_VERSION"), ".tgz");
+        run(Command::new("npm")
+            .args(["install", "--ignore-scripts", "--no-audit", "--no-fund", package])
+            .current_dir(folder));
     });
 }
 

@@ -1,4 +1,4 @@
-"""What tracing costs a Python service: untraced, with the stock SDK, and with the plug-in, in shuffled turns.
+"""What tracing costs a Python or Node service: untraced, with the stock SDK, and with the plug-in, in shuffled turns.
 
 It starts a small cluster for each traced variant, and checks that the plug-in's traces are stored whole.
 """
@@ -24,13 +24,18 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 BIN = Path(sys.executable).parent
+NODE_PLUGIN = Path(__file__).resolve().parents[1] / "node"
 SERVERS = {
     "flask": "gunicorn services:flask_app() --bind 127.0.0.1:{port} --log-level error",
     "fastapi": "uvicorn --factory services:fastapi_app --port {port} --log-level error --timeout-keep-alive 3600",
+    "express": "node service.js {port} http",
+    "fetch": "node service.js {port} fetch",
 }
+SPAN_LOOPS = {"python": "python services.py", "node": "node service.js"}
 #: Each variant's distro. `control` is untraced too, and shows the noise.
 VARIANTS = {"untraced": None, "control": None, "stock": "distro", "plug-in": "backtrail"}
 REQUESTS_A_TURN = 50
+WARM_UP_TURNS = 20
 
 _Result = TypeVar("_Result")
 
@@ -112,12 +117,17 @@ class Bench:
     def _run(self, variant: str, command: str, **how: Any) -> "subprocess.Popen[bytes]":
         settings = {"PATH": os.environ["PATH"], "HOME": str(self._folder), "CALLEE": self._callee}
         program, *arguments = command.split()
-        words = [BIN / program, *arguments]
+        words = [program if program == "node" else BIN / program, *arguments]
+        settings["NODE_PATH"] = f"{NODE_PLUGIN}/node_modules"
         if distro := VARIANTS[variant]:
-            words.insert(0, BIN / "opentelemetry-instrument")
+            if program != "node":
+                words.insert(0, BIN / "opentelemetry-instrument")
             agent = self._clusters[variant]["agent"]
             settings |= {
                 "BACKTRAIL_DATA_DIR": agent["data_dir"],
+                "NODE_OPTIONS": f"--require {NODE_PLUGIN}/src/register.js" if variant == "plug-in" else "",
+                # The other detectors call the clouds' metadata services.
+                "OTEL_NODE_RESOURCE_DETECTORS": "env,process",
                 "OTEL_PYTHON_DISTRO": distro,
                 "OTEL_SERVICE_NAME": "rates",
                 "OTEL_EXPORTER_OTLP_ENDPOINT": agent["otlp_http"],
@@ -136,19 +146,20 @@ class Bench:
         eventually(service.ask)
         worker = subprocess.run(["pgrep", "-P", str(process.pid)], capture_output=True, check=False).stdout
         service.pid = int(worker or process.pid)
-        for _ in range(600):
+        # V8 takes this long to compile a request's code.
+        for _ in range(10_000 if SERVERS[server].startswith("node") else 600):
             service.ask()
         return service
 
-    def spans(self) -> None:
+    def spans(self, language: str) -> None:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-        loops: dict[str, Any] = {name: self._run(name, "python services.py", **pipes) for name in self._clusters}
+        loops: dict[str, Any] = {name: self._run(name, SPAN_LOOPS[language], **pipes) for name in self._clusters}
         costs: dict[str, list[float]] = {name: [] for name in loops}
-        for name in turns(list(loops), self._options.rounds):
+        for name in turns(list(loops), WARM_UP_TURNS + self._options.rounds):
             loops[name].stdin.write(b"\n")
             costs[name].append(float(loops[name].stdout.readline()))
         for name, samples in costs.items():
-            print(f"span     {name:9}{interval(samples)} µs")
+            print(f"{language:9}{name:9}{interval(samples[WARM_UP_TURNS:])} µs a span")
 
     def requests(self, server: str) -> None:
         services = {name: self._serve(server, name) for name in VARIANTS}
@@ -210,7 +221,7 @@ class Bench:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", default=["span", *SERVERS], help="span, flask or fastapi")
+    parser.add_argument("cases", nargs="*", default=[*SPAN_LOOPS, *SERVERS], help="some of %(default)s")
     parser.add_argument("--backtrail", default="target/release/backtrail")
     parser.add_argument("--rounds", type=int, default=100)
     parser.add_argument("--core", default=str(max(os.sched_getaffinity(0))), help="where the services run")
@@ -219,8 +230,8 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         bench = Bench(stack, options)
         for case in options.cases:
-            if case == "span":
-                bench.spans()
+            if case in SPAN_LOOPS:
+                bench.spans(case)
             else:
                 (bench.tail if options.handler_ms else bench.requests)(case)
 

@@ -1,0 +1,49 @@
+"use strict";
+// Tells the agent about an entry request that stays open: that it is a stream and has not hung, or else its route.
+
+const { ROOT_CONTEXT, context, createContextKey, trace } = require("@opentelemetry/api");
+const native = require("./native.js");
+
+// Frameworks' instrumentations leave the route under this key.
+const RPC_METADATA = createContextKey("OpenTelemetry SDK Context Key RPC_METADATA");
+const ASKED = Symbol("backtrail-route");
+
+/**
+ * @param {import("./place.js").Place} place
+ * @param {import("./recorder.js").Recorder} recorder
+ */
+function describeLasting(place, recorder) {
+  const { span, response, exchange } = place;
+  if (!span || span.ended || !response || !native.isEntry(place.slot)) return;
+  if (response.headersSent) {
+    place.response = undefined;
+    // The agent looks for an internal span with the response's status.
+    const attributes = { "http.response.status_code": response.statusCode };
+    trace.getTracer("backtrail").startSpan("http send", { attributes }, trace.setSpan(ROOT_CONTEXT, span)).end();
+  } else if (exchange) {
+    // The stock span is only named `GET` until it ends.
+    const route = routeOf(exchange.response);
+    const name = route ? `${exchange.request.method} ${route}` : span.name;
+    if (name === place.name) return;
+    place.name = name;
+    // Redaction finds a value in a name by the span's own attributes. A status would make the request a stream.
+    const own = Object.entries(route ? { "http.route": route } : span.attributes).filter(([key]) => !native.isStatusKey(key));
+    recorder.addChild(span, { name, startTime: span.startTime, attributes: { ...Object.fromEntries(own), "backtrail.names_request": true } });
+  }
+}
+
+/**
+ * A response's listeners run in its request's context.
+ * @param {import("node:events").EventEmitter} response
+ * @returns {string | undefined}
+ */
+function routeOf(response) {
+  /** @type {unknown} */
+  let route;
+  const listener = () => (route = Object(context.active().getValue(RPC_METADATA)).route);
+  response.on(ASKED, listener).emit(ASKED);
+  response.removeListener(ASKED, listener);
+  return typeof route === "string" ? route : undefined;
+}
+
+module.exports = { RPC_METADATA, describeLasting };

@@ -1,0 +1,107 @@
+"use strict";
+// Sets the SDK's defaults, and joins the tracer provider when that is registered.
+
+const { diag } = require("@opentelemetry/api");
+const { addressOf, agentAddress } = require("./agent.js");
+const { watchGlobals } = require("./globals.js");
+const { watchGrpcHandlers } = require("./grpc.js");
+const { guarded } = require("./guard.js");
+const { watchRequests } = require("./http.js");
+const { Link } = require("./link.js");
+const { originOf } = require("./origins.js");
+const { Propagators } = require("./propagators.js");
+const { quickenHttp } = require("./quick/http.js");
+const { quickenUndici } = require("./quick/undici.js");
+const { Recorder, delivers } = require("./recorder.js");
+const { watchReplies } = require("./replies.js");
+const { patchTracers } = require("./tracers.js");
+const { watchUndici } = require("./undici.js");
+
+/**
+ * The private fields in which an OTLP exporter keeps its endpoint.
+ * @typedef {{_transport?: Transport, _parameters?: {url?: string, address?: string}}} Transport
+ * @typedef {import("@opentelemetry/sdk-trace-base").SpanProcessor & {_exporter?: {_delegate?: Transport}}} Exporting
+ */
+
+/**
+ * What is used of the SDK's tracer provider, which has no public way to add a processor.
+ * @typedef {object} Private
+ * @property {{_spanProcessors: Exporting[]}} [_activeSpanProcessor]
+ * @property {import("@opentelemetry/sdk-trace-base").ReadableSpan["resource"]} _resource
+ * @typedef {Private & import("./tracers.js").Provider} Provider
+ */
+
+/**
+ * Saves the SDK from exporting to the agent the spans that the plug-in has delivered there.
+ * @param {Exporting} exporting
+ * @param {string} address
+ */
+function skipCopies(exporting, address) {
+  let transport = exporting._exporter?._delegate;
+  while (transport?._transport) transport = transport._transport;
+  const endpoint = transport?._parameters?.url ?? transport?._parameters?.address ?? "";
+  if (addressOf(endpoint) !== address || Object.hasOwn(exporting, "onEnd")) return;
+  const stockEnd = exporting.onEnd.bind(exporting);
+  exporting.onEnd = (span) => (delivers(span) ? undefined : stockEnd(span));
+}
+
+/**
+ * @param {Provider} provider
+ * @param {() => boolean} seesCalls
+ * @returns {{recorder: Recorder, link: Link} | undefined}
+ */
+function install(provider, seesCalls) {
+  const { _activeSpanProcessor: active, _resource: resource } = provider;
+  if (!active) {
+    process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x or 3.x");
+    return undefined;
+  }
+  const address = agentAddress();
+  const onAgent = () => active._spanProcessors.forEach((each) => skipCopies(each, address));
+  const link = new Link(address, { origin: originOf(resource, { name: "" }), seesCalls, onAgent });
+  const [recorder, countLoss] = [new Recorder(link, seesCalls), () => link.countLoss()];
+  // The stamp comes before every exporter, and the record after whatever the application's processors change.
+  active._spanProcessors.unshift({ onStart() {}, onEnd: guarded((span) => recorder.stamp(span), countLoss), async forceFlush() {}, async shutdown() {} });
+  active._spanProcessors.push({
+    onStart: guarded((span, context) => recorder.onStart(span, context), countLoss),
+    onEnd: guarded((span) => recorder.onEnd(span), countLoss),
+    forceFlush: () => link.flush(),
+    // A server may go on with its requests after the SDK has been shut down, so the link stays.
+    shutdown: () => link.flush(),
+  });
+  patchTracers(provider);
+  watchRequests();
+  resource.waitForAsyncAttributes?.().catch(diag.warn);
+
+  // The propagator must be patched before it extracts the first request, whether it is set before or after this.
+  seesCalls();
+  return { recorder, link };
+}
+
+function start() {
+  process.env.OTEL_TRACES_SAMPLER ||= "always_on";
+  /** @type {ReturnType<typeof install>} */
+  let installed;
+  const countLoss = () => installed?.link.countLoss();
+  const propagators = new Propagators(
+    guarded((context) => installed?.recorder.call(context), countLoss),
+    guarded((lines, tracestate) => installed?.link.outlet()?.signedParent(lines, tracestate), countLoss),
+  );
+  /** @type {(tracestate: string) => void} Undici's stock instrumentation does not end the span of an upgrade. */
+  const endUpgraded = (tracestate) => installed?.recorder.reply(tracestate, "", false)?.end();
+  // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
+  watchReplies((tracestate, trail, isProxied) => installed?.recorder.reply(tracestate, trail, isProxied), endUpgraded, countLoss);
+  watchUndici(countLoss);
+  watchGrpcHandlers({
+    onLateFailure: guarded((...failure) => installed?.recorder.failLate(...failure), countLoss),
+    onStrayReply: guarded((tracestate, trail) => void installed?.recorder.reply(tracestate, trail, true), countLoss),
+  });
+  quickenHttp();
+  quickenUndici();
+  watchGlobals(
+    (provider) => (installed = install(/** @type {Provider} */ (provider), () => propagators.seesCalls())),
+    () => installed && propagators.seesCalls(),
+  );
+}
+
+exports.start = start;

@@ -1,0 +1,274 @@
+"use strict";
+// Hands each span to the native module as it starts and ends, with its calls and their replies.
+
+const { ROOT_CONTEXT, SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
+const { abortedUnanswered } = require("./grpc.js");
+const { guarded } = require("./guard.js");
+const { answerTrail, keepTrail, takeExchange } = require("./http.js");
+const { describeLasting } = require("./lasting.js");
+const { applyLimit } = require("./links.js");
+const { STAMP_KEY, message } = require("./message.js");
+const native = require("./native.js");
+const { OpenSpans } = require("./open-spans.js");
+const { originOf } = require("./origins.js");
+const outcome = require("./outcome.js");
+const { NO_SLOT, Place, Placed, placeOf } = require("./place.js");
+const { inboundOf } = require("./propagators.js");
+
+/** @typedef {import("@opentelemetry/sdk-trace-base").Span} Span */
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
+/** @typedef {import("@opentelemetry/api").Context} Context */
+
+// Past this, a call's reply goes unrecorded, which costs a roll call if its trace is flagged.
+const MAX_AWAITED = 100_000;
+
+class Recorder {
+  /** @type {Map<string, number>} The slots of the spans whose calls await a response, by the calls' `tracestate`. */
+  #awaited = new Map();
+  /** @type {import("./native.js").Outlet | undefined} */
+  #outlet;
+  #open;
+  #link;
+  #seesCalls;
+
+  /**
+   * @param {import("./link.js").Link} link
+   * @param {() => boolean} seesCalls
+   */
+  constructor(link, seesCalls) {
+    this.#link = link;
+    this.#seesCalls = seesCalls;
+    this.#open = new OpenSpans({
+      onLasting: guarded((place) => describeLasting(place, this), () => link.countLoss()),
+      onUnended: guarded(recordUnended, () => link.countLoss()),
+    });
+  }
+
+  /**
+   * @param {Span} span
+   * @param {Context} context
+   * @returns {Place}
+   */
+  onStart(span, context) {
+    const { kind, parentSpanContext: parent } = span;
+    const own = span.spanContext();
+    const place = new Place(span);
+    new Placed(own, place);
+    const parents = placeOf(parent);
+    // A request that finds some other span current, such as the one that started its server, is new all the same.
+    const takesRequest = kind === SpanKind.SERVER && (parents?.request?.span?.ended ?? true);
+    const above = takesRequest ? undefined : parents;
+    const inbound = above ? undefined : inboundOf(parent, context);
+    place.request = takesRequest ? place : above?.request;
+    place.isChild = above !== undefined && kind !== SpanKind.CONSUMER;
+    if (above && !above.visit) return place;
+    const inherited = own.traceState === parent?.traceState ? (above?.tracestate ?? inbound?.serialized) : undefined;
+    place.tracestate = inherited ?? own.traceState?.serialize?.() ?? "";
+    place.origin = originOf(span.resource, span.instrumentationScope);
+    this.#beginMessage(above, own.traceId, parent?.spanId).text(own.spanId).number(parent?.isRemote === true);
+    // Only a new visit needs the name.
+    message.text(above && above.slot !== NO_SLOT ? "" : span.name).choice(kind).time(span.startTime).number(place.origin);
+    message.number(takesRequest).text(inbound?.tracestate).number(inbound?.isParents ?? false);
+    this.#start(place, above);
+    if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate))) {
+      place.exchange = takeExchange();
+      place.response = place.exchange?.response;
+      if (place.exchange && inbound.tracestate) answerTrail(place.exchange, place, inbound.tracestate);
+    }
+    return place;
+  }
+
+  /**
+   * @param {Place} place
+   * @param {Place | undefined} above
+   */
+  #start(place, above) {
+    const slot = this.#open.add(place);
+    try {
+      place.visit = native.start(slot, message.numbers, message.texts) ?? above?.visit ?? "";
+    } finally {
+      if (place.visit) place.slot = slot;
+      else this.#open.remove(slot);
+    }
+  }
+
+  /**
+   * Begins a message with the span under which some work begins. Unless that is open, the work may need a new visit.
+   * @param {Place | undefined} above
+   * @param {string} traceId
+   * @param {string | undefined} spanId
+   */
+  #beginMessage(above, traceId, spanId) {
+    if (above && above.slot !== NO_SLOT) return message.clear().number(above.slot);
+    const outlet = above || this.#seesCalls() ? this.#link.outlet() : undefined;
+    if (outlet !== this.#outlet) native.useOutlet((this.#outlet = outlet));
+    return message.clear().number(NO_SLOT).text(traceId).text(spanId).text(above?.visit);
+  }
+
+  /**
+   * Call it before any exporter has the span.
+   * @param {ReadableSpan} span
+   */
+  stamp(span) {
+    if (span.links.length > 0) applyLimit(span);
+    // Not through `setAttribute`, whose limits could cut the stamp or drop it.
+    if (delivers(span)) span.attributes[STAMP_KEY] = "copy";
+  }
+
+  /** @param {ReadableSpan} span */
+  onEnd(span) {
+    const place = placeOf(span.spanContext());
+    if (!place) return;
+    const isReset = span.kind === SpanKind.SERVER && abortedUnanswered.get(span);
+    if (!isReset) return this.#record(span, place);
+    // The record waits, since it must fire either `cancelled` or `failed`, and not both.
+    const aborted = { error: "AbortError", message: "the call was aborted while its client waited" };
+    const record = (/** @type {boolean} */ isReset) => this.#record(span, place, isReset ? undefined : aborted);
+    void isReset.then(guarded(record, () => this.#link.countLoss()));
+  }
+
+  /**
+   * @param {ReadableSpan} span
+   * @param {Place} place
+   * @param {import("./outcome.js").Interruption} [known] How it has failed, if its span does not say.
+   */
+  #record(span, place, known) {
+    const { slot, exchange } = place;
+    place.span = undefined;
+    if (slot === NO_SLOT) return;
+    try {
+      if (place.awaits && outcome.isAnswered(span)) native.replied(slot, "", false);
+      if (exchange) keepTrail(exchange);
+      const interruption = known ?? outcome.interruption(span, exchange);
+      if (interruption?.isCancelled && native.isEntry(slot)) native.setRole(slot, "cancelled");
+      end(slot, interruption ? outcome.amended(span, interruption) : span, place.tracestate);
+    } catch (error) {
+      native.leaveShort(slot);
+      throw error;
+    } finally {
+      if (place.awaits) this.#awaited.delete(place.awaits);
+      place.awaits = place.exchange = place.response = undefined;
+      place.slot = NO_SLOT;
+      place.name = span.name;
+      this.#open.remove(slot);
+    }
+    if (!place.isChild || known) this.#link.relay();
+  }
+
+  /**
+   * Fails a gRPC request whose span has ended, by one more span of the same name, if `code` blames the server.
+   * @param {ReadableSpan} request
+   * @param {number} code
+   * @param {string} type Of the error.
+   * @param {boolean} isEntry
+   */
+  failLate(request, code, type, isEntry) {
+    if (outcome.hasFailed(request) || outcome.grpcFailure(request)?.error || !native.blamesServer(code)) return;
+    const late = { name: request.name, startTime: request.endTime, attributes: { ...request.attributes, "rpc.grpc.status_code": code } };
+    this.addChild(request, late, { error: type, message: "the call failed after its span had ended" }, isEntry);
+  }
+
+  /**
+   * Records a span of the plug-in's own, which lasts no time. No exporter gets it.
+   * @param {ReadableSpan} parent
+   * @param {Pick<ReadableSpan, "name" | "startTime" | "attributes">} fields
+   * @param {import("./outcome.js").Interruption} [failure]
+   * @param {boolean} [isEntry]
+   */
+  addChild(parent, fields, failure, isEntry) {
+    const [{ resource, instrumentationScope }, parentSpanContext] = [parent, parent.spanContext()];
+    const own = { ...parentSpanContext, spanId: native.newSpanIds(1) };
+    const span = instant({ ...fields, resource, instrumentationScope, parentSpanContext, spanContext: () => own });
+    const place = this.onStart(span, ROOT_CONTEXT);
+    if (isEntry) native.setRole(place.slot, "entry");
+    this.#record(span, place, failure);
+  }
+
+  /**
+   * Records a call from the context's span, and returns its `tracestate`.
+   * @param {Context} context
+   * @returns {string | undefined}
+   */
+  call(context) {
+    const own = trace.getSpanContext(context);
+    const place = placeOf(own);
+    if (!own || !place?.visit) return undefined;
+    /** @type {import("@opentelemetry/api").Attributes} */
+    const known = (place.span ?? Object(trace.getSpan(context))).attributes ?? {};
+    this.#beginMessage(place, own.traceId, own.spanId).text(place.name).choice(place.kind).number(place.origin).text(place.tracestate);
+    message.text(known["url.full"] ?? known["http.url"]);
+    message.text(known["server.address"] ?? known["net.peer.name"]).text(known["server.port"] ?? known["net.peer.port"]);
+    const tracestate = native.call(message.numbers, message.texts) ?? undefined;
+    if (place.awaits) this.#awaited.delete(place.awaits);
+    const isAwaited = place.kind === SpanKind.CLIENT && place.slot !== NO_SLOT && this.#awaited.size < MAX_AWAITED;
+    place.awaits = isAwaited ? tracestate : undefined;
+    if (place.awaits) this.#awaited.set(place.awaits, place.slot);
+    return tracestate;
+  }
+
+  /**
+   * Records the response to the request that carried `tracestate`.
+   * @param {string} tracestate
+   * @param {string} trail
+   * @param {boolean} isProxied
+   * @returns {Span | undefined} The calling span.
+   */
+  reply(tracestate, trail, isProxied) {
+    const slot = this.#awaited.get(tracestate);
+    const place = slot !== undefined && this.#awaited.delete(tracestate) ? this.#open.get(slot) : undefined;
+    // The slot of a span that was never ended may be another's by now.
+    if (place?.awaits !== tracestate) return undefined;
+    place.awaits = undefined;
+    native.replied(place.slot, trail, isProxied);
+    return place.span;
+  }
+}
+
+/**
+ * Whether the plug-in takes the span to the agent itself.
+ * @param {ReadableSpan} span
+ * @returns {boolean}
+ */
+function delivers(span) {
+  return Boolean(placeOf(span.spanContext())?.visit);
+}
+
+/**
+ * @param {number} slot
+ * @param {ReadableSpan} span
+ * @param {string | undefined} tracestate
+ */
+function end(slot, span, tracestate) {
+  const origin = originOf(span.resource, span.instrumentationScope);
+  message.clear().span(span, tracestate).number(origin);
+  native.end(slot, message.numbers, message.texts);
+}
+
+/**
+ * A child that nothing can end would keep its visit open, and make the process's exit a crash.
+ * @param {number} slot
+ * @param {Partial<ReadableSpan> | undefined} sketch
+ */
+function recordUnended(slot, sketch) {
+  if (!sketch) return native.abandon(slot);
+  try {
+    const span = instant({ ...sketch, attributes: { ...sketch.attributes, "backtrail.unended": true } });
+    end(slot, span, span.spanContext().traceState?.serialize?.());
+  } finally {
+    native.leaveShort(slot);
+  }
+}
+
+/**
+ * A span that ends as it starts.
+ * @param {Partial<ReadableSpan>} fields
+ * @returns {Span}
+ */
+function instant(fields) {
+  const empty = { events: [], links: [], droppedAttributesCount: 0, droppedEventsCount: 0, droppedLinksCount: 0 };
+  const defaults = { ...empty, kind: SpanKind.INTERNAL, status: { code: SpanStatusCode.UNSET } };
+  return /** @type {Span} */ ({ ...defaults, ...fields, endTime: fields.startTime });
+}
+
+exports.Recorder = Recorder;
+exports.delivers = delivers;

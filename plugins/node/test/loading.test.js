@@ -1,0 +1,89 @@
+"use strict";
+// Ways to load the plug-in and to set the SDK up.
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const { runAlone, startAgent } = require("./agent.js");
+
+test("an SDK that has a copy of the API to itself, as an ES module does, is joined all the same", async () => {
+  const program = `
+    require("../src/register.js");
+    for (const path of Object.keys(require.cache)) if (path.includes("@opentelemetry")) delete require.cache[path];
+    const { propagation, trace, ROOT_CONTEXT } = require("@opentelemetry/api");
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false }).start();
+    const headers = {};
+    propagation.inject(trace.setSpan(ROOT_CONTEXT, trace.getTracer("").startSpan("quote")), headers);
+    require("node:fs").writeSync(1, String(headers.tracestate));
+    process.exit();`;
+  assert.match((await runAlone(program)).stdout, /^bt=/);
+});
+
+for (const [name, generator, expected] of [
+  ["the SDK's generator are marked though a bundler has renamed it", 'new (Object.defineProperty(RandomIdGenerator, "name", { value: "a" }))()', /^.{8}b7acb7ac/],
+  ["the application's generator are left alone", '{ generateTraceId: () => "1".repeat(32), generateSpanId: () => "1".repeat(16) }', /^1+$/],
+]) {
+  test(`the trace IDs of ${name}`, async () => {
+    const program = `
+      require("../src/register.js");
+      const { BasicTracerProvider, RandomIdGenerator } = require("@opentelemetry/sdk-trace-base");
+      const { trace } = require("@opentelemetry/api");
+      trace.setGlobalTracerProvider(new BasicTracerProvider({ idGenerator: ${generator} }));
+      require("node:fs").writeSync(1, trace.getTracer("").startSpan("quote").spanContext().traceId);`;
+    assert.match((await runAlone(program)).stdout, expected);
+  });
+}
+
+test("without the folder, a visit that ends after the SDK's shutdown is still sent", async (t) => {
+  const own = await startAgent({ mounted: false });
+  t.after(own.stop);
+  const program = `require("../src/register.js");
+    const sdk = new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false });
+    sdk.start();
+    const tracer = require("@opentelemetry/api").trace.getTracer("test");
+    sdk.shutdown().then(() => tracer.startSpan("drained", { kind: 1 }).end());
+    process.stdin.resume();`;
+  const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces`, OTEL_METRICS_EXPORTER: "none", OTEL_LOGS_EXPORTER: "none" };
+  const child = require("node:child_process").spawn(process.execPath, ["-e", program], { cwd: __dirname, env });
+  t.after(() => child.kill());
+  const [deadline, { setTimeout: sleep }] = [AbortSignal.timeout(30_000), require("node:timers/promises")];
+  while (!(await own.received()).some((span) => span.name === "drained")) await sleep(20, null, { signal: deadline });
+});
+
+const JOB = `
+  require("../src/register.js");
+  new (require("@opentelemetry/sdk-trace-node").NodeTracerProvider)().register();
+  require("@opentelemetry/api").trace.getTracer("").startSpan("job").end();`;
+
+test("each worker thread records in a ring of its own, and the process outlives them", async () => {
+  // The SDK's own thread wakes five times a second, in code that Node would have unloaded with the last worker.
+  const program = `
+    const work = () => require("node:events").once(new (require("node:worker_threads").Worker)(${JSON.stringify(JOB)}, { eval: true }), "exit");
+    Promise.all([work(), work()]).then(() => setTimeout(work, 500));`;
+  assert.deepEqual((await runAlone(program)).lines.flatMap((span) => span.name ?? []), ["job", "job", "job"]);
+});
+
+test("a process goes on recording after it has started another", async () => {
+  const program = `${JOB}
+    const span = require("@opentelemetry/api").trace.getTracer("").startSpan("parent");
+    require("node:child_process").execFile(process.execPath, ["-e", ${JSON.stringify(JOB)}], () => span.end());`;
+  assert.deepEqual((await runAlone(program)).lines.flatMap((span) => span.name ?? []).sort(), ["job", "job", "parent"]);
+});
+
+test("a native module that cannot be loaded leaves the stock SDK running, with a warning", async () => {
+  const { stdout, lines } = await runAlone(`process.on("warning", ({ message }) => console.log(message)); ${JOB}`, "--no-addons");
+  assert.match(stdout, /is off: its native module cannot be loaded/);
+  assert.deepEqual(lines, []);
+});
+
+test("a resource's late attributes, and a processor's changes, are recorded", async () => {
+  const program = `
+    require("../src/register.js");
+    const resource = require("@opentelemetry/resources").resourceFromAttributes({ "host.id": Promise.resolve("7") });
+    const scrubber = { onStart() {}, onEnd: (span) => delete span.attributes.card };
+    new (require("@opentelemetry/sdk-trace-node").NodeTracerProvider)({ resource, spanProcessors: [scrubber] }).register();
+    const work = () => require("@opentelemetry/api").trace.getTracer("").startSpan("job", { attributes: { card: 4111 } }).end();
+    work();
+    setImmediate(work);`;
+  const keys = ({ attributes = [] } = {}) => attributes.map(({ key }) => key);
+  const spans = (await runAlone(program)).lines.filter((span) => span.name);
+  assert.deepEqual(spans.map((span) => [...keys(span.origin.resource), ...keys(span)]), [["backtrail.visit"], ["host.id", "backtrail.visit"]]);
+});

@@ -1,0 +1,42 @@
+"use strict";
+// The quick hooks and spans must give what the stock ones give.
+const assert = require("node:assert/strict");
+const { test } = require("node:test");
+const { runAlone } = require("./agent.js");
+
+test("exporters and the application see the same with the quick hooks as with the stock ones", async () => {
+  const runs = await Promise.all(["", 'require("../src/register.js");'].map((first) => runAlone(`${first} require("./exchanges.js");`)));
+  const [stock, quick] = runs.map(({ stdout }) => JSON.parse(stdout));
+  assert.ok(Object.keys(stock.cases).length > 100);
+  // Version 0.223 of the stock hook ends the span of a handler that throws, and then warns as it does so again.
+  const isWanted = (fact) => !fact.includes("operation on ended Span");
+  for (const name in stock.cases) assert.deepEqual([name, ...quick.cases[name].sort()], [name, ...stock.cases[name].filter(isWanted).sort()]);
+  const usual = ["options", "text", "URL", "https", "fetch"].map((client) => `${client} /a/b.json?x=1&y=`);
+  assert.deepEqual([stock, quick].map(({ stockHooks }) => usual.filter((name) => stockHooks.includes(name))), [usual, []]);
+});
+
+test("a hook of the application's and a metric reader still get every request", async () => {
+  const program = `
+    require("../src/register.js");
+    const called = [];
+    const instrumentations = [new (require("@opentelemetry/instrumentation-http").HttpInstrumentation)(), new (require("@opentelemetry/instrumentation-undici").UndiciInstrumentation)()];
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false, instrumentations }).start();
+    const server = require("node:http").createServer((_, response) => response.end()).listen(0, "127.0.0.1", async () => {
+      const url = "http://127.0.0.1:" + server.address().port;
+      const request = async (count) => {
+        await (await fetch(url)).text();
+        await require("node:events").once(require("node:http").get(url), "close");
+        while (called.length < count && process.uptime() < 60) await new Promise(setImmediate);
+      };
+      await request(0);
+      for (const each of instrumentations) each.setConfig({ requestHook: () => called.push("hook") });
+      await request(4);
+      for (const each of instrumentations) {
+        each.setConfig({});
+        each.setMeterProvider({ getMeter: () => ({ createHistogram: () => ({ record: () => called.push("metric") }) }) });
+      }
+      await request(8);
+      process.stdout.write(called.join(), () => process.exit());
+    });`;
+  assert.equal((await runAlone(program)).stdout, "hook,hook,hook,hook,metric,metric,metric,metric");
+});
