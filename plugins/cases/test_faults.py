@@ -16,7 +16,6 @@ with_spool = pytest.mark.parametrize("language", each("go", "java_sdk", "node"))
 
 
 def spools(agent):
-    """Node's spool is a ring."""
     return [path for path in Path(agent["data_dir"], "rings").iterdir() if path.suffix in (".spool", ".ring")]
 
 
@@ -35,7 +34,9 @@ def test_a_process_that_lives_and_dies_while_the_agent_is_down_loses_nothing(own
     failed, hung = get(f"{service}/fail"), Request(f"{service}/hang")
     wait_for(lambda: service.printed("hanging"))
     # A response may leave before its span ends, and a kill between the two is rightly a crash.
-    wait_for(lambda: any((b"/fail" if language == "node" else b"end 1") in path.read_bytes() for path in spools(agent)))
+    ending = b"/fail" if language == "node" else b"end 1"
+    wait_for(lambda: any(ending in path.read_bytes() for path in spools(agent)))
+    # Node has written the visit's End by the time that it answers again.
     get(f"{service}/ok")
     service.close()
     with subprocess.Popen(agent["command"]) as restarted:
@@ -48,7 +49,7 @@ def test_a_process_that_lives_and_dies_while_the_agent_is_down_loses_nothing(own
 
 
 @pytest.mark.parametrize("harm", [Path.unlink, lambda spool: os.truncate(spool, 0)], ids=["removed", "emptied"])
-@with_spool
+@pytest.mark.parametrize("language", each("go", "java_sdk", "node", "python", "rust"))
 def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
     fleet = own(Fleet(tmp_path, 1, NO_WAIT))
     service = own(Service(fleet, 0, language, COMMANDS[language]))
@@ -58,7 +59,7 @@ def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
     with spool.open() as old:
         harm(spool)
         assert get(f"{service}/ok").status == 200
-        if language == "node":
+        if spool.suffix == ".ring":
             wait_for(lambda: set(spools(service.agent)) - {spool})
         else:
             wait_for(lambda: spool.exists() and not os.path.samestat(spool.stat(), os.fstat(old.fileno())))

@@ -4,8 +4,8 @@
 //! A slot has four words: the trace's ID, the visit's ID, and a checksum of both while the visit is open. The table lies in
 //! a chunk that older writers used for records. Those fail the checksum, so either side may be the older.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use backtrail_model::TraceId;
 
@@ -52,27 +52,45 @@ pub fn read(slot: &Words) -> Option<(TraceId, u64)> {
 /// written there is newer. A race can spoil a slot's checksum, but cannot reopen a visit.
 pub fn move_all(old: &[Words], new: &[Words]) {
     for (from, to) in old.iter().zip(new) {
-        if let Some((trace, visit)) = read(from).filter(|_| to[3].load(Ordering::Relaxed) == UNUSED) {
-            write_ids(to, trace, visit);
-            let _ = to[3].compare_exchange(UNUSED, checksum(trace, visit), Ordering::Release, Ordering::Relaxed);
-        }
+        copy(from, to);
         end(from);
     }
 }
+
+fn copy(from: &Words, to: &Words) {
+    if let Some((trace, visit)) = read(from).filter(|_| to[3].load(Ordering::Relaxed) == UNUSED) {
+        write_ids(to, trace, visit);
+        let _ = to[3].compare_exchange(UNUSED, checksum(trace, visit), Ordering::Release, Ordering::Relaxed);
+    }
+}
+
+/// A slot's words in the process's own memory, where they outlast a ring that is truncated or overwritten.
+#[derive(Default)]
+#[repr(align(64))]
+struct Backup(Words);
+
+/// The backups of the slots that share a word of the bitmap.
+type Backups = Arc<[Backup; 64]>;
 
 /// Which slots have an owner, as a bitmap.
 #[derive(Clone)]
 pub struct Owners {
     taken: Arc<[AtomicU64]>,
+    backups: Arc<[OnceLock<Backups>]>,
     slots: usize,
 }
 
 impl Owners {
     pub fn new(slots: usize) -> Self {
-        Self { taken: (0..slots.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(), slots }
+        let words = || 0..slots.div_ceil(64);
+        Self {
+            taken: words().map(|_| AtomicU64::new(0)).collect(),
+            backups: words().map(|_| OnceLock::new()).collect(),
+            slots,
+        }
     }
 
-    /// It never waits. `None` if the table is full.
+    /// `None` if the table is full.
     pub fn take(&self) -> Option<VisitSlot> {
         let take_bit = |(index, word): (usize, &AtomicU64)| {
             let set_lowest_zero = |bits: u64| Some(bits | bits.checked_add(1)?);
@@ -80,9 +98,37 @@ impl Owners {
             Some(64 * index + before.trailing_ones() as usize)
         };
         let number = self.taken.iter().enumerate().find_map(take_bit).filter(|&number| number < self.slots)?;
-        // Two slots share a cache line, so the second of each is used only once every line has an owner.
-        let place = 2 * number % self.slots + 2 * number / self.slots;
-        Some(VisitSlot { place: place as u32, number: number as u32, taken: self.taken.clone() })
+        let backups =
+            self.backups[number / 64].get_or_init(|| Arc::new(std::array::from_fn(|_| Backup::default()))).clone();
+        Some(VisitSlot {
+            place: self.place_of(number) as u32,
+            number: number as u32,
+            taken: self.taken.clone(),
+            backups,
+        })
+    }
+
+    /// Two slots share a cache line, so the second of each is used only once every line has an owner.
+    fn place_of(&self, number: usize) -> usize {
+        2 * number % self.slots + 2 * number / self.slots
+    }
+
+    /// For a forked child, whose parent's visits are not its own.
+    pub fn forget_all(&self) {
+        self.backups
+            .iter()
+            .filter_map(OnceLock::get)
+            .flat_map(|backups| backups.iter())
+            .for_each(|backup| end(&backup.0));
+    }
+
+    /// As [`move_all`], for a ring whose own table is lost.
+    pub fn restore(&self, new: &[Words]) {
+        for number in 0..self.slots {
+            if let Some(backups) = self.backups[number / 64].get() {
+                copy(&backups[number % 64].0, &new[self.place_of(number)]);
+            }
+        }
     }
 }
 
@@ -91,6 +137,14 @@ pub struct VisitSlot {
     pub(crate) place: u32,
     number: u32,
     taken: Arc<[AtomicU64]>,
+    backups: Backups,
+}
+
+impl VisitSlot {
+    #[inline(always)]
+    pub(crate) fn backup(&self) -> &Words {
+        &self.backups[self.number as usize % 64].0
+    }
 }
 
 impl Drop for VisitSlot {

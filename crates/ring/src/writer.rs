@@ -174,12 +174,14 @@ impl Writer {
     /// Lists a visit as open, so that it fires if the process dies. The slot must be this writer's.
     #[inline(always)]
     pub fn open_visit(&self, slot: &VisitSlot, trace: TraceId, visit: u64) {
+        open_visits::open(slot.backup(), trace, visit);
         open_visits::open(&self.ring().visit_slots()[slot.place as usize], trace, visit);
     }
 
     /// Call it before the visit's End is appended.
     #[inline(always)]
     pub fn end_visit(&self, slot: &VisitSlot) {
+        open_visits::end(slot.backup());
         open_visits::end(&self.ring().visit_slots()[slot.place as usize]);
     }
 
@@ -303,6 +305,9 @@ impl Writer {
             let old = upkeep.mappings.last().cloned().expect("an open writer has a ring");
             let ring = upkeep.replace_ring(&self.current)?;
             open_visits::move_all(old.visit_slots(), self.ring().visit_slots());
+            if ruined {
+                self.slot_owners.restore(self.ring().visit_slots());
+            }
             // Without a descriptor, nothing shows whether an agent reads the rest of the old ring.
             if ruined || ring.file.get().is_none() {
                 old.blank();
@@ -333,6 +338,7 @@ impl Writer {
             let (crumb, inherited) = (self.crumb(), upkeep.mappings.clone());
             upkeep.replace_ring(&self.current)?;
             self.known_host.store(u64::from_ne_bytes(*crumb.first_chunk().expect("it is longer")), Ordering::Relaxed);
+            self.slot_owners.forget_all();
             inherited.iter().for_each(|mapping| mapping.blank());
             upkeep.retired.clear();
         }
