@@ -115,11 +115,15 @@ impl Owners {
 
     /// For a forked child, whose parent's visits are not its own.
     pub fn forget_all(&self) {
-        self.backups
-            .iter()
-            .filter_map(OnceLock::get)
-            .flat_map(|backups| backups.iter())
-            .for_each(|backup| end(&backup.0));
+        self.all_backups().for_each(end);
+    }
+
+    pub fn open_visits(&self) -> impl Iterator<Item = (TraceId, u64)> {
+        self.all_backups().filter_map(read)
+    }
+
+    fn all_backups(&self) -> impl Iterator<Item = &Words> {
+        self.backups.iter().filter_map(OnceLock::get).flat_map(|backups| backups.iter()).map(|backup| &backup.0)
     }
 
     /// As [`move_all`], for a ring whose own table is lost.

@@ -70,6 +70,8 @@ struct Ring {
     state: State,
     uncommitted: bool,
     closed: bool,
+    /// It was ruined while it was being read, and closes one audit late.
+    yields_to_replacement: bool,
 }
 
 impl Ring {
@@ -175,13 +177,15 @@ impl Rings {
                     Some(file) => writer_is_gone(file),
                     None => fs::symlink_metadata(ring_path(&self.folder, id)).is_err(),
                 };
+            // A death must be told first by the ring's replacement, which still lists the open visits.
+            ring.closed = ring.closed && !std::mem::take(&mut ring.yields_to_replacement);
             if let State::Sound(mapping, reader) = &mut ring.state {
                 reader.read(mapping, audit, if ring.closed { usize::MAX } else { most_bytes }, harvest);
                 if ring.closed {
                     harvest.open_visits.extend(mapping.visit_slots().iter().filter_map(crate::open_visits::read));
                 }
                 if !mapping.is_intact() {
-                    ring.state = State::Ruined(now);
+                    (ring.state, ring.yields_to_replacement) = (State::Ruined(now), true);
                 } else if !harvest.is_empty() {
                     drained.fullest = drained.fullest.max(harvest.records.len() as f32 / mapping.ring_bytes() as f32);
                     reader.stage(mapping, self.epoch, sequence);
@@ -269,7 +273,9 @@ impl Rings {
 
     /// An error may pass, and leaves the folder unsettled so that the next drain tries again.
     fn attach(&self, path: &Path, now: Instant) -> io::Result<Option<Ring>> {
-        let ring = |file, state| Ok(Some(Ring { file, state, uncommitted: false, closed: false }));
+        let ring = |file, state| {
+            Ok(Some(Ring { file, state, uncommitted: false, closed: false, yields_to_replacement: false }))
+        };
         let file = match open_ring(path) {
             Ok(file) => file,
             Err(error) => {

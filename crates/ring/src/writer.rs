@@ -1,5 +1,6 @@
 //! The application's side. Appending takes no lock that could be waited for, and makes no system call.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -75,6 +76,9 @@ struct RingFile {
 struct Retired {
     ring: RingFile,
     mapping: Arc<Mapping>,
+    /// Those that were open when it was replaced. The agent takes the ring's end for their death, so it must outlast them.
+    visits: HashSet<(TraceId, u64)>,
+    /// When it was replaced, or one of those was last open.
     since: Instant,
 }
 
@@ -309,16 +313,22 @@ impl Writer {
                 self.slot_owners.restore(self.ring().visit_slots());
             }
             // Without a descriptor, nothing shows whether an agent reads the rest of the old ring.
-            if ruined || ring.file.get().is_none() {
+            let is_lost = ruined || ring.file.get().is_none();
+            if is_lost {
                 old.blank();
                 self.count_lost_record();
-            } else {
-                upkeep.retired.push(Retired { ring, mapping: old, since: now });
+            }
+            let visits = HashSet::from_iter(self.slot_owners.open_visits());
+            if !is_lost || !visits.is_empty() {
+                upkeep.retired.push(Retired { ring, mapping: old, visits, since: now });
             }
         }
-        upkeep.retired.retain(|retired| {
+        upkeep.retired.retain_mut(|retired| {
+            if self.slot_owners.open_visits().any(|visit| retired.visits.contains(&visit)) {
+                retired.since = now;
+            }
             // While an agent still has the old ring open, it reads the rest itself.
-            if retired.ring.file.get().is_some_and(lock_for_reading) {
+            if retired.mapping.is_intact() && retired.ring.file.get().is_some_and(lock_for_reading) {
                 self.take_over(&retired.mapping);
             }
             let keep = now.saturating_duration_since(retired.since) < RETIRED_FOR;

@@ -249,8 +249,30 @@ fn a_truncated_ring_kills_neither_side_and_is_replaced() {
         assert_eq!(agent.audit(), Seen { records: vec![3], corrupt: true, ..Seen::default() });
         victim.maintain(Instant::now()).unwrap();
         append(&victim, &lane, 4, 10);
-        assert_eq!(agent.audit(), Seen { records: vec![4], dropped: 1, corrupt: true, closed: 1, ..Seen::default() });
+        assert_eq!(agent.audit(), Seen { records: vec![4], dropped: 1, corrupt: true, ..Seen::default() });
+        assert_eq!(agent.audit().closed, 1);
         assert_eq!((agent.audit(), agent.rings.len()), (Seen::default(), 2));
+    }
+}
+
+/// The agent takes the end of a ring for the death of the visits that began in it.
+#[test]
+fn a_replaced_ring_ends_only_after_the_visits_that_began_in_it() {
+    let harms: [fn(&Path); 2] = [|ring| fs::remove_file(ring).unwrap(), |ring| fs::write(ring, "").unwrap()];
+    for harm in harms {
+        let (folder, start) = (tempdir().unwrap(), Instant::now());
+        let (writer, mut agent) = (writer(folder.path(), 1 << 20), Agent::new(folder.path(), 1, 0));
+        let slot = writer.take_visit_slot().unwrap();
+        writer.open_visit(&slot, 7.into(), 1);
+        harm(&ring_files(folder.path())[0]);
+        let mut closed_after = |seconds| {
+            writer.maintain(start + Duration::from_secs(seconds)).unwrap();
+            agent.audit().closed + agent.audit().closed
+        };
+        assert_eq!([0, 60].map(&mut closed_after), [0, 0]);
+        writer.end_visit(&slot);
+        writer.open_visit(&slot, 7.into(), 2);
+        assert_eq!([61, 120].map(closed_after), [0, 1]);
     }
 }
 
