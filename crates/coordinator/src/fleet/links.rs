@@ -123,6 +123,7 @@ impl Links {
         self.has_news = true;
         (fleet[index].link, fleet[index].generation) = (Some(link), fleet[index].generation + 1);
         let Host { id: host_id, generation, .. } = fleet[index];
+        fleet.note_link(index);
         fleet.outboxes.open(index, host_id, generation);
         fleet.hello(index, hello, now);
         rounds.catch_up(fleet, index, now);
@@ -159,6 +160,7 @@ impl Links {
                 if sent.look_since.is_some() { &mut host.watching.looks_unsent } else { &mut host.rounds_unsent };
             unsent.insert(sent.number);
         }
+        fleet.note_link(index);
     }
 
     fn send(&mut self, link: &mut Link, outbox: &mut Outbox, now: Instant) {

@@ -3,6 +3,7 @@
 mod absences;
 mod clock;
 mod closing;
+mod contacts;
 mod host;
 mod inherited;
 mod links;
@@ -61,6 +62,7 @@ pub(crate) struct Fleet {
     /// A vacant place has the ID zero.
     hosts: Vec<Cow<Host>>,
     vacant: Vec<HostIndex>,
+    contacts: Cow<Vec<contacts::Contact>>,
     by_id: Cow<HashMap<HostId, HostIndex>>,
     /// `None` where several hosts claim the address.
     by_address: Cow<HashMap<Text, Option<HostIndex>>>,

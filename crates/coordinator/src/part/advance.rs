@@ -72,10 +72,9 @@ impl Turn<'_> {
         if has_new_links {
             let fleet = &self.shared.fleet;
             let is_relinked = |collection: &&mut Collection| {
-                let mut hosts = collection.walk.iter().map(|stream| (stream, &fleet[stream.host]));
+                let mut wanted = collection.walk.iter().filter(|stream| stream.is_wanted);
                 collection.phase.is_collecting()
-                    && hosts
-                        .any(|(stream, host)| stream.is_wanted && host.link.is_some() && !stream.is_subscribed(host))
+                    && wanted.any(|stream| fleet.link_of(stream.host).is_some_and(|link| link != stream.generation))
             };
             let tickets: Vec<Ticket> =
                 self.table.iter_mut().filter(is_relinked).map(|found| found.attempt.ticket).collect();

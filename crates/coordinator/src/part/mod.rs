@@ -40,7 +40,7 @@ pub(crate) struct Sender {
 
 impl Sender {
     fn is_replaced(self, fleet: &Fleet) -> bool {
-        fleet[self.host].link.is_none() || fleet[self.host].generation != self.generation
+        fleet.link_of(self.host) != Some(self.generation)
     }
 }
 

@@ -176,10 +176,10 @@ impl Turn<'_> {
             shared.defer(Effect::Revisit(trace, revisit));
         }
         for stream in collection.walk.iter() {
-            let host = &shared.common().fleet[stream.host];
-            let outcome = outcome(host.id, stream.taken);
-            if stream.is_subscribed(host) {
-                let link = (host.id, stream.host, stream.generation);
+            let id = stream.lead.host();
+            let outcome = outcome(id, stream.taken);
+            if stream.is_subscribed(&shared.fleet) {
+                let link = (id, stream.host, stream.generation);
                 collection.triggers.release((trace, ticket), link, outcome, shared);
             } else if stream.lead.unread().is_some() && !matches!(outcome, Outcome::Stored { .. }) {
                 // A host with no subscription offers again, unless its offer is answered here.

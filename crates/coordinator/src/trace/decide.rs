@@ -145,11 +145,15 @@ impl Collection {
         };
         let mut silent_at = None;
         for stream in self.walk.iter().filter(is_awaited) {
+            let is_prompt = stream.asks_open() > 0 && is_first;
+            // An ask has its own ping, and an alarm that is too early only costs another look.
+            if is_prompt && silent_at > Some(*now + SILENCE / 2) {
+                continue;
+            }
             let host = &fleet[stream.host];
-            let Some(link) = host.link.as_deref().filter(|_| stream.is_subscribed(host)) else { continue };
+            let Some(link) = host.link.as_deref().filter(|_| stream.is_subscribed(fleet)) else { continue };
             // An ask is answered ahead of any records, so only a stream of records is excused by the host's other bytes.
             // A later revision can afford to wait for any host that is being heard.
-            let is_prompt = stream.asks_open() > 0 && is_first;
             let owed_since = if is_prompt { link.pings.front().copied() } else { host.quiet_since() };
             let owed_since = owed_since.unwrap_or(*now);
             let is_late = is_out_of_time && is_first && fleet.is_mostly_mute(*now);

@@ -2,7 +2,7 @@
 
 use wide::u32x4;
 
-const MOST: usize = 16;
+const MOST: usize = super::USUAL;
 
 #[derive(Debug, Default)]
 pub(crate) struct Few {
@@ -19,11 +19,11 @@ impl Few {
         (place < self.len).then_some(place as usize)
     }
 
-    /// Returns false if it is full.
-    pub(crate) fn push(&mut self, key: u32) -> bool {
-        let Some(slot) = self.keys.get_mut(self.len as usize) else { return false };
-        (*slot, self.len) = (key, self.len + 1);
-        true
+    /// Returns the key's place, unless the list is full.
+    pub(crate) fn push(&mut self, key: u32) -> Option<usize> {
+        let place = self.len as usize;
+        (*self.keys.get_mut(place)?, self.len) = (key, self.len + 1);
+        Some(place)
     }
 }
 
@@ -32,9 +32,9 @@ fn only_the_keys_that_it_took_are_found() {
     let mut few = Few::default();
     for key in (0..MOST as u32).rev() {
         assert_eq!(few.position(key), None);
-        assert!(few.push(key));
+        assert!(few.push(key).is_some());
         assert_eq!(few.position(key), Some(MOST - 1 - key as usize));
     }
-    assert!(!few.push(99));
+    assert!(few.push(99).is_none());
     assert_eq!(few.position(99), None);
 }

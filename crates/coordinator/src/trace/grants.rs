@@ -17,7 +17,7 @@ impl Stream {
     }
 
     fn wants(&self, fleet: &Fleet) -> u64 {
-        if self.allowed > 0 && self.is_subscribed(&fleet[self.host]) { self.left - self.granted() } else { 0 }
+        if self.allowed > 0 && self.is_subscribed(fleet) { self.left - self.granted() } else { 0 }
     }
 }
 
@@ -27,7 +27,7 @@ impl Collection {
     /// allowance, which would keep a live host from ever getting its grant.
     pub(crate) fn due_charge(&self, next: &Next, usual_bytes: u64, Common { fleet, now, .. }: &Common) -> Charge {
         let is_flowing = |stream: &&Stream| {
-            stream.left > 0 && stream.is_subscribed(&fleet[stream.host]) && !fleet.is_silent(&fleet[stream.host], *now)
+            stream.left > 0 && stream.is_subscribed(fleet) && !fleet.is_silent(&fleet[stream.host], *now)
         };
         let granted =
             if self.schedule.is_pulling { self.walk.iter().filter(is_flowing).map(Stream::granted).sum() } else { 0 };

@@ -40,7 +40,7 @@ impl Collection {
     }
 
     pub(super) fn stream(&mut self, index: HostIndex, shared: &Shared) -> &mut Stream {
-        let id = shared.fleet[index].id;
+        let id = shared.fleet.id_of(index);
         let stream = self.walk.entry(index, id);
         stream.is_stored |= self.base.as_ref().is_some_and(|base| base.has_host(id));
         stream
@@ -49,13 +49,13 @@ impl Collection {
     /// An offer is answered with an ask, at the next decision. Otherwise it would be repeated. `holder` is the
     /// epoch tag of the pool that made it, if that held records.
     pub(crate) fn offered_by(&mut self, index: HostIndex, holder: Option<u32>, shared: &mut Shared) {
-        let host = &shared.common().fleet[index];
+        let fleet = &shared.common().fleet;
         let is_last_call = self.phase.last_call().is_some();
         let stream = self.stream(index, shared);
         // An open stream brings what is new unasked, so an offer on it says nothing more. A host repeats its offers on each
         // new link, and after the last call its answer to that says whether it has more.
         if let Some(epoch_tag) = holder
-            && !stream.is_subscribed(host)
+            && !stream.is_subscribed(fleet)
             && !(is_last_call && stream.generation != 0)
         {
             stream.lead.claim(epoch_tag);
@@ -64,19 +64,19 @@ impl Collection {
             }
         }
         // An ask that is still on its way will do. Another would keep a slow host owing for ever.
-        stream.is_offering |= !(stream.is_subscribed(host) && stream.asks_open() > 0);
+        stream.is_offering |= !(stream.is_subscribed(fleet) && stream.asks_open() > 0);
         stream.is_wanted = true;
     }
 
     /// A pool says at a roll call that it holds records which it has not sent.
     pub(crate) fn hit(&mut self, index: HostIndex, epoch_tag: u32, shared: &mut Shared) {
-        let host = &shared.common().fleet[index];
+        let fleet = &shared.common().fleet;
         self.renew_last_call(shared.common());
         let stream = self.stream(index, shared);
         stream.lead.claim(epoch_tag);
         stream.make_due();
         stream.is_wanted = true;
-        if !(stream.is_subscribed(host) && stream.asks_open() > 0) {
+        if !(stream.is_subscribed(fleet) && stream.asks_open() > 0) {
             self.ask(index, shared);
         }
     }
@@ -116,12 +116,11 @@ impl Collection {
 
     /// Asks a host, or asks it again. One with no link is asked when it has one.
     pub(super) fn ask(&mut self, index: HostIndex, shared: &mut Shared) {
-        let host = &shared.common().fleet[index];
         let allowance = if self.phase.is_reading() { 0 } else { FIRST_ALLOWANCE };
-        let Some(trigger) = self.triggers.for_asks().filter(|_| host.link.is_some()) else { return };
-        let is_second_stream = ![0, host.generation].contains(&self.stream(index, shared).generation);
+        let Some((trigger, generation)) = self.triggers.for_asks().zip(shared.fleet.link_of(index)) else { return };
+        let is_second_stream = ![0, generation].contains(&self.stream(index, shared).generation);
         self.evidence.has_stale_whole |= is_second_stream;
-        self.walk.count_ask(index, host, trigger.rank(), allowance);
+        self.walk.count_ask(index, generation, trigger.rank(), allowance);
         shared.send(index, ToAgent::Ask { trace: self.trace, ticket: self.attempt.ticket, trigger, allowance });
     }
 
@@ -131,9 +130,8 @@ impl Collection {
         let rank = self.triggers.for_asks().filter(|_| self.base.is_none()).map(|trigger| trigger.rank());
         for place in 0..self.walk.iter().len() {
             let stream = &self.walk.iter().as_slice()[place];
-            let host = &shared.fleet[stream.host];
             let is_outranked = rank.is_some_and(|rank| stream.is_asked_below(rank));
-            let may_send = stream.is_subscribed(host) && stream.allowed > 0 && !is_outranked;
+            let may_send = stream.is_subscribed(&shared.fleet) && stream.allowed > 0 && !is_outranked;
             if stream.is_offering || (stream.is_wanted && !may_send && self.phase.is_collecting()) {
                 self.ask(stream.host, shared);
             }
@@ -148,6 +146,7 @@ impl Collection {
             match shared.fleet.find(crumb.host) {
                 Some(index) => {
                     self.stream(index, shared).lead.name(crumb.epoch_tag);
+                    self.walk.note_followed(crumb);
                     self.visit(index, shared);
                 }
                 None if shared.fleet.roster_version == 0 => self.walk.unplaced_crumbs.push(crumb),

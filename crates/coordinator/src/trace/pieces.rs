@@ -29,7 +29,9 @@ impl Collection {
     ) -> bool {
         let common = shared.common();
         let host = &common.fleet[index];
-        let Some(stream) = self.walk.get_mut(index).filter(|stream| stream.is_subscribed(host)) else { return false };
+        let Some(stream) = self.walk.get_mut(index).filter(|stream| stream.is_subscribed(&common.fleet)) else {
+            return false;
+        };
         if self.evidence.is_over_limit {
             return false;
         }

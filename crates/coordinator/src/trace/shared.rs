@@ -106,6 +106,6 @@ impl<'a> Shared<'a> {
     }
 
     pub(crate) fn send(&mut self, host: HostIndex, message: ToAgent) {
-        self.defer(Effect::Send(host, self.fleet[host].generation, message));
+        self.defer(Effect::Send(host, self.fleet.link_of(host).unwrap_or(0), message));
     }
 }

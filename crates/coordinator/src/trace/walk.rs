@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use super::USUAL;
 use super::few::Few;
 use super::grants::FIRST_ALLOWANCE;
-use crate::fleet::Host;
+use crate::fleet::Fleet;
 use crate::ids::HostIndex;
 
 /// One host of the walk, and its stream of records.
@@ -86,8 +86,8 @@ impl Stream {
         }
     }
 
-    pub(crate) fn is_subscribed(&self, host: &Host) -> bool {
-        host.link.is_some() && self.generation == host.generation
+    pub(crate) fn is_subscribed(&self, fleet: &Fleet) -> bool {
+        fleet.link_of(self.host) == Some(self.generation)
     }
 
     pub(crate) fn asks_open(&self) -> u32 {
@@ -123,12 +123,11 @@ impl Stream {
     }
 
     /// Counts an ask on the host's present link, which starts a new stream if the link is new.
-    fn count_ask(&mut self, host: &Host, rank: Rank, allowance: u64) {
-        if self.generation != host.generation {
+    fn count_ask(&mut self, generation: u32, rank: Rank, allowance: u64) {
+        if self.generation != generation {
             let Self { lead, due, is_wanted, is_stored, has_evicted, .. } = *self;
             let due = if due == Due::Nothing { due } else { Due::Unmeasured };
-            let generation = host.generation;
-            let new = Self::new(self.host, host.id);
+            let new = Self::new(self.host, lead.host());
             *self = Self { lead, generation, due, is_wanted, is_stored, has_evicted, ..new };
         }
         (self.asks, self.is_offering) = (self.asks + 1, false);
@@ -193,10 +192,11 @@ impl Stream {
 #[derive(Debug, Default)]
 pub(crate) struct Walk {
     streams: Vec<Stream>,
-    /// The hosts of the first streams and the low bits of their IDs, and the places of the rest.
+    /// The hosts of the first streams, and the places of the rest.
     first: Few,
-    first_ids: Few,
     later: HashMap<HostIndex, u32>,
+    /// The first crumbs that were followed, each [in two parts](split).
+    followed: (Few, [u64; USUAL]),
     /// The asks that no piece has answered yet, on any link.
     asks_open: u32,
     /// Crumbs that named no known host before the roster was read.
@@ -219,6 +219,11 @@ pub(super) struct Drained {
     pub has_visit: bool,
 }
 
+/// The low half of the host's ID, and all the rest.
+fn split(Crumb { host: HostId(id), epoch_tag }: Crumb) -> (u32, u64) {
+    (id as u32, id >> 32 << 32 | u64::from(epoch_tag))
+}
+
 impl Walk {
     fn place(&self, host: HostIndex) -> Option<usize> {
         self.first.position(host).or_else(|| self.later.get(&host).map(|&place| place as usize))
@@ -238,7 +243,7 @@ impl Walk {
 
     pub(crate) fn entry(&mut self, index: HostIndex, id: HostId) -> &mut Stream {
         let place = self.place(index).unwrap_or_else(|| {
-            if !(self.first.push(index) && self.first_ids.push(id.0 as u32)) {
+            if self.first.push(index).is_none() {
                 self.later.insert(index, self.streams.len() as u32);
             }
             self.streams.push(Stream::new(index, id));
@@ -247,10 +252,15 @@ impl Walk {
         &mut self.streams[place]
     }
 
-    /// Most crumbs are repeats, and this settles them without a look at the fleet's table.
+    /// Most crumbs are repeats, and this settles them without a look at any stream.
     pub(crate) fn has_followed(&self, crumb: Crumb) -> bool {
-        let lead = self.first_ids.position(crumb.host.0 as u32).map(|place| &self.streams[place].lead);
-        lead.is_some_and(|lead| lead.named().any(|named| named == crumb))
+        let (key, rest) = split(crumb);
+        self.followed.0.position(key).is_some_and(|place| self.followed.1[place] == rest)
+    }
+
+    pub(super) fn note_followed(&mut self, crumb: Crumb) {
+        let (key, rest) = split(crumb);
+        self.followed.0.push(key).into_iter().for_each(|place| self.followed.1[place] = rest);
     }
 
     pub(super) fn has_open_asks(&self) -> bool {
@@ -265,8 +275,8 @@ impl Walk {
         self.asks_open += stream.asks_open();
     }
 
-    pub(super) fn count_ask(&mut self, index: HostIndex, host: &Host, rank: Rank, allowance: u64) {
-        self.counted(index, |stream| stream.count_ask(host, rank, allowance));
+    pub(super) fn count_ask(&mut self, index: HostIndex, generation: u32, rank: Rank, allowance: u64) {
+        self.counted(index, |stream| stream.count_ask(generation, rank, allowance));
     }
 
     pub(super) fn count_piece(&mut self, index: HostIndex, piece: &Label, epoch_tag: u32) {

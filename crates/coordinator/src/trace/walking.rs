@@ -46,7 +46,7 @@ impl Collection {
             let host = &fleet[stream.host];
             let is_heard = !fleet.is_silent(host, *now) && roll.tally.is_none_or(|tally| !tally.awaits(host.id));
             let has_its_pool = host.info.epoch.tag() == visit.epoch_tag && host.departure.is_none();
-            stream.is_subscribed(host) && is_heard && has_its_pool
+            stream.is_subscribed(fleet) && is_heard && has_its_pool
         };
         let visits = self.evidence.facts.best_visits();
         let running = visits.iter().filter(|visit| is_open(visit)).filter(is_streaming);
