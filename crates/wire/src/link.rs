@@ -391,7 +391,7 @@ pub enum ToAgent {
     /// for so many, and list those that they have room for. Or else counting has stopped, and they say so.
     Covered {
         trace: TraceId,
-        triggers: Vec<(TriggerId, u32)>,
+        triggers: SmallVec<[(TriggerId, u32); 1]>,
     },
     LostEntries(crate::in_flight::LostEntries),
     /// The store has had this [`HostStatus::sequence`] of one of the host's earlier pools.

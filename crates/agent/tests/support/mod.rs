@@ -233,7 +233,7 @@ fn serve(
                 if piece.left == 0 {
                     seen(Seen::Trace(*trace, stream, piece.evicted));
                     let outcome = Outcome::Stored { class: trigger.class, by: Some(trigger.id), taken: *taken };
-                    replies.push(ToAgent::Covered { trace: *trace, triggers: vec![(trigger.id, 1)] });
+                    replies.push(ToAgent::Covered { trace: *trace, triggers: [(trigger.id, 1)].into() });
                     replies.push(ToAgent::Release { trace: *trace, ticket: Some(piece.ticket), outcome });
                     collections.remove(&piece.ticket);
                 }

@@ -3,7 +3,7 @@
 //! | modules | job |
 //! | --- | --- |
 //! | `collection`, `dates`, `timer` | Its state: the phases, the dates and the timers |
-//! | `news`, `pieces`, `walk`, `triggers`, `spool`, `grants` | What arrives for it |
+//! | `news`, `pieces`, `walk`, `triggers`, `heard`, `spool`, `grants` | What arrives for it |
 //! | `decide`, `walking`, `last_call`, `rolls`, `exports`, `pace` | What it waits for. Start at `decide`. |
 //! | `verdict`, `reasons`, `listing` | What it lacks, and why |
 //! | `seal`, `skeleton`, `clocks`, `filing`, `release` | Its revision |
@@ -19,6 +19,7 @@ mod few;
 mod filing;
 mod finished;
 mod grants;
+mod heard;
 mod last_call;
 mod listing;
 mod news;
@@ -54,3 +55,5 @@ pub(crate) use triggers::Triggers;
 
 /// A trace usually has at most this many hosts, visits or calls.
 const USUAL: usize = 16;
+/// And at most this many triggers.
+const USUAL_TRIGGERS: usize = 3;

@@ -7,9 +7,14 @@ use super::collection::Collection;
 use super::grants::FIRST_ALLOWANCE;
 use super::walk::Stream;
 use super::{Common, Shared};
-use crate::fleet::Revisit;
+use crate::fleet::{Fleet, Revisit};
 use crate::ids::HostIndex;
 use crate::time::SILENCE;
+
+/// Whether the trigger's origin is known, or known to be outside the roster.
+fn may_place(trigger: Trigger, fleet: &Fleet) -> bool {
+    fleet.roster_version != 0 || trigger.id.host == HostId::API || fleet.find(trigger.id.host).is_some()
+}
 
 impl Collection {
     pub(crate) fn add_trigger(&mut self, trigger: Trigger, cause: Cause, count: u32, shared: &mut Shared) {
@@ -17,25 +22,32 @@ impl Collection {
         if trigger.rank() > self.triggers.rank() {
             self.rolls.hold_at = self.rolls.hold_at.min(shared.now);
         }
-        self.triggers.add(trigger, cause, count, self.phase.is_committing());
+        self.triggers.count_in(trigger, &cause, count, self.phase.is_committing());
+        match may_place(trigger, &shared.fleet) {
+            true => self.place_trigger(trigger, cause, shared),
+            false => self.triggers.unplaced.push((trigger, cause)),
+        }
         self.place_triggers(shared);
+    }
+
+    pub(super) fn place_triggers(&mut self, shared: &mut Shared) {
+        let fleet = &shared.common().fleet;
+        while let Some((trigger, cause)) = self.triggers.unplaced.pop_if(|(trigger, _)| may_place(*trigger, fleet)) {
+            self.place_trigger(trigger, cause, shared);
+        }
     }
 
     /// A rule's trigger shows its origin's part in the request, whoever passed it on. A manual or related one may be
     /// for any ID.
-    pub(super) fn place_triggers(&mut self, shared: &mut Shared) {
+    fn place_trigger(&mut self, trigger: Trigger, cause: Cause, shared: &mut Shared) {
         let fleet = &shared.common().fleet;
-        while let Some((trigger, cause)) = self.triggers.unplaced.pop_if(|(trigger, _)| {
-            trigger.id.host == HostId::API || fleet.find(trigger.id.host).is_some() || fleet.roster_version != 0
-        }) {
-            self.triggers.list(trigger, cause, fleet);
-            let has_served = trigger.class != Class::Manual && !trigger.is_related();
-            if let Some(origin) = fleet.find(trigger.id.host).filter(|_| has_served) {
-                // The visit may have gone into an earlier pool than the trigger did.
-                let lead = &mut self.stream(origin, shared).lead;
-                [trigger.id.epoch, Epoch::default()].into_iter().for_each(|epoch| lead.name(epoch.tag()));
-                self.visit(origin, shared);
-            }
+        self.triggers.list(trigger, cause, fleet);
+        let has_served = trigger.class != Class::Manual && !trigger.is_related();
+        if let Some(origin) = fleet.find(trigger.id.host).filter(|_| has_served) {
+            // The visit may have gone into an earlier pool than the trigger did.
+            let lead = &mut self.stream(origin, shared).lead;
+            [trigger.id.epoch, Epoch::default()].into_iter().for_each(|epoch| lead.name(epoch.tag()));
+            self.visit(origin, shared);
         }
     }
 

@@ -1,9 +1,10 @@
 //! The triggers of one trace.
 
-use std::collections::BTreeMap;
+use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
+use smallvec::SmallVec;
 
-use backtrail_model::{Cause, Class, Epoch, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
-
+use super::USUAL_TRIGGERS;
+use super::heard::Heard;
 use crate::fleet::Fleet;
 
 /// A trace's triggers are counted up to this revision, so that counting cannot use up its revisions.
@@ -18,14 +19,14 @@ pub(crate) struct Triggers {
     pub class: Class,
     pub notes: Vec<TriggerNote>,
     /// The ID of each note's trigger. A stored note but the first has none, until its trigger is offered again.
-    ids: Vec<Option<TriggerId>>,
+    ids: SmallVec<[Option<TriggerId>; USUAL_TRIGGERS]>,
     /// Those whose origin has yet to be found in the roster, and put in the walk.
     pub unplaced: Vec<(Trigger, Cause)>,
     /// Those that came while a seal was in flight, which cannot list or count them, each with its count.
     after_seal: Vec<(Trigger, Cause, u32)>,
     pub count: TriggerCount,
     /// The highest count with which each trigger has come to this collection, apart from related ones.
-    heard: BTreeMap<TriggerId, u32>,
+    heard: Heard,
     /// The count differs from the stored one.
     is_count_unstored: bool,
     /// How many of the notes are stored.
@@ -41,11 +42,11 @@ impl Triggers {
             highest: None,
             class: Class::Slow,
             notes: Vec::new(),
-            ids: Vec::new(),
+            ids: SmallVec::new(),
             unplaced: Vec::new(),
             after_seal: Vec::new(),
             count: TriggerCount::default(),
-            heard: BTreeMap::new(),
+            heard: Heard::default(),
             is_count_unstored: false,
             stored: 0,
             manual: Vec::new(),
@@ -53,18 +54,12 @@ impl Triggers {
     }
 
     /// The trigger stands for `count` in all, or zero if only its origin could say.
-    pub(crate) fn add(&mut self, trigger: Trigger, cause: Cause, count: u32, is_sealing: bool) {
-        self.count_in(trigger, &cause, count, is_sealing);
-        self.unplaced.push((trigger, cause));
-    }
-
-    /// As [`Self::add`], for a caller that [lists](Self::list) the trigger itself.
+    /// The caller [lists](Self::list) it, or leaves it `unplaced`.
     pub(super) fn count_in(&mut self, trigger: Trigger, cause: &Cause, count: u32, is_sealing: bool) {
         let is_counted = cause.related_to.is_none() && self.count.add(trigger.id, count);
         self.is_count_unstored |= is_counted;
         if cause.related_to.is_none() && count > 0 {
-            let heard = self.heard.entry(trigger.id).or_default();
-            *heard = count.max(*heard);
+            self.heard.raise(trigger.id, count);
         }
         let is_unlisted = || self.notes.len() < TriggerNote::MOST_LISTED && !self.ids.contains(&Some(trigger.id));
         if is_sealing && (is_counted || is_unlisted()) {
@@ -78,21 +73,20 @@ impl Triggers {
 
     /// Takes those that the seal which has just committed lacks. Their origins are not told that they are covered.
     pub(crate) fn take_after_seal(&mut self) -> Vec<(Trigger, Cause, u32)> {
-        self.after_seal.iter().for_each(|(trigger, ..)| _ = self.heard.remove(&trigger.id));
+        self.after_seal.iter().for_each(|(trigger, ..)| self.heard.remove(trigger.id));
         std::mem::take(&mut self.after_seal)
     }
 
     /// No further revision is made, so no host is told that a trigger is covered unless all are.
     pub(crate) fn give_up_storing(&mut self) {
         if self.has_unstored() {
-            self.heard.clear();
+            self.heard = Heard::default();
         }
     }
 
     /// The host's triggers that the store has, once the collection has ended as stored.
-    pub(crate) fn covered(&self, host: HostId) -> Vec<(TriggerId, u32)> {
-        let of_host = self.heard.range(TriggerId { host, epoch: Epoch(0), sequence: 0 }..);
-        of_host.take_while(|(id, _)| id.host == host).map(|(&id, &count)| (id, count)).collect()
+    pub(crate) fn covered(&self, host: HostId) -> SmallVec<[(TriggerId, u32); 1]> {
+        self.heard.of(host)
     }
 
     /// A host that is short of room judges a pin by this trigger's rank. Hosts follow no links for a related trigger, so
@@ -151,7 +145,7 @@ impl Triggers {
         let class = self.class;
         self.stored = stored.len();
         (self.first, self.class) = (Some(first), stored.iter().map(|note| note.class).fold(first.class, Class::max));
-        let ids = std::mem::replace(&mut self.ids, vec![None; stored.len()]);
+        let ids = std::mem::replace(&mut self.ids, smallvec::smallvec![None; stored.len()]);
         let is_first = |note: &TriggerNote| {
             (note.unix_us, note.class, HostId::of(&note.host)) == (first.unix_us, first.class, first.id.host)
         };
