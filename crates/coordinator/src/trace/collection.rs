@@ -16,6 +16,7 @@ use backtrail_model::{Attempt, HostId, Rank, TraceId};
 use backtrail_proof::{Facts, VisitId};
 use backtrail_wire::store::{AwaitedHosts, StoreRequest};
 
+use super::Shared;
 use super::dates::Dates;
 use super::exports::ExportWait;
 use super::pace::Pace;
@@ -25,8 +26,8 @@ use super::skeleton::Base;
 use super::spool::Spool;
 use super::timer::Alarm;
 use super::triggers::Triggers;
+use super::unread::Unread;
 use super::walk::{Stream, Walk};
-use super::{Shared, USUAL};
 use crate::admission::Admitted;
 use crate::fleet::{Fleet, Revisit};
 use crate::ids::HostIndex;
@@ -90,6 +91,8 @@ pub(crate) struct LastCall {
 /// What the pieces have shown, apart from the spans' bytes.
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
+    /// While it has any piece, `facts` is empty and `digest` lacks that piece.
+    pub(super) unread: Unread,
     pub(super) facts: Facts,
     /// The facts' weight when they were last tidied.
     pub(super) weight: u64,
@@ -218,8 +221,6 @@ impl Collection {
             new.dates.search_until = shared.now;
         }
         new.walk.reserve_usual();
-        new.evidence.facts.visits.reserve(USUAL);
-        new.evidence.facts.calls.reserve(USUAL);
         new
     }
 
@@ -287,7 +288,8 @@ impl Collection {
             let link = fleet[stream.host].link.as_ref();
             stream.generation != 0 && link.is_none_or(|link| link.opened_at > self.dates.started_at)
         };
-        self.evidence.facts.has_work() && (!self.schedule.is_pulling || self.walk.iter().any(has_lost_link))
+        let has_work = !self.evidence.unread.is_empty() || self.evidence.facts.has_work();
+        has_work && (!self.schedule.is_pulling || self.walk.iter().any(has_lost_link))
     }
 
     /// Whether it has no revision, and outranks what a host or the store has found no room for.
@@ -310,8 +312,7 @@ impl Collection {
     pub(crate) fn fetch_for_piece(&self, host: HostIndex) {
         self.walk.get(host).inspect(|&stream| fetch(stream));
         self.walk.fetch_end();
-        fetch_end(&self.evidence.facts.visits);
-        fetch_end(&self.evidence.facts.calls);
+        fetch_end(&self.evidence.unread.bytes);
         self.spool.fetch_ends();
     }
 

@@ -13,6 +13,7 @@
 //! | --- | --- |
 //! | [`Collection::await_pieces`] | The hosts that owe records |
 //! | [`Collection::await_change`] | A change in the evidence, or the next verdict that a large trace is allowed |
+//! | [`Collection::await_first_roll_call`] | The same as the next step, for a usual trace whose pieces are still unread |
 //! | [`Collection::await_roll_call`] | The request's end, and a roll call after it |
 //! | [`Collection::examine`] | Nothing: this is the verdict |
 //! | [`Collection::await_witnesses`] | The hosts that the verdict names, and the roster |
@@ -93,6 +94,7 @@ impl Collection {
         let times = self.timetable(common);
         self.await_pieces(times, shared)?;
         self.await_change(times, shared)?;
+        self.await_first_roll_call(times, shared)?;
         self.take_stock(common);
         if !self.has_news() && !self.history.is_recheck {
             return Continue(self.seal_triggers(shared));

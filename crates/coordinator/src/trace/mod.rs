@@ -3,7 +3,7 @@
 //! | modules | job |
 //! | --- | --- |
 //! | `collection`, `dates`, `timer` | Its state: the phases, the dates and the timers |
-//! | `news`, `pieces`, `walk`, `triggers`, `heard`, `spool`, `grants` | What arrives for it |
+//! | `news`, `pieces`, `unread`, `walk`, `triggers`, `heard`, `spool`, `grants` | What arrives for it |
 //! | `decide`, `walking`, `last_call`, `rolls`, `exports`, `pace` | What it waits for. Start at `decide`. |
 //! | `verdict`, `reasons`, `listing` | What it lacks, and why |
 //! | `seal`, `skeleton`, `clocks`, `filing`, `release` | Its revision |
@@ -36,6 +36,7 @@ mod skeleton;
 mod spool;
 mod timer;
 mod triggers;
+mod unread;
 mod verdict;
 mod walk;
 mod walking;

@@ -1,15 +1,16 @@
 //! Taking in a host's piece: its facts, its dates and its spans.
 
 use backtrail_model::Crumb;
-use backtrail_proof::{Visit, VisitId};
+use backtrail_proof::{Call, Facts, Visit, VisitId};
 use backtrail_wire::facts::{self, Crumbs};
 use backtrail_wire::uplink::Label;
+use smallvec::SmallVec;
 
-use super::collection::Collection;
+use super::collection::{Collection, Evidence};
 use super::skeleton::Base;
 use super::spool::CHUNK_BYTES;
-use super::{Common, Shared};
-use crate::fleet::Host;
+use super::{Common, Shared, USUAL};
+use crate::fleet::{Fleet, Host};
 use crate::ids::HostIndex;
 use crate::intake::{Arrival, Contents};
 use crate::time::{LONG_AGO, Latest};
@@ -17,6 +18,30 @@ use crate::time::{LONG_AGO, Latest};
 /// The limits of one trace, over all its revisions.
 const MAX_TRACE_BYTES: u64 = 8 << 30;
 const MAX_FACTS: usize = 8_000_000;
+
+/// The hosts that a piece's facts lead to.
+struct Leads {
+    crumbs: Crumbs,
+    /// Those that were dialled for a call, where no reply says who took it.
+    dialled: SmallVec<[HostIndex; 4]>,
+}
+
+impl Leads {
+    fn dialled(calls: &[Call], fleet: &Fleet) -> SmallVec<[HostIndex; 4]> {
+        let unanswered = calls.iter().filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
+        unanswered.filter_map(|call| fleet.dialled_by(call.sent.as_ref()?)).collect()
+    }
+}
+
+impl Evidence {
+    pub(super) fn read_pieces(&mut self) {
+        if !self.unread.is_empty() {
+            self.facts.visits.reserve(USUAL);
+            self.facts.calls.reserve(USUAL);
+            self.unread.read_into(&mut self.facts, &mut self.digest);
+        }
+    }
+}
 
 impl Collection {
     /// Returns whether the trace should be looked at. Most pieces are not a trace's last.
@@ -47,11 +72,15 @@ impl Collection {
         if stream.is_claim_unmet(&arrival.label) {
             self.dates.changed_at = common.now;
         }
-        let (first_call, is_stored) = (self.evidence.facts.calls.len(), stream.is_stored);
+        let (is_stored, generation) = (stream.is_stored, stream.generation);
         let resumes = stream.ends_repeats(&arrival.label) && arrival.label.evicted;
-        let crumbs = self.take_facts(&contents.bytes[arrival.facts.range()], host, resumes);
+        let (facts, digest) = (&contents.bytes[arrival.facts.range()], &contents.bytes[arrival.digest.range()]);
+        let from = (Crumb::new(host.id, host.info.epoch), generation);
+        let may_wait = self.base.is_none() && super::walk::is_plain(&arrival.label);
+        let leads = may_wait.then(|| self.leave_unread(from, facts, digest, shared)).flatten();
+        let leads = leads.or_else(|| self.read_piece(from, facts, digest, resumes, &common.fleet));
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
-        arrival.label.evicted |= crumbs.is_none();
+        arrival.label.evicted |= leads.is_none();
         let piece = &arrival.label;
         self.walk.count_piece(index, piece, host.info.epoch.tag());
         self.history.is_known_stored |= piece.is_stored;
@@ -59,10 +88,11 @@ impl Collection {
         if piece.record_bytes > 0 {
             self.date_newest_record(index, piece, common);
         }
-        self.evidence.digest.add(&contents.bytes[arrival.digest.range()]);
         self.take_spans(host, &arrival, contents, shared);
-        self.follow(&crumbs.unwrap_or_default(), shared);
-        self.visit_dialled_hosts(first_call, shared);
+        if let Some(Leads { crumbs, dialled }) = &leads {
+            self.follow(crumbs, shared);
+            dialled.iter().for_each(|&host| self.visit(host, shared));
+        }
         self.evidence.is_over_limit = self.bytes() > MAX_TRACE_BYTES || self.evidence.facts.len() > MAX_FACTS;
         if self.spool.buffered >= CHUNK_BYTES {
             self.spill(shared);
@@ -71,25 +101,55 @@ impl Collection {
         !awaits_others || piece.left > 0 || piece.is_stored || self.evidence.is_over_limit
     }
 
-    /// Returns the crumbs that the facts name, or `None` if they cannot be read. A stream `resumes` where it has repeated
-    /// what its host has not evicted of the stored records.
-    fn take_facts(&mut self, bytes: &[u8], host: &Host, resumes: bool) -> Option<Crumbs> {
-        let (evidence, pool) = (&mut self.evidence, Crumb::new(host.id, host.info.epoch));
+    /// Keeps a piece's facts and digest for the verdict, if all of the trace's visits so far are whole.
+    fn leave_unread(&mut self, from: (Crumb, u32), bytes: &[u8], digest: &[u8], shared: &mut Shared) -> Option<Leads> {
+        let (evidence, fleet) = (&mut self.evidence, &shared.common().fleet);
+        if !evidence.facts.is_empty() || evidence.has_stale_whole || !evidence.unread.has_room(bytes, digest) {
+            return None;
+        }
+        let Facts { visits, calls, marks } = &mut shared.output.scratch;
+        visits.clear();
+        calls.clear();
+        marks.clear();
+        let facts = &mut shared.output.scratch;
+        let crumbs = facts::read(bytes, from.0, from.1, facts).ok()?;
+        let has_work = facts.has_work() || !evidence.unread.is_empty();
+        if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
+            return None;
+        }
+        evidence.unread.push(from, bytes, digest);
+        self.phase.end_rest_if(|_| true);
+        Some(Leads { crumbs, dialled: Leads::dialled(&facts.calls, fleet) })
+    }
+
+    /// Returns `None` if the facts cannot be read. A stream `resumes` where it has repeated what its host has not evicted of
+    /// the stored records.
+    fn read_piece(
+        &mut self,
+        (pool, stream): (Crumb, u32),
+        bytes: &[u8],
+        digest: &[u8],
+        resumes: bool,
+        fleet: &Fleet,
+    ) -> Option<Leads> {
+        let evidence = &mut self.evidence;
+        evidence.read_pieces();
+        evidence.digest.add(digest);
         if std::mem::take(&mut evidence.has_stale_whole) {
             evidence.facts.tidy();
             evidence.whole = evidence.facts.whole_visits();
         }
         if resumes {
-            evidence.facts.resume(pool, host.generation);
+            evidence.facts.resume(pool, stream);
         }
-        let first_visit = evidence.facts.visits.len();
-        let crumbs = facts::read(bytes, pool, host.generation, &mut evidence.facts);
+        let (first_visit, first_call) = (evidence.facts.visits.len(), evidence.facts.calls.len());
+        let crumbs = facts::read(bytes, pool, stream, &mut evidence.facts);
         let has_ended = |id| {
             let is_its_end = |visit: &Visit| visit.id == id && (visit.end.is_some() || visit.has_crashed);
             evidence.facts.visits[first_visit..].iter().any(is_its_end)
         };
         self.phase.end_rest_if(|rest| rest.visit.is_none_or(has_ended));
-        crumbs.ok()
+        Some(Leads { crumbs: crumbs.ok()?, dialled: Leads::dialled(&evidence.facts.calls[first_call..], fleet) })
     }
 
     fn date_newest_record(&mut self, index: HostIndex, piece: &Label, common: &Common) {
@@ -118,17 +178,6 @@ impl Collection {
             if let Some((group, bytes)) = Base::unstored(self.base.as_deref(), &self.evidence.whole, visit, group) {
                 self.evidence.has_uncounted_spans |= is_uncounted;
                 self.spool.push(visit, group, &bytes, shared);
-            }
-        }
-    }
-
-    /// Adds to the walk each host that was dialled for one of the newest calls, if no reply says who took it.
-    fn visit_dialled_hosts(&mut self, first_call: usize, shared: &mut Shared) {
-        for place in first_call..self.evidence.facts.calls.len() {
-            let call = &self.evidence.facts.calls[place];
-            let unanswered = call.sent.as_ref().filter(|_| call.reply.is_none_or(|reply| reply.replier.is_none()));
-            if let Some(host) = unanswered.and_then(|sent| shared.fleet.dialled_by(sent)) {
-                self.visit(host, shared);
             }
         }
     }

@@ -65,6 +65,8 @@ pub(crate) struct Output {
     pub to_store: Vec<StoreRequest>,
     /// From sending a seal or a chunk to its acknowledgement.
     pub commits: Vec<Micros>,
+    /// No output: each piece's facts are checked here, in memory that stays in the cache.
+    pub(super) scratch: backtrail_proof::Facts,
 }
 
 pub(crate) struct Shared<'a> {

@@ -15,11 +15,28 @@ use super::{Common, Next, Shared};
 use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
 
 impl Collection {
+    fn needs_roll_call(&self, common: &Common) -> bool {
+        let is_searched_for = self.base.is_none() && !common.settings.all_calls_direct && !self.evidence.is_over_limit;
+        is_searched_for && self.phase.last_call().is_none() && common.fleet.has_roster()
+    }
+
+    /// A piece is left unread only if its visits are whole, so nothing but a roll call can be lacking.
+    pub(super) fn await_first_roll_call(&mut self, times: Timetable, shared: &mut Shared) -> Step {
+        if self.evidence.unread.is_empty() || !self.needs_roll_call(shared) {
+            return Continue(());
+        }
+        match self.roll(times.deadline, shared.common()) {
+            Roll { tally: Some(_), .. } => return Continue(()),
+            Roll { is_pending: true, .. } => {}
+            Roll { is_pending: false, .. } => self.call_roll(shared),
+        }
+        Break(Next::Wait(times.poll))
+    }
+
     /// No verdict can seal a first revision while a visit runs, or without a roll call that has followed its last record.
     /// Those two waits need no verdict either.
     pub(super) fn await_roll_call(&mut self, roll: Roll<'_>, times: Timetable, shared: &mut Shared) -> Step {
-        let needs_roll_call = self.base.is_none() && !shared.settings.all_calls_direct && !self.evidence.is_over_limit;
-        if !needs_roll_call || self.phase.last_call().is_some() || !shared.fleet.has_roster() {
+        if !self.needs_roll_call(shared) {
             return Continue(());
         }
         if let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {
