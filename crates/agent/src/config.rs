@@ -19,7 +19,7 @@ pub struct Config {
     pub data_dir: PathBuf,
 
     /// The memory for this host's records, pins and pending triggers. Changing it discards the pool
-    #[arg(long, env = "BACKTRAIL_POOL_SIZE", value_name = "SIZE", default_value = "300MiB", value_parser = pool_size)]
+    #[arg(long, env = "BACKTRAIL_POOL_SIZE", value_name = "SIZE", default_value = "360MiB", value_parser = pool_size)]
     pub pool_size: u64,
 
     /// Coordinators to dial first. The agent learns the rest from any one of them

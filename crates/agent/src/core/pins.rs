@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::num::NonZeroU64;
 
 use backtrail_model::record::Record;
 use backtrail_model::work::step;
@@ -26,11 +27,23 @@ fn victim((&hash, pin): (&u64, &impl AsRef<Pin>)) -> Victim {
     (Reverse(pin.as_ref().rank), pin.as_ref().trace.shed_rank(), hash)
 }
 
+#[inline]
+fn relist(on_offer: &mut Map<u64, ()>, hash: u64, pin: &mut Pin) {
+    let is_on_offer = pin.offered.is_some() || !pin.pending.is_empty();
+    match (std::mem::replace(&mut pin.listing.is_on_offer, is_on_offer), is_on_offer) {
+        (false, true) => _ = on_offer.insert(hash, ()),
+        (true, false) => _ = on_offer.remove(&hash),
+        _ => {}
+    }
+}
+
 /// Pins are keyed by their trace's 64-bit keyed hash, as extents are. Records are still matched by full ID, and a
 /// trace whose hash another pin holds is refused.
 #[derive(Debug)]
 pub struct Pins {
     pub all: Map<u64, Box<Pin>>,
+    /// The pins that have an offer or a pending trigger. Most of a storm's have neither, and no regular search passes those.
+    on_offer: Map<u64, ()>,
     /// Pins to review, and pins whose journal entry is out of date.
     pub touched: Vec<u64>,
     pub unsaved: Vec<u64>,
@@ -56,6 +69,7 @@ impl Pins {
     pub fn new(key: ClusterKey, budget: usize, most_carried: usize) -> Self {
         Self {
             all: new_map(key),
+            on_offer: new_map(key),
             touched: Vec::new(),
             unsaved: Vec::new(),
             given_up: BTreeMap::new(),
@@ -92,18 +106,21 @@ impl Pins {
     }
 
     pub fn touch_all(&mut self) {
-        self.touch_where(|_| true);
-    }
-
-    fn touch_where(&mut self, is_chosen: impl Fn(&Pin) -> bool) {
-        let chosen = self.all.iter_mut().inspect(step).filter(|(_, pin)| is_chosen(pin));
-        let untouched =
-            chosen.filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.listing.touched, true)).then_some(hash));
+        let untouched = self
+            .all
+            .iter_mut()
+            .inspect(step)
+            .filter_map(|(&hash, pin)| (!std::mem::replace(&mut pin.listing.touched, true)).then_some(hash));
         self.touched.extend(untouched);
     }
 
+    /// The pins that have an offer or a pending trigger.
+    pub fn on_offer(&self) -> impl Iterator<Item = &Pin> {
+        self.on_offer.keys().inspect(step).filter_map(|&hash| self.get(hash))
+    }
+
     /// Has the offered pins reviewed, since their traces may be better off with another coordinator. Weights change several
-    /// times a second in an overload, so the more pins there are, the longer each search waits after the last.
+    /// times a second in an overload, so the more offers there are, the longer each search waits after the last.
     pub fn touch_offered_soon(&mut self) {
         self.are_offers_stale = true;
     }
@@ -125,7 +142,8 @@ impl Pins {
             victims.push(victim((&hash, pin)));
         }
         let charge = pin.due_charge();
-        self.charged = self.charged - std::mem::replace(&mut pin.listing.charge, charge) + charge;
+        self.charged = self.charged - std::mem::replace(&mut pin.listing.charge, charge as u32) as usize + charge;
+        relist(&mut self.on_offer, hash, pin);
         if !std::mem::replace(&mut pin.listing.unsaved, true) {
             self.unsaved.push(hash);
         }
@@ -149,7 +167,10 @@ impl Pins {
 
     pub fn remove(&mut self, hash: u64) -> Option<Box<Pin>> {
         let pin = self.all.remove(&hash)?;
-        self.charged -= pin.listing.charge;
+        if pin.listing.is_on_offer {
+            self.on_offer.remove(&hash);
+        }
+        self.charged -= pin.listing.charge as usize;
         self.carried[pin.rank as usize] -= pin.records.carried;
         self.bytes -= pin.records.bytes;
         if !pin.listing.unsaved {
@@ -217,23 +238,24 @@ impl Pins {
         self.touch(hash);
     }
 
+    /// Ends a review.
     pub fn set_timer(&mut self, hash: u64, due_ms: Option<u64>) {
-        let due_ms = due_ms.map(|due_ms| due_ms.next_multiple_of(TICK_MS));
-        if let Some(pin) = self.all.get_mut(&hash)
-            && std::mem::replace(&mut pin.listing.due_ms, due_ms) != due_ms
-        {
-            self.timers.extend(due_ms.map(|due_ms| Reverse((due_ms, hash))));
+        let due_ms = due_ms.and_then(|due_ms| NonZeroU64::new(due_ms.max(1).next_multiple_of(TICK_MS)));
+        let Some(pin) = self.all.get_mut(&hash) else { return };
+        relist(&mut self.on_offer, hash, pin);
+        if std::mem::replace(&mut pin.listing.due_ms, due_ms) != due_ms {
+            self.timers.extend(due_ms.map(|due_ms| Reverse((due_ms.get(), hash))));
         }
     }
 
     /// Touches the pins whose time has come, and drops timers at the front that no pin still wants.
     pub fn run_timers(&mut self, now_ms: u64) {
         if now_ms >= self.offers_search_ms && std::mem::take(&mut self.are_offers_stale) {
-            self.offers_search_ms = now_ms + self.all.len() as u64 / SEARCHED_PER_MS;
-            self.touch_where(|pin| pin.offered.is_some() || !pin.pending.is_empty());
+            self.offers_search_ms = now_ms + self.on_offer.len() as u64 / SEARCHED_PER_MS;
+            Vec::from_iter(self.on_offer.keys().copied().inspect(step)).into_iter().for_each(|hash| self.touch(hash));
         }
         while let Some(&Reverse((due_ms, hash))) = self.timers.peek() {
-            if let Some(pin) = self.get_mut(hash).filter(|pin| pin.listing.due_ms == Some(due_ms)) {
+            if let Some(pin) = self.get_mut(hash).filter(|pin| pin.listing.due_ms == NonZeroU64::new(due_ms)) {
                 if due_ms > now_ms {
                     return;
                 }

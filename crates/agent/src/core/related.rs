@@ -25,12 +25,14 @@ pub struct Linked {
 impl Linked {
     /// Notes the links of a record that is being sent.
     #[inline]
-    pub fn note(&mut self, record: &Record<'_>, templates: &Learner) {
+    pub fn note(linked: &mut Option<Box<Self>>, record: &Record<'_>, templates: &Learner) {
         if record.header.flags & flag::LINKS != 0
             && let Some(span) = span_of(templates, record.body)
         {
-            let traces = backtrail_rules::links(&span).map(|link| link.trace);
-            self.fresh.extend(traces.filter(|&trace| trace != record.header.trace && self.seen.insert(trace)));
+            let (Self { seen, fresh }, links) = (&mut **linked.get_or_insert_default(), backtrail_rules::links(&span));
+            fresh.extend(
+                links.map(|link| link.trace).filter(|&trace| trace != record.header.trace && seen.insert(trace)),
+            );
         }
     }
 }
@@ -62,7 +64,7 @@ impl Agent {
     /// trace that is refused or still waits adds no load. Past the first [`MAX_RELATED`], each is counted as refused.
     pub(super) fn follow_links(&mut self, hash: u64) {
         let Some(pin) = self.pins.get_mut(hash) else { return };
-        let Linked { seen, fresh } = &mut pin.linked;
+        let Some(Linked { seen, fresh }) = pin.linked.as_deref_mut() else { return };
         if fresh.is_empty() || pin.asked.is_none_or(|asked| asked.trigger.is_related()) {
             return;
         }

@@ -101,7 +101,7 @@ impl Agent {
     }
 
     pub(super) fn open_triggers(&self) -> OpenTriggers {
-        let pending = self.pins.all.values().flat_map(|pin| {
+        let pending = self.pins.on_offer().flat_map(|pin| {
             pin.pending.iter().filter(|pending| pending.unsettled() > 0).map(
                 |pending @ &Pending { sequence, class, .. }| PendingTrigger {
                     trace: pin.trace,

@@ -4,13 +4,13 @@ use std::borrow::Cow;
 
 use backtrail_model::plain::append;
 use backtrail_model::record::kind;
-use backtrail_model::{Epoch, HostId, Ledger, Rank, RefusedTriggers, Source, TraceId, Trigger, TriggerId};
+use backtrail_model::{Epoch, HostId, Ledger, Rank, RefusedTriggers, Source, TraceId, TriggerId};
 use backtrail_wire::link::FormerStatus;
 use serde::{Deserialize, Serialize};
 
 use super::long_visits::Key;
 use super::open_counts::OpenCount;
-use super::pin::{Asked, Bookmark, Pending, Pin};
+use super::pin::{Asked, AskedPin, Bookmark, Doubts, Pending, Pin, SavedPin};
 use super::steps::Steps;
 use super::visits::Visit;
 use super::{Agent, new_map};
@@ -91,13 +91,17 @@ enum Entry<'a> {
     SourceGone {
         number: u32,
     },
-    Pin {
+    /// A restarted agent offers the triggers, and is asked again.
+    FlaggedPin {
         trace: TraceId,
-        asked: Option<Trigger>,
+        doubts: Doubts,
         pending: Cow<'a, [Pending]>,
-        /// A pin can outlast the pool's memory of its eviction.
-        evicted: bool,
-        may_lack_ends: bool,
+    },
+    /// An [`AskedPin`].
+    AskedPin(#[serde(borrow)] &'a serde_bytes::Bytes),
+    LatePin {
+        trace: TraceId,
+        doubts: Doubts,
         bookmark: Option<Bookmark>,
     },
     PinGone {
@@ -158,7 +162,7 @@ impl Agent {
             match self.pins.all.get_mut(&hash) {
                 Some(pin) if pin.listing.unsaved => {
                     pin.listing.unsaved = false;
-                    append(&pin_entry(pin), &mut out);
+                    append_pin(pin, &mut out);
                 }
                 Some(_) => {}
                 None => append(&Entry::PinGone { hash }, &mut out),
@@ -176,7 +180,7 @@ impl Agent {
             out.clear();
             self.sources.numbers().for_each(|number| append(&self.source_entry(number), &mut out));
             self.templates.numbers().for_each(|number| append(&self.template_entry(number), &mut out));
-            self.pins.all.values().for_each(|pin| append(&pin_entry(pin), &mut out));
+            self.pins.all.values().for_each(|pin| append_pin(pin, &mut out));
             for (&process, &count) in &self.visits.counts.all {
                 append(&Entry::OpenCount { process, count: Some(count) }, &mut out);
             }
@@ -243,11 +247,18 @@ impl Agent {
                     self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
-                Entry::Pin { trace, asked, pending, evicted, may_lack_ends, bookmark } => {
+                Entry::FlaggedPin { trace, doubts, pending } => {
                     pins.insert(
                         key.hash(trace),
-                        (trace, asked, pending.into_owned(), bookmark, evicted, evicted || may_lack_ends),
+                        SavedPin { pending: pending.into_owned(), ..SavedPin::new(trace, doubts) },
                     );
+                }
+                Entry::AskedPin(bytes) => {
+                    let AskedPin { trace, doubts, trigger } = AskedPin::parse(bytes).ok_or(Unusable::Corrupt)?;
+                    pins.insert(key.hash(trace), SavedPin { asked: Some(trigger), ..SavedPin::new(trace, doubts) });
+                }
+                Entry::LatePin { trace, doubts, bookmark } => {
+                    pins.insert(key.hash(trace), SavedPin { bookmark, ..SavedPin::new(trace, doubts) });
                 }
                 Entry::PinGone { hash } => drop(pins.remove(&hash)),
                 Entry::Template { number, bytes } => {
@@ -293,14 +304,17 @@ impl Agent {
         self.visits.mark_rewound(self.totals.rewound_ms);
         self.visits.excuse_given_up(self.totals.given_up_ms, self.settings.horizon_ms);
         self.visits.disarm(now.ms, |trace, visit| {
-            let may_lack_end = pins.get(&key.hash(trace)).map_or(Some(visit.since_ms) <= forgotten_ms, |&(.., it)| it);
+            let may_lack_end = pins
+                .get(&key.hash(trace))
+                .map_or(Some(visit.since_ms) <= forgotten_ms, |pin| pin.doubts != Doubts::None);
             may_lack_end || pool.evicted.contains(&pool.memory, key.hash(trace))
         });
-        for (hash, (trace, asked, pending, bookmark, evicted, may_lack_ends)) in pins {
+        for (hash, SavedPin { trace, doubts, asked, pending, bookmark }) in pins {
             let mut pin = self.gather(trace, hash);
-            (pin.asked, pin.pending, pin.records.evicted) =
-                (asked.map(|trigger| Asked::new(trigger, now.ms)), pending, pin.records.evicted || evicted);
-            (pin.records.may_lack_ends, pin.revisions.may_exist) = (may_lack_ends, self.visits.is_running(trace));
+            (pin.asked, pin.pending) = (asked.map(|trigger| Asked::new(trigger, now.ms)), pending);
+            pin.records.evicted |= doubts == Doubts::Evicted;
+            (pin.records.may_lack_ends, pin.revisions.may_exist) =
+                (doubts != Doubts::None, self.visits.is_running(trace));
             bookmark.into_iter().for_each(|bookmark| pin.open_at(bookmark, &mut self.pool));
             let is_late_work = pin.is_late_work();
             pin.raise_rank(if is_late_work { Rank::Slow } else { Rank::Related });
@@ -319,17 +333,17 @@ impl Agent {
     }
 }
 
-fn pin_entry(pin: &Pin) -> Entry<'_> {
-    // While a trigger is pending, a restarted agent offers that and is asked again.
-    let asked = pin.asked.filter(|_| pin.pending.is_empty()).map(|asked| asked.trigger);
-    Entry::Pin {
-        trace: pin.trace,
-        asked,
-        pending: Cow::Borrowed(&pin.pending),
-        evicted: pin.records.evicted,
-        may_lack_ends: pin.records.may_lack_ends,
-        // A collection that is under way may store more, and the next agent would not hear of it.
-        bookmark: pin.revisions.bookmark.filter(|_| pin.is_late_work()),
+fn append_pin(pin: &Pin, out: &mut Vec<u8>) {
+    let (trace, doubts) = (pin.trace, Doubts::of(pin));
+    match pin.asked {
+        _ if !pin.pending.is_empty() => {
+            append(&Entry::FlaggedPin { trace, doubts, pending: Cow::Borrowed(&pin.pending) }, out)
+        }
+        // A collection that is under way may store more, and the next agent would not hear of it. So it gets no bookmark.
+        Some(Asked { trigger, .. }) => {
+            append(&Entry::AskedPin(AskedPin { trace, doubts, trigger }.to_bytes()[..].into()), out)
+        }
+        None => append(&Entry::LatePin { trace, doubts, bookmark: pin.revisions.bookmark.as_deref().copied() }, out),
     }
 }
 

@@ -5,6 +5,7 @@ use backtrail_wire::link::{MAX_PIECE_BYTES, Piece, ToCoordinator};
 
 use super::links::{Link, Owed};
 use super::pin::{Asked, Offered, Subscription};
+use super::related::Linked;
 use super::templates::{append_outbound, is_delivery};
 use super::watch::Ending;
 use super::{Agent, sources};
@@ -185,7 +186,7 @@ impl Agent {
                     }
                     size += added;
                     (subscription.offset, subscription.read) = (offset, subscription.read + bytes.len() as u64);
-                    pin.linked.note(&record, &self.templates);
+                    Linked::note(&mut pin.linked, &record, &self.templates);
                     if source
                         .flatten()
                         .is_some_and(|held| is_delivery(&self.templates, &self.judge, record, &held.source))

@@ -56,19 +56,31 @@ fn watch_bytes(pool_bytes: usize) -> usize {
     (pool_bytes.saturating_sub(8 << 20) / 7).min((36 << 20).max(pool_bytes / 12)).max(pool_bytes / 64).max(16 << 10)
 }
 
-/// The room for evicted traces. In the default pool they stay under 2^20, at which their index would double.
+/// The room for evicted traces. The default pool remembers over a minute of them on a host with three times the usual traffic.
 fn evicted_bytes(pool_bytes: usize) -> usize {
-    (pool_bytes / 32).min((8 << 20) - 1024).max(pool_bytes / 36)
+    (pool_bytes / 32).max(pool_bytes.saturating_sub(200 << 20) / 10).min(pool_bytes / 23)
 }
 
-/// In the default pool a half holds the pins of a host that is in 20,000 flagged traces a second, while those wait for a first export.
+/// The room for stored traces. The default pool watches them for a horizon on a host that is in 14,000 a second.
+fn stored_bytes(pool_bytes: usize) -> usize {
+    (pool_bytes.saturating_sub(128 << 20) / 28).min(8 << 20).max(pool_bytes / 128)
+}
+
+/// A storm's pins do not depend on the pool's size. From 160 MiB, a half holds those of a host that is in 25,000 flagged traces a
+/// second, while they wait for a first export.
 fn journal_half_bytes(pool_bytes: usize) -> usize {
-    (pool_bytes / 12).min(10 << 20).max(pool_bytes / 15).min(20 << 20)
+    (pool_bytes / 12).max(pool_bytes.saturating_sub(40 << 20) / 6).min(20 << 20)
+}
+
+/// In the default pool they hold over a second of the usual traffic, so that a storm's walks find their records unfolded.
+fn hot_bytes(pool_bytes: usize) -> usize {
+    (pool_bytes / 16).min(2 << 20).max(pool_bytes / 44).min(8 << 20)
 }
 
 fn part_lens(size: usize) -> [usize; PARTS] {
-    let (journal, stored, hot) = (2 * journal_half_bytes(size), size / 128, (size / 16).min(2 << 20));
-    [journal, evicted_bytes(size), stored, watch_bytes(size), hot].map(|len| len / 1024 * 1024)
+    let lens =
+        [2 * journal_half_bytes(size), evicted_bytes(size), stored_bytes(size), watch_bytes(size), hot_bytes(size)];
+    lens.map(|len| len / 1024 * 1024)
 }
 
 /// Why an agent did not keep the pool that it found.

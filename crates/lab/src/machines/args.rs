@@ -113,7 +113,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     pub batch_ms: Option<u8>,
 
-    /// The size of each agent's pool [default: 300MiB or the scenario's; in a thinned run with no giants, at most 8 GiB
+    /// The size of each agent's pool [default: 360MiB or the scenario's; in a thinned run with no giants, at most 8 GiB
     /// for all of a machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse::size)]
     pub pool_size: Option<u64>,

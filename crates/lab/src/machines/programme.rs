@@ -11,7 +11,7 @@ const TAIL_S: f64 = 12.0;
 /// For the pools of one machine, where unflagged requests are thinned and would not fill them.
 const THINNED_POOLS_BUDGET: u64 = 8 << 30;
 const PHASES: Scenario =
-    Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "300MiB", ..scenario::STORM };
+    Scenario { name: "machines", rps_per_host: REAL_RPS_PER_HOST, pool_size: "360MiB", ..scenario::STORM };
 
 pub fn can_play(scenario: &Scenario) -> bool {
     scenario.retention_s.is_none() && scenario.changes.is_none() && scenario.steps.iter().all(super::steps::is_signal)

@@ -23,7 +23,7 @@ impl Pin {
     pub fn note_stored(&mut self, place: Place, is_running: bool, pool: &mut Pool) {
         if place > self.revisions.stored {
             (self.revisions.stored, self.revisions.bookmark) =
-                (place, is_running.then(|| self.bookmark_at(place, pool)).flatten());
+                (place, is_running.then(|| self.bookmark_at(place, pool)).flatten().map(Box::new));
         }
     }
 
@@ -58,6 +58,6 @@ impl Pin {
             parts.insert(before, Part { extent: None, carried: 0 });
             self.revisions.stored = (before as u32, u32::MAX);
         }
-        (self.records.parts, self.revisions.bookmark) = (parts, Some(bookmark));
+        (self.records.parts, self.revisions.bookmark) = (parts, Some(Box::new(bookmark)));
     }
 }

@@ -3,7 +3,10 @@
 mod bookmark;
 mod phase;
 mod records;
+mod saved;
 mod subscription;
+
+use std::num::NonZeroU64;
 
 use backtrail_model::{Cause, Class, Rank, TraceId, Trigger, TriggerId};
 use serde::{Deserialize, Serialize};
@@ -13,6 +16,7 @@ pub use self::bookmark::Bookmark;
 pub use self::phase::{Phase, Timer};
 use self::records::{Learnt, Records};
 pub use self::records::{Part, Place};
+pub use self::saved::{AskedPin, Doubts, SavedPin};
 pub use self::subscription::Subscription;
 use super::pin_redactor::PinRedactor;
 use super::related::Linked;
@@ -96,7 +100,7 @@ pub struct Revisions {
     /// The place up to which an acknowledged revision has the stream.
     pub stored: Place,
     /// The same for the journal. It is made only while a visit is running.
-    pub bookmark: Option<Bookmark>,
+    pub bookmark: Option<Box<Bookmark>>,
 }
 
 /// When the pin may be offered as late work.
@@ -116,9 +120,11 @@ pub struct LateOffers {
 #[derive(Debug, Default)]
 pub struct Listing {
     /// Its share of the journal's budget.
-    pub charge: usize,
+    pub charge: u32,
     /// When it is next to be reviewed.
-    pub due_ms: Option<u64>,
+    pub due_ms: Option<NonZeroU64>,
+    /// It is among the table's pins that have an offer or a trigger.
+    pub is_on_offer: bool,
     pub touched: bool,
     pub unsaved: bool,
 }
@@ -130,7 +136,7 @@ pub struct Pin {
     pub rank: Rank,
     pub records: Records,
     pub learnt: Learnt,
-    pub linked: Linked,
+    pub linked: Option<Box<Linked>>,
     pub redactor: Option<Box<PinRedactor>>,
     /// From here to `ending`, the fields decide its [`Phase`].
     pub pending: Vec<Pending>,
@@ -147,7 +153,7 @@ pub struct Pin {
 
 impl Pin {
     /// What a pin with no trigger counts for: at least the length of its journal entry.
-    pub const BASE_CHARGE: usize = 72;
+    pub const BASE_CHARGE: usize = AskedPin::LEN + 3;
 
     pub fn new(trace: TraceId) -> Self {
         Self {
@@ -155,7 +161,7 @@ impl Pin {
             rank: Rank::Related,
             records: Records::default(),
             learnt: Learnt::default(),
-            linked: Linked::default(),
+            linked: None,
             redactor: None,
             pending: Vec::new(),
             subscriptions: SmallVec::new(),
@@ -178,13 +184,14 @@ impl Pin {
     pub fn trigger_charge(cause: &Cause) -> usize {
         let texts = [&cause.rule, &cause.service, &cause.operation, &cause.error];
         let traces = cause.related.len() + usize::from(cause.related_to.is_some());
-        48 + texts.iter().map(|text| text.len()).sum::<usize>() + traces * size_of::<TraceId>()
+        let text_bytes: usize = texts.iter().map(|text| text.len() + text.len() / 128).sum();
+        37 + cause.threshold_ns.map_or(0, |_| 7) + text_bytes + traces * size_of::<TraceId>()
     }
 
     pub fn due_charge(&self) -> usize {
         let triggers: usize = self.pending.iter().map(|pending| Self::trigger_charge(&pending.cause)).sum();
         // An entry has pending triggers or the last Ask's, never both.
-        (24 + triggers).max(Self::BASE_CHARGE)
+        (19 + triggers).max(Self::BASE_CHARGE)
     }
 
     pub fn raise_rank(&mut self, least: Rank) {

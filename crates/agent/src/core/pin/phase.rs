@@ -93,7 +93,7 @@ impl Pin {
         let ranks = self.pending.iter().map(|pending| pending.cause.rank(pending.class));
         assert!(ranks.max() <= Some(self.rank), "a pin has the rank of its highest trigger");
         assert!(!self.ending || self.is_late_work(), "a trigger or an ask keeps a pin from ending");
-        assert!(self.listing.charge >= Self::BASE_CHARGE, "every pin has its share of the journal");
+        assert!(self.listing.charge as usize >= Self::BASE_CHARGE, "every pin has its share of the journal");
         for (place, subscription) in self.subscriptions.iter().enumerate() {
             assert_eq!(self.subscription(subscription.link.into()), Some(place), "a link subscribes once");
             assert!(

@@ -58,15 +58,21 @@ impl Records {
 #[derive(Debug, Default)]
 pub struct Learnt {
     pub crumbs: Vec<Crumb>,
-    /// Those of `crumbs` after the first [`SCANNED_CRUMBS`].
-    later_crumbs: BTreeSet<Crumb>,
-    /// The sources that the records of the first `parts_read` parts name. See [`Pin::sources`].
-    sources: BTreeSet<u32>,
-    parts_read: u32,
+    rare: Option<Box<Rare>>,
     /// `crumbs` and the age may lack what the records from before the pin say. See [`Pin::read_up`].
     pub unread: bool,
     /// No later than its earliest record was written.
     pub began_at_ms: Option<u64>,
+}
+
+/// What few pins need to learn.
+#[derive(Debug, Default)]
+struct Rare {
+    /// The crumbs after the first [`SCANNED_CRUMBS`].
+    later_crumbs: BTreeSet<Crumb>,
+    /// The sources that the records of the first `parts_read` parts name. See [`Pin::sources`].
+    sources: BTreeSet<u32>,
+    parts_read: u32,
 }
 
 impl Pin {
@@ -96,7 +102,8 @@ impl Pin {
             let has_room = self.learnt.crumbs.len() < MOST_CRUMBS;
             if has_room
                 && !is_early
-                && (self.learnt.crumbs.len() < SCANNED_CRUMBS || self.learnt.later_crumbs.insert(crumb))
+                && (self.learnt.crumbs.len() < SCANNED_CRUMBS
+                    || self.learnt.rare.get_or_insert_default().later_crumbs.insert(crumb))
             {
                 self.learnt.crumbs.push(crumb);
             }
@@ -105,14 +112,13 @@ impl Pin {
 
     /// The numbers of the sources that its records name. Only the last part can grow, so the others are read once.
     pub fn sources(&mut self, pool: &mut Pool) -> &BTreeSet<u32> {
-        for extent in self.records.parts[self.learnt.parts_read as usize..].iter().filter_map(|part| part.extent) {
+        let rare = self.learnt.rare.get_or_insert_default();
+        for extent in self.records.parts[rare.parts_read as usize..].iter().filter_map(|part| part.extent) {
             let records = pool.log.read(&pool.memory, extent, self.trace).inspect(step).map(|(record, _)| record);
-            self.learnt
-                .sources
-                .extend(records.filter(|record| record.body.has_source()).map(|record| record.header.source));
+            rare.sources.extend(records.filter(|record| record.body.has_source()).map(|record| record.header.source));
         }
-        self.learnt.parts_read = self.records.parts.len().saturating_sub(1) as u32;
-        &self.learnt.sources
+        rare.parts_read = self.records.parts.len().saturating_sub(1) as u32;
+        &rare.sources
     }
 
     pub fn raise_age(&mut self, age_ms: u64, now_ms: u64) {

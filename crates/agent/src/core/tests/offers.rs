@@ -366,7 +366,7 @@ fn every_trigger_of_a_trace_is_offered_to_be_listed() {
 #[test]
 fn triggers_that_a_host_has_no_room_to_keep_apart_are_offered_to_be_counted() {
     assert_eq!(triggers_offered_beside(0, 40), (32, 40));
-    let (offered, counted) = triggers_offered_beside(80, 32);
+    let (offered, counted) = triggers_offered_beside(103, 32);
     assert!(offered < 32 && counted == 32, "a host with no room at all refuses none of them: {offered}, {counted}");
 }
 

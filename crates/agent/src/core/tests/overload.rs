@@ -54,11 +54,13 @@ fn errors_pass_a_window_full_of_slow_traces_and_every_trace_is_offered_as_it_mov
 
 #[test]
 fn changing_weights_cost_no_more_with_ten_times_the_waiting_traces() {
-    let steps = |traces: u64| {
+    let steps = |traces: u64, are_offered: bool| {
         let mut rig = Rig::new(64 << 20);
         let held: Vec<u64> = (1..=traces).collect();
         rig.record(&held.iter().map(|&trace| span(trace, 0, 30)).collect::<Vec<_>>());
         rig.receive(0, roll_call(&[], &held));
+        let triggers = Vec::from_iter(held.iter().filter(|_| are_offered).map(|&trace| fired(trace, Class::Slow)));
+        rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
         assert_eq!(rig.agent.status().pins, traces);
         let identity = Identity { name: "coordinator".into(), address: "here".into() };
         steps_of(|| {
@@ -70,7 +72,8 @@ fn changing_weights_cost_no_more_with_ten_times_the_waiting_traces() {
             }
         })
     };
-    let (few, many) = (steps(2_000), steps(20_000));
+    assert_eq!(steps(20_000, false), 0);
+    let (few, many) = (steps(2_000, true), steps(20_000, true));
     assert!(few > 0 && many <= 2 * few, "{few} steps, and {many} with ten times the pins");
 }
 

@@ -216,3 +216,24 @@ fn a_default_pool_has_room_for_all_that_waits_on_the_busiest_host_in_twice_the_s
     assert!(!rig.call_roll(0, &[]).is_short_of_pins);
     assert!(rig.restart().is_pinned(140_000));
 }
+
+/// The busiest of 200 hosts is in over a quarter of the storm's traces, and fires for some of them.
+#[test]
+fn a_pool_of_160_mib_has_room_for_all_that_waits_on_the_busiest_of_200_hosts() {
+    let mut rig = Rig::new(160 << 20);
+    let [rule, service, operation] = ["failed", "service-123", "POST /v1/shipments/quote"].map(Text::from);
+    let cause = Cause { rule, service, operation, error: "no tariff".into(), ..Cause::default() };
+    let triggers =
+        Vec::from_iter((1..=40_000).map(|trace| Fired { cause: cause.clone(), ..fired(trace, Class::Error) }));
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+    (1..=160_000).for_each(|trace| rig.agent.receive(rig.now, 1, ask(trace, trace, Class::Error)));
+    assert_eq!(rig.agent.status().pins, 160_000);
+    assert!(!rig.call_roll(0, &[]).is_short_of_pins);
+    assert_eq!(rig.agent.pins.on_offer().count(), 40_000);
+    assert_eq!(rig.restart().agent.status().pins, 160_000);
+}
+
+#[test]
+fn a_pin_takes_eight_cache_lines() {
+    assert!(size_of::<pin::Pin>() <= 8 * 64, "{}", size_of::<pin::Pin>());
+}

@@ -25,8 +25,9 @@ use super::{Memory, Region};
 
 /// A block takes no records after this long, so that its times stand for theirs.
 pub const LONGEST_OPEN_MS: u64 = 1_000;
-/// Records that fill all the hot slots within this time are a flood: none would still be hot when it is asked for.
+/// Records that fill all the hot slots, or this many, within this time are a flood: none would still be hot when it is asked for.
 const FLOOD_LAP_MS: u64 = 15;
+const FLOOD_LAP_SLOTS: u64 = 32;
 const FETCHED_AHEAD: usize = 2 << 10;
 /// Each extent counts as at least this much of the cold ring, which bounds the index when records are tiny.
 const EXTENT_WEIGHT: usize = 64;
@@ -239,7 +240,9 @@ impl Log {
     /// Counts a new block.
     fn is_flooded(&mut self, now_ms: u64) -> bool {
         self.lap.1 += 1;
-        if self.lap.1 > self.hot.slots && now_ms < std::mem::replace(&mut self.lap, (now_ms, 0)).0 + FLOOD_LAP_MS {
+        if self.lap.1 > self.hot.slots.min(FLOOD_LAP_SLOTS)
+            && now_ms < std::mem::replace(&mut self.lap, (now_ms, 0)).0 + FLOOD_LAP_MS
+        {
             self.flooded_until_ms = now_ms + 2 * FLOOD_LAP_MS;
         }
         now_ms < self.flooded_until_ms
