@@ -6,6 +6,7 @@
 
 mod checkpoints;
 mod clock;
+mod fetching;
 mod former_statuses;
 mod ingest;
 mod links;
@@ -45,6 +46,7 @@ use backtrail_ring::Fired;
 use backtrail_rules::Judge;
 use backtrail_span::{Learner, Template};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+pub use fetching::FETCHED_TOGETHER;
 pub use links::SILENT_AFTER_MS;
 use links::{Links, Owed};
 use pins::Pins;

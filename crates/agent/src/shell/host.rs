@@ -15,6 +15,7 @@ use super::progress_file::ProgressFile;
 use super::rules_file::RulesFile;
 use super::tier_file::TierFile;
 use super::told::Told;
+use crate::core::FETCHED_TOGETHER;
 use crate::{Agent, Batch, Feed, Now, Renewal};
 
 /// A coordinator that is silent this long is hung up on, which frees the pins that only it subscribes to.
@@ -114,29 +115,13 @@ impl Host {
             self.drain.run(&mut self.agent, now);
         }
         let mut events = std::mem::take(&mut self.mesh.events);
-        for (id, event) in events.drain(..) {
-            let place = self.agent.link_to(id);
-            match event {
-                Event::Up => self.agent.link_up(now, place),
-                Event::Down => self.agent.link_down(now, place),
-                Event::Message(ToAgent::Rejected(reason)) => {
-                    throttled!(error, ?reason, "a coordinator rejects this agent");
-                    self.agent.link_down(now, place);
-                    self.mesh.hang_up(id);
-                }
-                Event::Message(ToAgent::Superseded) => self.is_superseded = true,
-                Event::Message(ToAgent::HeardOf { transaction }) => {
-                    self.is_rewound |= transaction > self.told.at_most(id);
-                }
-                Event::Message(ToAgent::Reported { sequence }) => self.is_rewound |= !self.told.may_have_sent(sequence),
-                Event::Message(message) => {
-                    if matches!(message, ToAgent::Pong | ToAgent::Ping) {
-                        self.tell_progress(id);
-                    }
-                    self.agent.receive(now, place, message);
-                }
-            }
+        let mut rest = events.drain(..);
+        while rest.len() > 0 {
+            let next = rest.as_slice().iter().take(FETCHED_TOGETHER);
+            self.agent.fetch_for(next.filter_map(|(_, it)| if let Event::Message(it) = it { Some(it) } else { None }));
+            rest.by_ref().take(FETCHED_TOGETHER).for_each(|(id, event)| self.handle(now, id, event));
         }
+        drop(rest);
         self.mesh.events = events;
         self.mesh.set_tier(self.agent.tier());
         if now.ms >= self.chores_ms {
@@ -154,6 +139,30 @@ impl Host {
         // A turn between frames could send nothing, so timers and fresh records wait for the next.
         let next_frame_ms = self.mesh.links.iter().map(|link| link.beat.overdue_ms()).min().unwrap_or(0);
         if deadline_ms <= now.ms { deadline_ms } else { deadline_ms.min(due_ms).max(next_frame_ms) }
+    }
+
+    fn handle(&mut self, now: Now, id: HostId, event: Event) {
+        let place = self.agent.link_to(id);
+        match event {
+            Event::Up => self.agent.link_up(now, place),
+            Event::Down => self.agent.link_down(now, place),
+            Event::Message(ToAgent::Rejected(reason)) => {
+                throttled!(error, ?reason, "a coordinator rejects this agent");
+                self.agent.link_down(now, place);
+                self.mesh.hang_up(id);
+            }
+            Event::Message(ToAgent::Superseded) => self.is_superseded = true,
+            Event::Message(ToAgent::HeardOf { transaction }) => {
+                self.is_rewound |= transaction > self.told.at_most(id);
+            }
+            Event::Message(ToAgent::Reported { sequence }) => self.is_rewound |= !self.told.may_have_sent(sequence),
+            Event::Message(message) => {
+                if matches!(message, ToAgent::Pong | ToAgent::Ping) {
+                    self.tell_progress(id);
+                }
+                self.agent.receive(now, place, message);
+            }
+        }
     }
 
     fn tell_progress(&mut self, id: HostId) {

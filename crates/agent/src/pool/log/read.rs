@@ -106,6 +106,15 @@ impl Log {
         self.block_of(self.index.get(extent)).head.last_ms
     }
 
+    /// Asks for an extent's bytes, unless they are folded.
+    pub fn fetch(&self, memory: &Memory, extent: u64) {
+        let extent = self.index.get(extent);
+        if let &Block { head, place: Place::Hot(slot), .. } = self.block_of(extent) {
+            let range = extent.range(head.valid_len as usize);
+            backtrail_model::fetch::fetch(memory.read(slot + HEADER_LEN + range.start, range.len()));
+        }
+    }
+
     /// The records of `trace` in one of its extents, each with its bytes.
     pub fn read<'a>(
         &'a mut self,
