@@ -210,6 +210,13 @@ impl Reader {
         }
     }
 
+    /// The bytes that are committed and unread.
+    pub fn backlog(&self, mapping: &Mapping) -> usize {
+        let header = mapping.header();
+        let unread = |chunk: usize| header.cursors[chunk].committed().wrapping_sub(self.consumed[chunk]) as usize;
+        chunks_in(header.active.load(Ordering::Acquire)).map(|chunk| unread(chunk).min(mapping.capacity(chunk))).sum()
+    }
+
     pub fn is_partway(&self) -> bool {
         self.unread != 0
     }

@@ -142,6 +142,17 @@ impl Rings {
         self.rings.contains_key(&ring)
     }
 
+    /// About what a drain of the known rings would find. It reads only their cursors.
+    pub fn backlog(&self) -> Drained {
+        let mut all = Drained::default();
+        for ring in self.rings.values() {
+            let State::Sound(mapping, reader) = &ring.state else { continue };
+            let bytes = reader.backlog(mapping);
+            (all.bytes, all.fullest) = (all.bytes + bytes, all.fullest.max(bytes as f32 / mapping.ring_bytes() as f32));
+        }
+        all
+    }
+
     /// Calls `take` for each ring that has news, with everything committed before this call began.
     /// `sequence` is above zero and above that of every drain that the pool has stored.
     pub fn drain(&mut self, now: Instant, sequence: u64, take: impl FnMut(Batch<'_>)) -> Drained {

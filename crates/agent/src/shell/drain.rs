@@ -58,6 +58,14 @@ impl Drain {
         (self.interval_ms / 2).min((LONGEST_MS + LONGEST_MS / 8).saturating_sub(self.interval_ms))
     }
 
+    /// Whether the drain that is due can be left to the turn at `turn_ms`. A burst then still has a nearly empty ring for about
+    /// [`LONGEST_MS`]. Looking costs far less than draining, which starts with every table out of the cache.
+    pub fn can_wait(&self, now_ms: u64, turn_ms: u64) -> bool {
+        turn_ms <= now_ms + LONGEST_MS + LONGEST_MS / 8
+            && self.spools.len() == 0
+            && wanted_ms(now_ms - self.last_ms, self.rings.backlog()) >= turn_ms.saturating_sub(self.last_ms)
+    }
+
     /// Afterwards the pool holds every record and trigger that was committed before the call.
     pub fn run(&mut self, agent: &mut Agent, now: Now) {
         let listings = self.rings.listings();

@@ -30,6 +30,7 @@ use backtrail_model::Epoch;
 use backtrail_model::trail::TrailKey;
 use backtrail_node::{Node, Role};
 use backtrail_otlp::Intake;
+use beat::Rhythm;
 use drain::Drain;
 use host::Host;
 use mesh::Mesh;
@@ -94,8 +95,15 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
         tracing::warn!(%error, "cannot take the batch scheduling policy, so the agent will interrupt requests");
     }
     let alarm = Alarm::new().context("cannot make a timer")?;
-    let mut turns =
-        Turns { shared: &shared, exports, alarm, pace: Pace::default(), rest_until_ms: 0, has_exports: false };
+    let mut turns = Turns {
+        shared: &shared,
+        exports,
+        alarm,
+        pace: Pace::default(),
+        rhythm: Rhythm::default(),
+        rest_until_ms: 0,
+        has_exports: false,
+    };
     let all_links_ms = now().ms + ALL_LINKS_MS;
     let serving = turns.until(|host, now| {
         let has_link = host.mesh.links.iter().any(|link| link.is_welcome);
@@ -193,12 +201,20 @@ impl Stop {
     }
 }
 
+/// A rest of so many milliseconds after a turn.
+enum Rest {
+    Paced(u64),
+    /// A frame that is still missing then is waited for as usual.
+    UntilBeat(u64),
+}
+
 /// The loop: a turn for each frame, export and deadline.
 struct Turns<'a> {
     shared: &'a Shared,
     exports: mpsc::Receiver<backtrail_otlp::Batch>,
     alarm: Alarm,
     pace: Pace,
+    rhythm: Rhythm,
     /// Until then, exports are taken and rings drained, but no turn.
     rest_until_ms: u64,
     /// Some were taken since the last turn.
@@ -217,9 +233,10 @@ impl Turns<'_> {
                 poll_fn(|context| self.poll_work(context, 0)).await;
             }
             let turn = poll_fn(|context| Poll::Ready(self.turn(context, &mut is_done))).await;
-            let Some((due_ms, rest_ms)) = turn else { return };
-            (next_ms, has_rested) = (due_ms, rest_ms > 0);
-            if has_rested || next_ms <= now().ms {
+            let Some((due_ms, rest)) = turn else { return };
+            (next_ms, has_rested) = (due_ms, matches!(rest, Rest::Paced(1..)));
+            let (Rest::Paced(rest_ms) | Rest::UntilBeat(rest_ms)) = rest;
+            if rest_ms > 0 || next_ms <= now().ms {
                 self.rest(rest_ms).await;
             }
         }
@@ -261,18 +278,22 @@ impl Turns<'_> {
         &mut self,
         context: &mut task::Context<'_>,
         is_done: &mut impl FnMut(&mut Host, Now) -> bool,
-    ) -> Option<(u64, u64)> {
+    ) -> Option<(u64, Rest)> {
         let (mut host, now) = (lock(self.shared), now());
+        let beat_ms = self.rhythm.next_ms(host.mesh.links.iter().map(|link| link.beat));
         let next_ms = host.turn(now);
         if is_done(&mut host, now) {
             return None;
         }
         Some(if host.poll_links(context, now) || next_ms <= now.ms {
-            (0, 0)
+            (0, Rest::Paced(0))
         } else if host.mesh.is_flushed() && !host.agent.is_streaming() {
-            (next_ms, self.pace.rest_ms(now.ms))
+            match (self.pace.rest_ms(now.ms), beat_ms.filter(|_| self.pace.may_sleep(now.ms))) {
+                (0, Some(beat_ms)) => (next_ms, Rest::UntilBeat(beat_ms.saturating_sub(self::now().ms))),
+                (rest_ms, _) => (next_ms, Rest::Paced(rest_ms)),
+            }
         } else {
-            (next_ms, 0)
+            (next_ms, Rest::Paced(0))
         })
     }
 
@@ -280,17 +301,22 @@ impl Turns<'_> {
     fn sleep(&mut self, until_ms: u64) {
         let mut host = lock(self.shared);
         let Host { agent, drain, .. } = &mut *host;
+        let mut is_put_off = false;
         loop {
             // A drain that is due just before the end waits for it.
-            let wake_ms =
-                Some(drain.due_ms()).filter(|&due_ms| due_ms + drain.slack_ms() < until_ms).unwrap_or(until_ms);
+            let wake_ms = Some(drain.due_ms())
+                .filter(|&due_ms| !is_put_off && due_ms + drain.slack_ms() < until_ms)
+                .unwrap_or(until_ms);
             let (length, began) = (Duration::from_millis(wake_ms.saturating_sub(now().ms)), Instant::now());
             std::thread::sleep(length);
             self.pace.woke(began.elapsed().saturating_sub(length));
             if wake_ms == until_ms {
                 return;
             }
-            drain.run(agent, now());
+            is_put_off = drain.can_wait(now().ms, until_ms);
+            if !is_put_off {
+                drain.run(agent, now());
+            }
         }
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// A multiple of every shorter beat. After a rest that ends between two beats, the agent wakes twice more for the next.
-const TURN_MS: u64 = 50;
+pub const TURN_MS: u64 = 50;
 /// Two of the longest waits between drains. Four such rounds of a walk still end before it becomes a roll call.
 const STARVED_TURN_MS: u64 = 100;
 /// On average. A host with a core to spare wakes a thread within a tenth of this.
