@@ -9,7 +9,7 @@ otlpFrom: null
 httpFrom: [{namespaceSelector: {}}]
 
 agent:
-  poolMiB: 300
+  poolMiB: 360
   cpu: 100m
   nodeSelector: {kubernetes.io/os: linux}
 

@@ -496,3 +496,15 @@ fn known_issue_every_refused_trigger_is_named() {
     let (refused, named) = refused_and_named(400);
     assert_eq!(named, refused, "KNOWN ISSUE: refusals past the bound are only counted");
 }
+
+#[test]
+fn the_backlog_is_what_a_drain_then_finds() {
+    let folder = tempdir().unwrap();
+    let (writer, lane) = (writer(folder.path(), 1 << 20), Lane::new());
+    let mut agent = Agent::new(folder.path(), 1, 0);
+    for records in [1, 500, 0, 3] {
+        assert!((1..=records).all(|number| append(&writer, &lane, number, 968)));
+        assert_eq!(agent.rings.backlog().bytes as u64, 1_000 * records);
+        assert_eq!(agent.audit().records.len() as u64, records);
+    }
+}
