@@ -172,6 +172,21 @@ impl Client {
         report(&format!("{} {name}", times.len()), times);
     }
 
+    /// Every trace has a value of its own, so a count by it must find as many values as it examines.
+    async fn breakdowns(&self, when: &str) {
+        for query in ["by=id.0", "by=id.0&service=gateway", "class=error"] {
+            let (mut times, mut found) = (Vec::new(), Value::Null);
+            for _ in 0..3 {
+                let sent = Instant::now();
+                found = self.get(&format!("breakdown?{query}")).await.expect("a breakdown was refused");
+                times.push(sent.elapsed());
+                assert!(found["distinct"] == found["examined"] || found["distinctive"] == Value::Array(Vec::new()));
+            }
+            report(&format!("breakdown {query}"), times);
+            println!("    {when}: {} of {} traces", found["examined"], found["total"]);
+        }
+    }
+
     async fn crowd(&self, size: usize) {
         let started = Instant::now();
         let searcher = |_| {
@@ -231,6 +246,7 @@ async fn drive(options: Options) {
         report(name, times);
         println!("    each: {cpu:.0?} of CPU, {:.1} MB read, {:.1} MB from the disk", bytes[0], bytes[1]);
     }
+    client.breakdowns("alone").await;
     client.reads("reads alone", CROWD_TIME / 4).await;
     let (began, first, mut end) = (Instant::now(), traces.max(stored), traces.max(stored));
     let ingest = async {
@@ -241,7 +257,7 @@ async fn drive(options: Options) {
         }
         cluster.drain().await;
     };
-    tokio::join!(ingest, client.reads("reads during ingest", CROWD_TIME));
+    tokio::join!(ingest, client.reads("reads during ingest", CROWD_TIME), client.breakdowns("during ingest"));
     fs::write(dir.join("traces"), end.to_string()).unwrap();
     if options.crowd > 0 {
         client.crowd(options.crowd).await;

@@ -11,8 +11,10 @@ mod forward;
 mod head;
 mod inventory;
 mod json;
+mod keep;
 mod otlp;
 mod params;
+mod rates;
 mod reader;
 mod search;
 mod send;
@@ -37,6 +39,7 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
+pub use rates::Rates;
 pub use search::SearchBytes;
 pub use store::{
     Absence, BlindSpots, Commit, Fleet, FleetHost, Glance, Losses, Replica, Revision, Ruled, Store, Stored, Stretch,
@@ -60,6 +63,7 @@ pub struct Api {
     /// Searches use these in place of `large_loads`.
     large_search_loads: Arc<Semaphore>,
     history: Arc<fleet::History>,
+    rates: Arc<Rates>,
     forwarder: Option<Arc<forward::Forwarder>>,
 }
 
@@ -70,6 +74,7 @@ impl Api {
         store: Arc<dyn Store>,
         config: Config,
         index_dir: &Path,
+        rates: Rates,
         search_threads: Handle,
     ) -> anyhow::Result<Self> {
         Ok(Self {
@@ -81,6 +86,7 @@ impl Api {
             large_loads: Semaphore::new(reader::LARGE_LOADS).into(),
             large_search_loads: Semaphore::new(reader::LARGE_LOADS / 2).into(),
             history: Arc::default(),
+            rates: rates.into(),
             forwarder: forward::Forwarder::new(config)?,
         })
     }
@@ -90,6 +96,8 @@ impl Api {
         let searches = Router::new()
             .route("/api/v1/traces", get(search::search))
             .route("/api/v1/kinds", get(search::kinds))
+            .route("/api/v1/breakdown", get(search::breakdown))
+            .route("/api/v1/rates", get(rates::rates))
             .merge(compat::searches())
             .route_layer(from_fn_with_state(self.clone(), search::on_search_threads))
             .with_state(self.for_searches());
@@ -109,6 +117,7 @@ impl Api {
             .route_layer(from_fn_with_state(self.clone(), error::without_parameters))
             .route("/api/v1/traces/{id}", get(traces::trace))
             .route("/api/v1/traces/{id}/outline", get(traces::outline))
+            .route("/api/v1/alerts", post(keep::alerts))
             .route("/api/v1/bulk/traces", post(bulk::traces))
             .merge(compat::reads())
             .with_state(self.clone())
@@ -129,6 +138,7 @@ impl Api {
     /// Adds the metrics of the ledger, the search index and forwarding to the node's.
     pub fn export_metrics(&self, metrics: &Metrics) {
         self.history.clone().export(metrics);
+        self.rates.clone().export(metrics, Arc::downgrade(&self.store));
         let unindexed = metrics.gauge("unindexed_segments", "Search segments that the term index lacks.");
         let index = Arc::downgrade(&self.index);
         metrics
@@ -140,7 +150,8 @@ impl Api {
     pub async fn run(self, shutdown: CancellationToken) {
         let forwarding = OptionFuture::from(self.forwarder.clone().map(|forwarder| forwarder.run(&self, &shutdown)));
         let indexing = self.scheduler.run(search::Indexer::run(self.for_searches()));
-        let work = async { tokio::join!(self.index.follow(), indexing, fleet::sample_ledger(&self)) };
+        let work =
+            async { tokio::join!(self.index.follow(), indexing, fleet::sample_ledger(&self), self.gather_rates()) };
         tokio::join!(shutdown.run_until_cancelled(work), forwarding);
     }
 

@@ -77,14 +77,7 @@ impl Params {
     pub fn time_ns(&mut self, name: &str) -> Result<Option<u64>, Failure> {
         let now_unix_ns = self.now_unix_ns;
         self.take(name, "a time such as 2027-01-05T02:40:00Z, or a duration ago such as 15m", |text| {
-            // The plus sign of an offset arrives as a space unless the client escaped it.
-            let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
-            let midnight = || format!("{text}T00:00Z").parse();
-            match time.or_else(|_| midnight()) {
-                Ok(time) => Some(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64),
-                Err(_) if text == "now" => Some(now_unix_ns),
-                Err(_) => Some(now_unix_ns.saturating_sub(duration_ns(text)?)),
-            }
+            time_ns(text, now_unix_ns)
         })
     }
 
@@ -94,7 +87,18 @@ impl Params {
     }
 }
 
-fn duration_ns(text: &str) -> Option<u64> {
+pub(crate) fn time_ns(text: &str, now_unix_ns: u64) -> Option<u64> {
+    // The plus sign of an offset arrives as a space unless the client escaped it.
+    let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
+    let midnight = || format!("{text}T00:00Z").parse();
+    match time.or_else(|_| midnight()) {
+        Ok(time) => Some(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64),
+        Err(_) if text == "now" => Some(now_unix_ns),
+        Err(_) => Some(now_unix_ns.saturating_sub(duration_ns(text)?)),
+    }
+}
+
+pub(crate) fn duration_ns(text: &str) -> Option<u64> {
     backtrail_node::parse::duration(text).ok().map(saturating_ns)
 }
 

@@ -9,6 +9,7 @@ pub use backtrail_model::Unavailable;
 use backtrail_model::ruling::{Change, Filing};
 use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, ThresholdSummary, TraceId};
 use backtrail_pack::{Extent, Location};
+use backtrail_wire::inquiry::{Keep, SliceQuestion};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -277,6 +278,15 @@ pub trait Store: Send + Sync + 'static {
     /// Puts an encoded [`backtrail_query::drafts::DraftQuestion`] to each coordinator that is in touch, and gives the answers as they come.
     /// `None` stands for one that has not answered within `patience`, or is known to be too slow to wait for.
     fn ask_coordinators(&self, question: Bytes, patience: Duration) -> BoxStream<'static, Option<Bytes>>;
+
+    /// Passes the question to [`crate::Api::answer_about_rates`] on each other node that is in touch.
+    async fn ask_about_rates(&self, question: SliceQuestion, patience: Duration) -> Vec<Option<Bytes>>;
+
+    /// What is older than this time has surely passed the retention. Zero unless most nodes agree on the time.
+    fn expired_before_unix_us(&self) -> u64;
+
+    /// Commits a trigger for each of the traces.
+    async fn keep(&self, keep: Keep) -> Result<(), Unavailable>;
 
     /// The revisions that this node's replicas have deleted since its start, though forwarding had not passed them.
     fn abandoned_revisions(&self) -> u64;

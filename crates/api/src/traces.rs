@@ -157,6 +157,13 @@ pub(crate) struct TriggerRequest {
 
 /// The body is read as JSON whatever its content type, since `curl -d` calls it a form.
 pub(crate) async fn trigger(api: State<Api>, body: bytes::Bytes) -> Result<Response, Failure> {
+    if let Ok(fields) = serde_json::from_slice::<serde_json::Map<_, _>>(&body)
+        && !fields.contains_key("trace_id")
+    {
+        let refuse = |error| Failure::bad(format!("send {{\"trace_id\": \"…\"}}, or what to search for: {error}"));
+        let kept = api.keep(serde_json::from_value(fields.into()).map_err(refuse)?, "search").await?;
+        return Ok((StatusCode::ACCEPTED, Json(kept)).into_response());
+    }
     let refuse = |error: JsonRejection| Failure::bad(format!("send {{\"trace_id\": \"…\"}}: {}", error.body_text()));
     let Json(TriggerRequest { trace_id, related }) = Json::from_bytes(&body).map_err(refuse)?;
     if related.len() > MAX_RELATED {

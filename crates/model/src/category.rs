@@ -21,10 +21,12 @@ pub enum Category {
     /// A rule of the class `slow` picked it, and that rule asks for no duration.
     Sampled,
     Related,
+    /// A healthy request, kept for comparison.
+    Baseline,
 }
 
 impl Category {
-    pub const ALL: [Self; 5] = [Self::Slow, Self::Error, Self::Manual, Self::Sampled, Self::Related];
+    pub const ALL: [Self; 6] = [Self::Slow, Self::Error, Self::Manual, Self::Sampled, Self::Related, Self::Baseline];
 
     /// That of a trace's [main trigger](TriggerNote::main).
     pub fn of(triggers: &[TriggerNote]) -> Self {
@@ -32,7 +34,7 @@ impl Category {
     }
 
     pub fn name(self) -> &'static str {
-        ["slow", "error", "manual", "sampled", "related"][self as usize]
+        ["slow", "error", "manual", "sampled", "related", "baseline"][self as usize]
     }
 
     fn precedence(self) -> u8 {
@@ -42,6 +44,7 @@ impl Category {
             Self::Manual => 2,
             Self::Sampled => 3,
             Self::Related => 4,
+            Self::Baseline => 5,
         }
     }
 }
@@ -54,11 +57,12 @@ impl TriggerNote {
             Class::Manual => Category::Manual,
             Class::Slow if cause.related_to.is_some() => Category::Related,
             Class::Slow if cause.threshold_ns.is_some() || SLOW_RULES.contains(&&*cause.rule) => Category::Slow,
+            Class::Slow if cause.is_baseline() => Category::Baseline,
             Class::Slow => Category::Sampled,
         }
     }
 
-    /// The trigger that says most about a trace: the first error, or else the first slow, manual, sampled or related one.
+    /// The trigger that says most about a trace: the first error, or else the first slow, manual, sampled, related or baseline one.
     pub fn main(triggers: &[Self]) -> Option<&Self> {
         triggers.iter().min_by_key(|trigger| trigger.category().precedence())
     }

@@ -8,7 +8,7 @@ use siphasher::sip::{SipHasher13, SipHasher24};
 
 use crate::{ClusterKey, OperationKey, Text};
 
-const PREFIX: &str = "redacted~";
+pub const PREFIX: &str = "redacted~";
 
 impl ClusterKey {
     /// The alias of a name, such as `redacted~5f0c41d2a9b3`. An empty name stays empty.

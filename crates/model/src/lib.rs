@@ -14,6 +14,7 @@ pub mod open_calls;
 pub mod outcome;
 pub mod plain;
 pub mod proto;
+pub mod rates;
 pub mod record;
 pub mod ruling;
 pub mod schema;

@@ -22,7 +22,7 @@ impl Class {
     }
 }
 
-/// The order in which traces get room and turns: their classes, with related traces below the other slow ones.
+/// The order in which traces get room and turns: their classes, with related and baseline traces below the other slow ones.
 /// `rank as usize` indexes per-rank arrays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rank {
@@ -70,13 +70,15 @@ pub struct Trigger {
 impl Trigger {
     /// The kind of every trigger for a related trace. Their class is `Slow`, and they rank below the rest of it.
     pub const RELATED: u32 = u32::MAX;
+    /// The kind of every trigger for a baseline request. They have the class and the rank of related ones.
+    pub const BASELINE: u32 = u32::MAX - 1;
 
     pub fn is_related(&self) -> bool {
         self.kind == Self::RELATED
     }
 
     pub fn rank(&self) -> Rank {
-        Rank::of(self.class, self.is_related())
+        Rank::of(self.class, self.kind >= Self::BASELINE)
     }
 }
 
@@ -101,6 +103,8 @@ pub struct StoredBy {
     pub class: Class,
 }
 
+const BASELINE_PREFIX: &str = "baseline:";
+
 /// Why a trigger fired. Any field may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cause {
@@ -120,7 +124,16 @@ pub struct Cause {
 impl Cause {
     /// That of a trigger with this cause.
     pub fn rank(&self, class: Class) -> Rank {
-        Rank::of(class, self.related_to.is_some())
+        Rank::of(class, self.related_to.is_some() || self.is_baseline())
+    }
+
+    /// A stored cause has no field for it, so the rule's name marks a baseline request.
+    pub fn baseline_rule(name: &str) -> Text {
+        [BASELINE_PREFIX, name].into_iter().collect()
+    }
+
+    pub fn is_baseline(&self) -> bool {
+        self.rule.starts_with(BASELINE_PREFIX)
     }
 
     /// The cause of a trigger from the query API.
@@ -137,7 +150,8 @@ impl Cause {
     pub fn kind(&self) -> u32 {
         let parts = [&self.service, &self.operation, &self.error];
         let hash = parts.iter().fold(0, |seed, part| xxh3_64_with_seed(part.as_bytes(), seed)) as u32;
-        if self.related_to.is_some() { Trigger::RELATED } else { hash.min(Trigger::RELATED - 1) }
+        let own = if self.is_baseline() { Trigger::BASELINE } else { hash.min(Trigger::BASELINE - 1) };
+        if self.related_to.is_some() { Trigger::RELATED } else { own }
     }
 }
 

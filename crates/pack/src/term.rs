@@ -162,9 +162,14 @@ pub(crate) fn of_span_bytes(service: &str, spans: &[u8], each: &mut impl FnMut(T
 
 pub(crate) fn of_group_field(service: &[u8], field: (u32, Value<'_>), each: &mut impl FnMut(Term<'_>)) {
     if let (2, Value::Bytes(span)) = field {
-        Fields::new(span).for_each(|field| of_span_field(service, field, each));
-        of_outcome(span, each);
+        of_span(service, span, each);
     }
+}
+
+#[inline]
+pub fn of_span(service: &[u8], span: &[u8], each: &mut impl FnMut(Term<'_>)) {
+    Fields::new(span).for_each(|field| of_span_field(service, field, each));
+    of_outcome(span, each);
 }
 
 /// Jaeger and its users know a failed span by this tag.
@@ -210,7 +215,7 @@ fn of_attributes(message: &[u8], number: u32, each: &mut impl FnMut(Term<'_>)) {
 }
 
 #[inline]
-pub(crate) fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
+pub fn of_pair(pair: &[u8], each: &mut impl FnMut(Term<'_>)) {
     match plain_pair(pair) {
         Some((key, Plain::Text(text))) => each(Term::Attribute(key, text)),
         Some((key, Plain::Integer(number))) => each(Term::Integer(key, number)),

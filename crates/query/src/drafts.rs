@@ -22,6 +22,8 @@ pub enum DraftQuestion {
     Read(TraceId),
     /// Answered by [`Drafts::search`].
     Search(Box<DraftSearch>),
+    /// It is about no draft, and only travels the same way.
+    Inquiry(Box<backtrail_wire::inquiry::Inquiry>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod bounds;
 pub mod drafts;
+pub mod slices;
 mod terms;
 
 use backtrail_model::TraceId;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, flag};
-use backtrail_model::{Class, ClusterKey, Source, Text};
+use backtrail_model::{Cause, Class, ClusterKey, Source, Text};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
@@ -85,6 +85,7 @@ pub(crate) struct Rule {
 enum RuleClass {
     Slow,
     Error,
+    Baseline,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -112,7 +113,10 @@ impl Rules {
                 return Err(RulesError::Rule { line, name: spanned.get_ref().name.clone(), problem });
             }
         }
-        file.rules.sort_by_key(|rule| std::cmp::Reverse(rule.get_ref().class()));
+        for rule in file.rules.iter_mut().map(Spanned::get_mut).filter(|rule| rule.is_baseline()) {
+            (rule.name, rule.failed) = (Cause::baseline_rule(&rule.name), Some(false));
+        }
+        file.rules.sort_by_key(|rule| (std::cmp::Reverse(rule.get_ref().class()), rule.get_ref().is_baseline()));
         Ok(file)
     }
 
@@ -122,7 +126,7 @@ impl Rules {
         self
     }
 
-    /// Errors first, and otherwise in the file's order.
+    /// Errors first, baselines last, and otherwise in the file's order.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Rule> {
         self.rules.iter().map(Spanned::get_ref)
     }
@@ -143,6 +147,10 @@ impl Rule {
             && self.attributes.is_empty();
         if self.name.is_empty() || self.name.len() > MAX_NAME_LEN {
             Some("needs a name of 1 to 64 bytes")
+        } else if self.name.starts_with(&*Cause::baseline_rule("")) {
+            Some("has a name that is reserved; for a baseline, write `class = \"baseline\"`")
+        } else if self.is_baseline() && self.failed == Some(true) {
+            Some("asks for failures, but a baseline has only healthy requests")
         } else if earlier.len() >= MAX_RULES {
             Some("is past the limit of 1000 rules")
         } else if earlier.iter().any(|rule| rule.get_ref().name == self.name) {
@@ -150,6 +158,10 @@ impl Rule {
         } else {
             is_bare.then_some("has no condition; to flag every request, write `sample = 1.0`")
         }
+    }
+
+    pub fn is_baseline(&self) -> bool {
+        matches!(self.class, Some(RuleClass::Baseline))
     }
 
     pub fn class(&self) -> Class {

@@ -168,6 +168,7 @@ impl Judge {
             );
             return None;
         }
+        let baseline;
         let (class, rule, threshold_ns) = if is_request && *failed && fires(BuiltIn::Failed) {
             (Class::Error, FAILED_RULE, None)
         } else {
@@ -178,15 +179,18 @@ impl Judge {
             });
             let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
             let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
+            baseline = rule.filter(|rule| rule.is_baseline()).map(|rule| rule.name.clone());
+            let rule = rule.filter(|_| baseline.is_none());
             match rule.map(|rule| (rule.class(), rule.name.as_str(), rule.min_duration_ns)).or(cancelled) {
                 // The threshold is all that shows a request to be slow once a rule has sampled it.
                 Some((Class::Slow, name, None)) if let Some(Suspect::Over { threshold_ns }) = suspect => {
                     (Class::Slow, name, self.may_be_slow(span, source).then_some(threshold_ns))
                 }
                 Some(fired) => fired,
-                None => {
-                    (Class::Slow, SLOW_RULE, Some(self.judge_suspect(suspect?, header.trace, span, source, now_ms)?))
-                }
+                None => match suspect.and_then(|it| self.judge_suspect(it, header.trace, span, source, now_ms)) {
+                    Some(threshold_ns) => (Class::Slow, SLOW_RULE, Some(threshold_ns)),
+                    None => (Class::Slow, baseline.as_deref()?, None),
+                },
             }
         };
         if header.flags & flag::TOP == 0 {

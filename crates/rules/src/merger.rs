@@ -157,6 +157,10 @@ impl Merger {
         self.operations.get(service, operation).is_some_and(|entry| entry.name.is_some())
     }
 
+    pub fn names(&mut self) -> impl Iterator<Item = (&Text, OperationKey, &Text)> {
+        self.operations.iter_mut().filter_map(|(service, key, entry)| Some((service, key, entry.name.as_ref()?)))
+    }
+
     /// Takes an operation's name from a stored trace.
     pub fn set_name(&mut self, service: &str, operation: OperationKey, name: Text, unix_ms: u64) {
         if let Some((_, entry)) = self.operations.entry(service, operation).filter(|(key, _)| *key == operation) {

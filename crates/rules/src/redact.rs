@@ -249,7 +249,7 @@ impl Redactor {
     }
 
     /// A span as it may leave the host. It fits in a record if the original does.
-    pub(crate) fn span<'a>(&self, span: &'a [u8]) -> Cow<'a, [u8]> {
+    pub fn span<'a>(&self, span: &'a [u8]) -> Cow<'a, [u8]> {
         if self.is_empty() {
             return span.into();
         }

@@ -101,6 +101,10 @@ impl Timings {
         entry.and_then(|(key, operation)| operation.time(key, ns, counts, now_ms))
     }
 
+    pub fn slow_ns(&self, service: &str, key: OperationKey) -> Option<u64> {
+        self.operations.get(service, key)?.slow_ns
+    }
+
     pub(crate) fn hold(&mut self, request: Request) {
         self.unjudged += u64::from(self.early.hold(request));
     }

@@ -58,7 +58,9 @@ impl Write {
     /// Whether it is the first revision of a trace that has no trigger of its own.
     pub fn is_only_related(&self) -> bool {
         let Self::Seal(seal) = self else { return false };
-        seal.base == 0 && !seal.triggers.is_empty() && seal.triggers.iter().all(|note| note.cause.related_to.is_some())
+        seal.base == 0
+            && !seal.triggers.is_empty()
+            && seal.triggers.iter().all(|note| note.cause.related_to.is_some() || note.cause.is_baseline())
     }
 
     /// Its attempt, and its index if it is a chunk.

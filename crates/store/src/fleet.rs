@@ -336,6 +336,12 @@ impl Fleet {
         }
     }
 
+    pub fn keep(&mut self, keep: &backtrail_wire::inquiry::Keep, unix_us: u64) {
+        for (place, &trace) in (0..).zip(&keep.traces) {
+            self.fire(trace, keep.class, keep.cause.clone(), keep.sequence.wrapping_add(place), unix_us);
+        }
+    }
+
     fn fire(&mut self, trace: TraceId, class: Class, cause: Cause, sequence: u64, unix_us: u64) {
         if !self.pending.contains_key(&sequence) && !self.settled.contains(&sequence) {
             let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence };

@@ -118,6 +118,9 @@ pub enum Inner {
     Restore(ClusterId, Box<Step>),
     /// A `Result<(), String>`, whose error is a refusal.
     RequireVersion(Version),
+    Keep(Box<backtrail_wire::inquiry::Keep>),
+    /// The API's answer, as a part.
+    Rates(backtrail_wire::inquiry::SliceQuestion),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -126,6 +126,7 @@ pub enum Note {
     Thresholds(Vec<backtrail_model::SavedThreshold>),
     /// With a position that all the seals which it names come after.
     Decree(Box<Decree>, u64),
+    Keep(Box<backtrail_wire::inquiry::Keep>),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

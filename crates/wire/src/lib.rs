@@ -4,6 +4,7 @@ pub mod facts;
 pub mod fingerprints;
 pub mod frame;
 pub mod in_flight;
+pub mod inquiry;
 pub mod link;
 pub mod positional;
 pub mod routes;

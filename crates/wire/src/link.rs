@@ -116,6 +116,7 @@ pub enum ToCoordinator {
     Checkpoint(Option<crate::in_flight::Checkpoint>),
     /// Sent with each status until [`ToAgent::CountedFormer`].
     FormerStatus(Box<FormerStatus>),
+    Answer(Box<crate::inquiry::HostAnswer>),
 }
 
 /// What a restored pool had counted under its old epoch when it took a new one.
@@ -406,6 +407,7 @@ pub enum ToAgent {
     Full(bool),
     /// Sent once an operator has raised it. The agent may then keep its pool in this version.
     ClusterVersion(backtrail_model::version::Version),
+    Question(Arc<crate::inquiry::HostQuestion>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -169,6 +169,9 @@ impl Agent {
                     {
                         self.visits.note_span(&header, process, now_ms);
                     }
+                    if header.flags & flag::TOP != 0 {
+                        self.count_request(&header, body, source, templates.templates);
+                    }
                     let span = match body {
                         Body::Templated { template: number, values } => {
                             template = templates.adopt(&mut self.templates, number, values);

@@ -9,6 +9,7 @@ mod clock;
 mod fetching;
 mod former_statuses;
 mod ingest;
+mod inquiries;
 mod links;
 mod long_visits;
 mod lost_entries;
@@ -18,6 +19,8 @@ mod open_visits;
 mod pin;
 mod pin_redactor;
 mod pins;
+mod pool_search;
+mod rates;
 mod recent_calls;
 mod refused_triggers;
 mod related;
@@ -171,6 +174,8 @@ pub struct Agent {
     recent_calls: recent_calls::RecentCalls,
     losses: lost_entries::Losses,
     judge: Judge,
+    rates: rates::Rates,
+    searches: pool_search::PoolSearches,
     /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
     lost_waiting_ms: Option<u64>,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
@@ -224,6 +229,8 @@ impl Agent {
             kind_turns: KindTurns::default(),
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
+            rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),
+            searches: Default::default(),
             lost_waiting_ms: None,
             refused_triggers: Default::default(),
             checkpoints: Default::default(),
@@ -324,6 +331,7 @@ impl Agent {
             ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
             ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
+            ToAgent::Question(question) => self.take_question(link, &question),
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }
@@ -342,6 +350,7 @@ impl Agent {
         self.review_losses();
         self.review_pins();
         (0..self.links.len()).for_each(|link| self.serve(link));
+        self.advance_inquiries();
         self.report();
         self.commit();
     }
@@ -354,7 +363,7 @@ impl Agent {
     /// When [`Agent::advance`] must next be called if nothing else happens. It may be the present.
     pub fn deadline_ms(&self) -> u64 {
         let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
-        timers.into_iter().chain([self.losses.due_ms]).flatten().fold(self.sweep_ms, u64::min)
+        timers.into_iter().chain([self.losses.due_ms, self.searches.due_ms()]).flatten().fold(self.sweep_ms, u64::min)
     }
 
     /// The history that the pool really holds, where that is less than it is meant to.

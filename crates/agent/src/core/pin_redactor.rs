@@ -12,7 +12,7 @@ use crate::pool::Pool;
 
 /// Of the records that have come since the last reading, about this many bytes are read, so that a giant trace is not held up.
 /// They are the newest, since a span ends after its children.
-const MOST_READ_BYTES: usize = 512 << 10;
+pub const MOST_READ_BYTES: usize = 512 << 10;
 
 #[derive(Debug)]
 pub struct PinRedactor {

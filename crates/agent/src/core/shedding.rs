@@ -35,6 +35,9 @@ impl KindTurns {
 impl Agent {
     /// Whether to refuse a new trigger here. A trace that some coordinator has already taken up is never shed.
     pub(super) fn sheds(&mut self, trace: TraceId, hash: u64, class: Class, cause: &Cause) -> bool {
+        if cause.is_baseline() && self.links.iter().any(|link| link.is_full || link.shed_from.is_some()) {
+            return true;
+        }
         if cause.rank(class) > Rank::Slow || self.links.iter().all(|link| link.shed_from.is_none()) {
             return false;
         }

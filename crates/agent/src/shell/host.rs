@@ -109,8 +109,9 @@ impl Host {
 
     /// Returns the time of the next turn.
     pub fn turn(&mut self, now: Now) -> u64 {
-        let asks =
-            |(_, event): &(HostId, Event)| matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_)));
+        let asks = |(_, event): &(HostId, Event)| {
+            matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_) | ToAgent::Question(_)))
+        };
         if now.ms >= self.drain.due_ms() || self.mesh.events.iter().any(asks) {
             self.drain.run(&mut self.agent, now);
         }

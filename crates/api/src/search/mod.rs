@@ -6,6 +6,7 @@
 //! A shard's index has two levels. [`segment`]s hold a row and filters for each trace. The term index, made of [`run`]s,
 //! says which segments are worth scanning.
 
+mod breakdown;
 pub(crate) mod conditions;
 mod distinct;
 mod drafts;
@@ -32,6 +33,7 @@ use axum::extract::State;
 pub(crate) use backtrail_query::{Bounds, Terms};
 use backtrail_query::{Judgement, Key};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+pub(crate) use breakdown::breakdown;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 pub(crate) use index::Index;

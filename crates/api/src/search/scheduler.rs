@@ -33,7 +33,7 @@ pub(crate) struct Scheduler {
 }
 
 /// The right to run one search.
-pub(super) struct Admission<'a> {
+pub(crate) struct Admission<'a> {
     pub deadline: Instant,
     _permit: Option<SemaphorePermit<'a>>,
 }
@@ -79,7 +79,7 @@ impl Scheduler {
         ahead(work)
     }
 
-    pub(super) async fn admit(&self) -> Result<Admission<'_>, Unavailable> {
+    pub(crate) async fn admit(&self) -> Result<Admission<'_>, Unavailable> {
         let deadline = Instant::now() + TIME_LIMIT;
         let busy = |_| Unavailable(format!("this node is busy with {SEARCHES_AT_ONCE} other searches: try again"));
         let permit = tokio::time::timeout(QUEUE_LIMIT, self.searches.acquire()).await.map_err(busy)?;

@@ -55,6 +55,8 @@ pub(super) enum Question {
     Tally(Bounds, Terms),
     /// Answered by [`super::share::Offer`], and only by the leader.
     Terms(Commits),
+    /// Answered by so many traces for a [breakdown](super::breakdown).
+    Sample(Bounds, Terms, usize),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,6 +117,9 @@ impl Index {
                     })
                     .await?;
                 Ok(encode(&census.confirm(&reader, &terms).await?))
+            }
+            Question::Sample(bounds, terms, size) => {
+                Ok(encode(&self.scan(shard, move |view| view.draw((&bounds, &terms), size, &allowance)).await?))
             }
             Question::Terms(segment) if self.leads(shard) => {
                 Ok(encode(&self.scan(shard, move |view| Ok(view.offer(segment))).await?))

@@ -146,7 +146,7 @@ impl Tallies {
 
 /// What a scan of the index found.
 pub(super) struct Census {
-    tallies: Tallies,
+    pub tallies: Tallies,
     timeline: Timeline,
     /// The rows whose filters may meet the terms, and which are not counted yet.
     held: Vec<Row>,
@@ -158,6 +158,17 @@ pub(super) struct Census {
 
 impl View {
     pub(super) fn census(&self, bounds: &Bounds, terms: &Terms, allowance: &Allowance) -> Result<Census, Unreadable> {
+        self.census_unless(bounds, terms, allowance, |_| false)
+    }
+
+    /// Offers each row that may match to `takes`, and leaves out those that it takes.
+    pub(super) fn census_unless(
+        &self,
+        bounds: &Bounds,
+        terms: &Terms,
+        allowance: &Allowance,
+        mut takes: impl FnMut(&Row) -> bool,
+    ) -> Result<Census, Unreadable> {
         let (needed, echoes) = (terms.hashes(), terms.echoes());
         let hashes = [&needed[..], &echoes].concat();
         let sure = (!echoes.is_empty()).then_some(all_of(hashes.len()));
@@ -185,7 +196,7 @@ impl View {
                 return;
             }
             let admitted = self.admits(bounds, &row);
-            if admitted == Admitted::No {
+            if admitted == Admitted::No || takes(&row) {
                 return;
             }
             if admitted == Admitted::Yes && (has_no_terms || (Some(met) == sure && row.has_exact_filters)) {

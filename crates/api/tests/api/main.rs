@@ -1,6 +1,7 @@
 //! The API over HTTP, on a store held in memory.
 
 mod bounds;
+mod breakdown;
 mod clocks;
 mod compat;
 mod doubt;
@@ -9,9 +10,11 @@ mod filters;
 mod fleet;
 mod forward;
 mod inventory;
+mod keep;
 mod kinds;
 mod memory;
 mod output;
+mod rates;
 mod read;
 mod rulings;
 mod search;

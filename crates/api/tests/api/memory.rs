@@ -12,11 +12,14 @@ use backtrail_model::ruling::Decree;
 use backtrail_model::{Attempt, HostId, Seal, Text, TraceId};
 use backtrail_pack::{Directory, Effort, Extent, Item, Note, Packer, Part};
 use backtrail_query::drafts::{DraftQuestion, Drafts, pack_draft};
+use backtrail_wire::inquiry::{Inquiry, Keep, SliceQuestion};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 
 pub const SHARDS: u32 = 3;
 pub const DISK_BYTES: u64 = 1 << 40;
+
+type Inquirer = Box<dyn FnMut(Inquiry) -> Vec<Option<Bytes>> + Send>;
 
 #[derive(Default)]
 pub struct State {
@@ -26,6 +29,11 @@ pub struct State {
     pub drafts: Vec<Option<Vec<Seal>>>,
     pub fleet: Fleet,
     pub triggered: Vec<TraceId>,
+    pub kept: Vec<Keep>,
+    /// Gives the coordinators' answers to an inquiry.
+    pub inquirer: Option<Inquirer>,
+    /// The other store nodes.
+    pub peers: Vec<Api>,
     pub down: BTreeSet<u32>,
     /// The positions of packs that cannot be read.
     pub lost: BTreeSet<u64>,
@@ -260,8 +268,12 @@ impl Store for Memory {
     }
 
     fn ask_coordinators(&self, question: Bytes, _: Duration) -> BoxStream<'static, Option<Bytes>> {
+        if let DraftQuestion::Inquiry(inquiry) = backtrail_wire::tagged::decode(&question).unwrap() {
+            return stream::iter(self.state().inquirer.as_mut().map(|ask| ask(*inquiry)).unwrap_or_default()).boxed();
+        }
         let answer = |seals: Vec<Seal>| match backtrail_wire::tagged::decode(&question).unwrap() {
             DraftQuestion::Read(trace) => pack_draft(seals.iter().find(|it| it.trace == trace), &mut Packer::default()),
+            DraftQuestion::Inquiry(_) => unreachable!(),
             // It has no time, and so examines only the first few hundred.
             DraftQuestion::Search(search) => {
                 Drafts::new(seals.into_iter().map(Arc::new).collect()).search(&search, Instant::now())
@@ -269,6 +281,20 @@ impl Store for Memory {
         };
         let answers: Vec<_> = self.state().drafts.iter().map(|seals| seals.clone().map(answer)).collect();
         stream::iter(answers).boxed()
+    }
+
+    async fn ask_about_rates(&self, question: SliceQuestion, _: Duration) -> Vec<Option<Bytes>> {
+        let peers = self.state().peers.clone();
+        let answers = futures::future::join_all(peers.iter().map(|peer| peer.answer_about_rates(question.clone())));
+        answers.await.into_iter().map(Some).collect()
+    }
+
+    fn expired_before_unix_us(&self) -> u64 {
+        self.now_unix_us() - 72 * 3_600_000_000
+    }
+
+    async fn keep(&self, keep: Keep) -> Result<(), Unavailable> {
+        self.reach(0).map(|mut state| state.kept.push(keep))
     }
 
     fn abandoned_revisions(&self) -> u64 {

@@ -21,6 +21,7 @@ use crate::memory::Memory;
 
 /// 2027-01-15T08:00:00Z.
 pub const START_NS: u64 = 1_800_000_000_000_000_000;
+pub const KEY: backtrail_model::ClusterKey = backtrail_model::ClusterKey(7);
 
 pub struct Node {
     pub store: Arc<Memory>,
@@ -36,7 +37,8 @@ impl Node {
     }
 
     pub async fn over(store: Arc<Memory>, dir: Arc<TempDir>, config: Config) -> Self {
-        let api = Api::new(store.clone(), config, dir.path(), tokio::runtime::Handle::current()).unwrap();
+        let rates = backtrail_api::Rates::open(dir.path().join("rates"), KEY);
+        let api = Api::new(store.clone(), config, dir.path(), rates, tokio::runtime::Handle::current()).unwrap();
         let stop = CancellationToken::new();
         store.state().api = Some(api.clone());
         let url = serve(api.router()).await;

@@ -32,7 +32,7 @@ pub(crate) type Seat = usize;
 
 impl Place {
     pub(crate) fn rank(self) -> Rank {
-        Rank::of(self.class, self.kind == Trigger::RELATED)
+        Rank::of(self.class, self.kind >= Trigger::BASELINE)
     }
 }
 

@@ -127,6 +127,9 @@ impl Coordinator {
                     fleet.send(host, ToAgent::Thresholds(thresholds));
                 }
             }
+            ToCoordinator::Answer(answer) => {
+                _ = self.answers.as_ref().map(|to| to.unbounded_send((fleet[host].id, *answer)))
+            }
             ToCoordinator::Ping => fleet.send(host, ToAgent::Pong),
             ToCoordinator::Pong { sent_at_ms, unix_us, stepped_ms } => {
                 fleet[host].take_pong(sent_at_ms, *now);

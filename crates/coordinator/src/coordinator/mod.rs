@@ -4,6 +4,7 @@ mod agents;
 mod delay;
 mod drafts;
 mod effects;
+mod inquiries;
 mod names;
 mod report;
 mod tick;
@@ -62,6 +63,7 @@ pub struct Coordinator {
     report: Report,
     merger: Merger,
     names: Names,
+    answers: Option<inquiries::AnswerSink>,
     to_store: Vec<StoreRequest>,
     /// With the parts' figures as they were after their last turn.
     stats: Stats,
@@ -80,6 +82,7 @@ impl Coordinator {
             parts: (0..settings.parts).map(Berth::new).collect(),
             merger: Merger::new(settings.merger, settings.sealer),
             names: Names::default(),
+            answers: None,
             limit: Limit::new(settings.memory),
             common: Common { rounds: Rounds::new(&settings), settings, ..Common::default() },
             jobs: Vec::new(),

@@ -36,6 +36,7 @@ pub(super) enum Event {
     Store(Vec<StoreReply>),
     Done(std::thread::Result<Done>),
     Drafts(Option<Vec<TraceId>>, DraftSink),
+    Call(Box<dyn FnOnce(&mut Coordinator) + Send>),
     Explain(TraceId, oneshot::Sender<Option<Progress>>),
 }
 
@@ -174,6 +175,7 @@ impl Driver {
             }
             Event::Done(done) => self.core.handle_done(done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))),
             Event::Drafts(traces, sink) => self.core.send_drafts(traces.as_deref(), &sink),
+            Event::Call(work) => work(&mut self.core),
             Event::Explain(trace, asker) => self.questions.push((trace, asker)),
             Event::Store(replies) => replies.into_iter().for_each(|reply| self.core.handle_store(now, reply)),
         }

@@ -4,6 +4,7 @@
 mod door;
 mod driver;
 mod http;
+mod inquiries;
 mod lanes;
 mod link;
 mod metrics;
@@ -126,7 +127,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let inbox = Arc::new(Inbox::new(parts));
     let mut too_old = std::pin::pin!(store.until_too_old());
     let asked = Arc::clone(&inbox);
-    store.serve_drafts(Arc::new(move |traces| asked.drafts(traces)));
+    let inquiries = inquiries::Inquiries::new(&inbox);
+    tokio::spawn(stopped.clone().run_until_cancelled_owned(inquiries.clone().run()));
+    store.serve_drafts(
+        Arc::new(move |traces| asked.drafts(traces)),
+        Arc::new(move |it| Box::pin(inquiries.clone().answer(it))),
+    );
     let http = node.serve_http(http::routes(Arc::clone(&inbox)), stopped.clone())?;
     let mut strain = Strain::new();
     let (door, traffic) = (Door::new(identity.clone(), &node, &inbox), link::Traffic::new(&node.metrics));

@@ -99,7 +99,7 @@ impl Triggers {
     }
 
     pub(crate) fn rank(&self) -> Rank {
-        Rank::of(self.class, self.for_asks().is_some_and(|trigger| trigger.is_related()))
+        Rank::of(self.class, self.for_asks().is_some_and(|trigger| trigger.rank() == Rank::Related))
     }
 
     /// Takes them all for another collection, in whose walk no origin is yet. None of them may be stored.

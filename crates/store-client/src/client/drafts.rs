@@ -10,6 +10,7 @@ use backtrail_model::{Seal, TraceId};
 use backtrail_node::blocking;
 use backtrail_pack::Packer;
 use backtrail_query::drafts::{DraftQuestion, DraftSearch, Drafts, pack_draft};
+use backtrail_wire::inquiry::Inquiry;
 use backtrail_wire::tagged;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -31,6 +32,9 @@ const REST_PER_DRAFT: Duration = Duration::from_micros(2);
 /// Gives the drafts of these traces, or with `None` all of them.
 pub type DraftSource = Arc<dyn Fn(Option<Vec<TraceId>>) -> BoxFuture<'static, Vec<Arc<Seal>>> + Send + Sync>;
 
+/// Answers an inquiry, unless the coordinator cannot now.
+pub type Inquirer = Arc<dyn Fn(Inquiry) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+
 /// Where an answer goes.
 struct Asker {
     peer: Arc<Peer>,
@@ -39,13 +43,13 @@ struct Asker {
 }
 
 impl StoreClient {
-    pub fn serve_drafts(&self, source: DraftSource) {
+    pub fn serve_drafts(&self, source: DraftSource, inquirer: Inquirer) {
         let (shared, client) = (&self.shared, rand::random());
         let ((to_reader, reads), (to_searcher, searches)) = (mpsc::channel(MOST_READS), mpsc::channel(MOST_SEARCHES));
         shared.spawn(shared.clone().read_drafts(reads, source.clone()));
         shared.spawn(shared.clone().search_drafts(searches, source));
         shared.spawn(shared.clone().with_each_node(move |shared, peer| {
-            let (to_reader, to_searcher) = (to_reader.clone(), to_searcher.clone());
+            let (to_reader, to_searcher, inquirer) = (to_reader.clone(), to_searcher.clone(), inquirer.clone());
             async move {
                 let poll = Message::new(&Request::AwaitDraftQuestions { client }, []);
                 while let Ok((numbers, questions)) = peer.questions.call::<Vec<u64>>(poll.clone(), PATIENCE).await {
@@ -54,6 +58,11 @@ impl StoreClient {
                         let is_taken = match tagged::decode(&question) {
                             Ok(DraftQuestion::Read(trace)) => to_reader.try_send((asker(), trace)).is_ok(),
                             Ok(DraftQuestion::Search(search)) => to_searcher.try_send((asker(), search)).is_ok(),
+                            Ok(DraftQuestion::Inquiry(inquiry)) => {
+                                let (own, asker, answer) = (shared.clone(), asker(), inquirer(*inquiry));
+                                shared.spawn(async move { own.answer_with(asker, answer.await) });
+                                true
+                            }
                             Err(_) => false,
                         };
                         if !is_taken {

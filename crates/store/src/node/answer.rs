@@ -26,6 +26,11 @@ fn only(mut packs: Vec<Bytes>) -> Result<Bytes, Unavailable> {
 }
 
 impl Context {
+    fn fleet_with_room_for_triggers(&self) -> Result<Arc<crate::replica::Replica>, Unavailable> {
+        let replica = Some(self.fleet_replica()?).filter(|it| it.fleet.lock().fleet.has_room_for_trigger());
+        replica.ok_or_else(|| unavailable("too many manual triggers are pending"))
+    }
+
     /// Large futures are boxed, or every heartbeat and poll would copy the largest.
     pub(super) async fn answer(
         self: Arc<Self>,
@@ -137,11 +142,13 @@ impl Context {
                 plain(self.replica(shard)?.propose(&Note::Forwarded(position)).await?)
             }
             Inner::Trigger { trace, sequence, related } => {
-                let replica = self.fleet_replica()?;
-                if !replica.fleet.lock().fleet.has_room_for_trigger() {
-                    return Err(unavailable("too many manual triggers are pending"));
-                }
+                let replica = self.fleet_with_room_for_triggers()?;
                 plain(replica.propose(&Note::Trigger { trace, sequence, related }).await?)
+            }
+            Inner::Keep(keep) => plain(self.fleet_with_room_for_triggers()?.propose(&Note::Keep(keep)).await?),
+            Inner::Rates(question) => {
+                let api = self.api.lock().clone().ok_or_else(|| unavailable("the node is starting"))?;
+                Ok(Message::answer((), [api.answer_about_rates(question).await]))
             }
             Inner::Triggered(traces) => {
                 let replica = self.fleet_replica()?;

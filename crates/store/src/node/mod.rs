@@ -107,7 +107,9 @@ async fn serve(
     context.save_layout().await.ok();
     tracing::info!(address = context.address, cluster = %layout.cluster, shards = layout.shards(), "the store node is starting");
     let searchers = readers::Readers::for_searches()?;
-    let api = Api::new(context.clone(), config.api, &config.data_dir.join("search"), searchers.handle().clone())?;
+    let rates = backtrail_api::Rates::open(config.data_dir.join("rates"), node.cluster_key);
+    let api =
+        Api::new(context.clone(), config.api, &config.data_dir.join("search"), rates, searchers.handle().clone())?;
     api.export_metrics(&node.metrics);
     context.search_bytes.get_or_init(|| api.search_bytes());
     let http = {

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use backtrail_api::{Absence, Commit, Docket, Fleet, Glance, Losses, Replica, Revision, Store, Unavailable};
 use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
+use backtrail_wire::inquiry::{Keep, SliceQuestion};
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::TryFutureExt;
@@ -318,6 +319,25 @@ impl Store for Context {
 
     fn ask_coordinators(&self, question: Bytes, patience: Duration) -> BoxStream<'static, Option<Bytes>> {
         self.drafts.ask(&question, patience)
+    }
+
+    async fn ask_about_rates(&self, question: SliceQuestion, patience: Duration) -> Vec<Option<Bytes>> {
+        let request = &Message::new(&Request::from(Inner::Rates(question)), []);
+        let others = self.view.live().into_iter().filter(|(peer, _)| !self.is_own(peer));
+        let ask = |(peer, _): (Arc<Peer>, _)| async move {
+            peer.extents.call::<()>(request.clone(), patience).await.ok()?.1.pop()
+        };
+        futures::future::join_all(others.map(ask)).await
+    }
+
+    fn expired_before_unix_us(&self) -> u64 {
+        let poll = self.poll_clocks();
+        let has_quorum = self.view.layout().is_some_and(|layout| 2 * poll.opinions.len() > layout.members.len());
+        if has_quorum { self.act_on(&poll).expired_before_us } else { 0 }
+    }
+
+    async fn keep(&self, keep: Keep) -> Result<(), Unavailable> {
+        self.at_leader(self.layout()?.fleet_group(), Inner::Keep(keep.into())).await
     }
 
     fn abandoned_revisions(&self) -> u64 {

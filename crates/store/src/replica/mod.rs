@@ -265,6 +265,12 @@ impl Replica {
                 let now_ms = self.context.started.elapsed().as_millis() as u64;
                 self.context.dispatcher.lock().note_trigger(&self.fleet.lock().fleet, sequence, related.len(), now_ms);
             }
+            Note::Keep(keep) => {
+                self.fleet.lock().fleet.keep(&keep, command.unix_us);
+                let (now_ms, others) =
+                    (self.context.started.elapsed().as_millis() as u64, keep.traces.len().saturating_sub(1));
+                self.context.dispatcher.lock().note_trigger(&self.fleet.lock().fleet, keep.sequence, others, now_ms);
+            }
             Note::FormerLayout(layout) => self.apply_layout(layout.into()),
             Note::UnzonedLayout(layout) => self.apply_layout(layout.into()),
             Note::Layout(layout) => self.apply_layout(layout),

@@ -11,7 +11,7 @@ const MARKER: &[u8] = b"xqzmarker";
 const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
 
 /// `bytes` as the field that `path` leads to, outermost number first.
-fn wrap(path: &[u32], bytes: &[u8]) -> Vec<u8> {
+pub fn wrap(path: &[u32], bytes: &[u8]) -> Vec<u8> {
     path.iter().rev().fold(bytes.to_vec(), |inner, &number| {
         let mut outer = Vec::new();
         write_field(&mut outer, number, Value::Bytes(&inner));
@@ -19,7 +19,7 @@ fn wrap(path: &[u32], bytes: &[u8]) -> Vec<u8> {
     })
 }
 
-fn pair(path: &[u32], key: &str, value: &[u8]) -> Vec<u8> {
+pub fn pair(path: &[u32], key: &str, value: &[u8]) -> Vec<u8> {
     wrap(path, &[wrap(&[1], key.as_bytes()), wrap(&[2], value)].concat())
 }
 

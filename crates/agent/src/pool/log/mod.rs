@@ -7,6 +7,7 @@ mod fold;
 mod read;
 mod recover;
 pub mod segments;
+mod walk;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use block::{Bounds, Cold, HEADER_LEN, Head, Hot, LAST_WORD, SAFE_WORD, TRANSACTI
 pub use evict::Keeper;
 pub use fold::Folder;
 use read::Cache;
+pub use walk::Walk;
 
 use super::hashes::Hashes;
 use super::index::Index;

@@ -1,0 +1,209 @@
+//! Counts every request of every service on the host, in intervals of the store's clock.
+//!
+//! A request counts in the interval in which its own span reaches the agent. The counts are only in memory, so a report says
+//! whether it is whole. See journal/true-rates.md.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+
+use backtrail_model::proto::SpanHead;
+use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateReport, RateRow, ReportId};
+use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
+use backtrail_model::{OperationKey, Text};
+use backtrail_rules::{has_failed, is_status_key};
+use backtrail_span::{Template, inline, timing};
+use foldhash::fast::FixedState;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Agent, Map, Now};
+
+const MOST_ROWS: usize = 2048;
+/// Past this many, all shortcuts are forgotten.
+const MOST_SHORTCUTS: usize = 8192;
+const REPORTS_AT_ONCE: usize = 3;
+/// An exporter's repeat is noticed among at least this many of the last requests.
+const REMEMBERED: usize = 28_000;
+/// An agent that closes an interval this late was not running, and counts some of its requests in a later one.
+const STALL_MS: u64 = 3_000;
+/// A delayed question makes the store's clock seem behind, so the most advanced reading holds for this long.
+const CLOCK_TRUSTED_MS: u64 = 60_000;
+/// An interval that would end sooner than this after it opens is passed over, since only a new reading has brought it back.
+const SHORTEST_MS: u64 = 500;
+const LONGEST_NS: u64 = 86_400_000_000_000;
+const KIND_INTERNAL: u8 = 1;
+
+#[derive(Default)]
+pub struct Rates {
+    /// How far the store's clock is ahead of the boot clock, and when that was read. The wall clock stands in at first.
+    ahead_ms: i64,
+    clock_read_ms: Option<u64>,
+    open: RateReport,
+    opened_ms: u64,
+    ends_ms: u64,
+    /// The place of each row of `open`.
+    places: Map<Text, Map<(OperationKey, bool), usize>>,
+    /// By a source's generation, whether the request is an entry, and the hash of a template or a name.
+    shortcuts: Map<(u32, bool, u64), Shortcut>,
+    closed: VecDeque<Arc<RateReport>>,
+    /// Hashes of the requests that came through OTLP: the latest, and those before.
+    exported: [HashSet<u64, FixedState>; 2],
+    decoded: Vec<u8>,
+}
+
+/// What all requests with one template, or one name, have in common.
+#[derive(Clone, Copy)]
+struct Shortcut {
+    row: Option<usize>,
+    /// Set if they need no decoding: their kind, unless their values give it.
+    outline: Option<Option<u8>>,
+}
+
+impl Rates {
+    pub fn new(run: u64, now: Now) -> Self {
+        let mut rates = Self { ahead_ms: (now.unix_us / 1000).wrapping_sub(now.ms) as i64, ..Self::default() };
+        rates.open.id.run = run;
+        rates.date_open_interval(now.ms);
+        rates
+    }
+
+    fn date_open_interval(&mut self, now_ms: u64) {
+        let unix_ms = now_ms.saturating_add_signed(self.ahead_ms).saturating_add(SHORTEST_MS);
+        self.open.start_unix_ms = unix_ms - unix_ms % INTERVAL_MS;
+        self.ends_ms = now_ms + SHORTEST_MS + INTERVAL_MS - unix_ms % INTERVAL_MS;
+    }
+
+    pub fn set_clock(&mut self, store_unix_ms: u64, now_ms: u64) {
+        let shift_ms = (store_unix_ms.wrapping_sub(now_ms) as i64).saturating_sub(self.ahead_ms);
+        if shift_ms < 0 && self.clock_read_ms.is_some_and(|read_ms| now_ms < read_ms + CLOCK_TRUSTED_MS) {
+            return;
+        }
+        self.ahead_ms += shift_ms;
+        // No report has left before the first reading, so all can still be dated anew.
+        if self.clock_read_ms.replace(now_ms).is_none() && shift_ms.unsigned_abs() > STALL_MS {
+            for report in self.closed.iter_mut().map(Arc::make_mut) {
+                let middle_ms = (report.start_unix_ms + INTERVAL_MS / 2).saturating_add_signed(shift_ms);
+                (report.start_unix_ms, report.is_whole) = (middle_ms - middle_ms % INTERVAL_MS, false);
+            }
+            self.open.is_whole = false;
+            self.date_open_interval(now_ms);
+        }
+    }
+
+    pub fn reports_after(&self, after: Option<ReportId>) -> Vec<Arc<RateReport>> {
+        let last = after.filter(|after| after.run == self.open.id.run).map(|after| after.sequence);
+        self.closed.iter().filter(|report| Some(report.id.sequence) > last).take(REPORTS_AT_ONCE).cloned().collect()
+    }
+
+    fn is_repeat(&mut self, hash: u64) -> bool {
+        let [latest, earlier] = &mut self.exported;
+        if latest.len() == REMEMBERED {
+            std::mem::swap(latest, earlier);
+            latest.clear();
+        }
+        earlier.contains(&hash) || !latest.insert(hash)
+    }
+
+    /// `None` if even the service's row for other operations finds no room.
+    fn row(&mut self, service: Text, operation: OperationKey, is_entry: bool) -> Option<usize> {
+        let rows = &mut self.open.rows;
+        if self.places.len() >= MOST_ROWS && !self.places.contains_key(&service) {
+            self.open.is_whole = false;
+            return None;
+        }
+        let places = self.places.entry(service.clone()).or_default();
+        let has_room =
+            places.len() < MOST_OPERATIONS && rows.len() < MOST_ROWS || places.contains_key(&(operation, is_entry));
+        let operation = if has_room { operation } else { OperationKey::OTHERS };
+        Some(*places.entry((operation, is_entry)).or_insert_with(|| {
+            rows.push(RateRow { service, operation, is_entry, ..RateRow::default() });
+            rows.len() - 1
+        }))
+    }
+
+    #[inline]
+    fn count(&mut self, row: Option<usize>, header: &Header, head: &SpanHead<'_>, has_failed: bool) {
+        let may_repeat = header.flags & flag::REPEATABLE != 0;
+        let Some(row) = row else { return };
+        if may_repeat && self.is_repeat(header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32))) {
+            return;
+        }
+        let (requests, failed) = (&mut self.open.rows[row].requests, has_failed || header.flags & flag::FAILED != 0);
+        // Such a span is late work, or a plug-in's word on a request that has been counted, which may have failed after all.
+        if head.kind == KIND_INTERNAL && head.parent != 0 && header.visit != LOOSE_VISIT {
+            requests.failed += u64::from(failed && head.parent == header.visit);
+            return;
+        }
+        requests.count += 1;
+        requests.failed += u64::from(failed);
+        head.duration_ns().filter(|&ns| ns <= LONGEST_NS).into_iter().for_each(|ns| requests.durations.count(ns));
+    }
+}
+
+impl Agent {
+    /// Counts a visit's own span. `templates` are those of its feed.
+    #[inline(never)]
+    pub(super) fn count_request(&mut self, header: &Header, body: Body<'_>, source: u32, templates: &[Template]) {
+        self.close_interval_if_due();
+        let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return };
+        let key = |hash: u64| (held.generation, header.flags & flag::ENTRY != 0, hash);
+        let (mut template, mut shortcut) = (None, None);
+        if let Body::Templated { template: number, values } = body {
+            template = templates.get(usize::from(number).wrapping_sub(1));
+            shortcut = template.and_then(|template| rates.shortcuts.get(&key(template.id())).copied());
+            if let (Some(Shortcut { row, outline: Some(kind) }), Some(head)) = (shortcut, timing(values)) {
+                return rates.count(row, header, &SpanHead { kind: kind.unwrap_or(head.kind), ..head }, false);
+            }
+            rates.decoded.clear();
+            if inline::decode(templates, number, values, &mut rates.decoded).is_err() {
+                return;
+            }
+        }
+        let decoded = std::mem::take(&mut rates.decoded);
+        let span = if let Body::Span(span) = body { span } else { &decoded };
+        let head = SpanHead::scan(span);
+        if rates.shortcuts.len() >= MOST_SHORTCUTS {
+            rates.shortcuts.clear();
+        }
+        let by_name = key(xxh3_64(head.name));
+        let row = rates.shortcuts.get(&by_name).map(|shortcut| shortcut.row).unwrap_or_else(|| {
+            let names = self.judge.cause("", span, &held.source);
+            let row = rates.row(names.service, self.settings.key.operation(&names.operation), by_name.1);
+            rates.shortcuts.insert(by_name, Shortcut { row, outline: None });
+            row
+        });
+        if let Some(template) = template.filter(|_| shortcut.is_none()) {
+            let outline = template.outline(is_status_key).map(|(_, kind)| kind);
+            rates.shortcuts.insert(key(template.id()), Shortcut { row, outline });
+        }
+        rates.count(row, header, &head, has_failed(span));
+        rates.decoded = decoded;
+    }
+
+    #[inline]
+    pub(super) fn close_interval_if_due(&mut self) {
+        if self.now.ms >= self.rates.ends_ms {
+            self.close_interval();
+        }
+    }
+
+    #[cold]
+    fn close_interval(&mut self) {
+        let (rates, now_ms) = (&mut self.rates, self.now.ms);
+        let (id, is_on_time) = (rates.open.id, now_ms < rates.ends_ms + STALL_MS);
+        let id = ReportId { sequence: id.sequence + 1, ..id };
+        let mut report = std::mem::replace(&mut rates.open, RateReport { id, is_whole: is_on_time, ..<_>::default() });
+        report.is_whole &= is_on_time && self.totals.loss_ms.is_none_or(|loss_ms| loss_ms < rates.opened_ms);
+        report.rows.retain(|row| row.requests.count + row.requests.failed > 0);
+        for row in report.rows.iter_mut().filter(|row| row.is_entry) {
+            row.requests.slow_ns = self.judge.timings.slow_ns(&row.service, row.operation);
+        }
+        if rates.closed.len() == KEPT_REPORTS {
+            rates.closed.pop_front();
+        }
+        rates.closed.push_back(report.into());
+        rates.places.clear();
+        rates.shortcuts.clear();
+        rates.opened_ms = now_ms;
+        rates.date_open_interval(now_ms);
+    }
+}

@@ -1,0 +1,98 @@
+//! The values that set some traces apart from usual requests of the same operations.
+
+use backtrail_model::Text;
+use backtrail_rules::is_status_key;
+use foldhash::{HashMap, HashSet};
+use serde::Serialize;
+
+use super::values::{Place, Values};
+
+/// A value's share must exceed its usual share by this much, and by this many standard errors.
+const LEAST_EXCESS: f64 = 0.1;
+const LEAST_ERRORS: f64 = 3.0;
+
+#[derive(Debug, Serialize)]
+pub(super) struct Distinctive<'a> {
+    key: &'a Text,
+    value: &'a Text,
+    share: f64,
+    usual_share: f64,
+    /// Set if it is always a value of this one service's resource.
+    resource_of: Option<&'a Text>,
+}
+
+impl Distinctive<'_> {
+    /// One instance has many values that stand out alike, such as its port and its pod's ID. Those that on-call acts on go first.
+    fn score(&self) -> f64 {
+        let preference = match self.key.as_str() {
+            "service.version" => 0.03,
+            "host.name" => 0.025,
+            _ => 0.0,
+        };
+        self.share - self.usual_share + preference
+    }
+}
+
+/// The traces that have one value.
+#[derive(Default)]
+pub(super) struct Having<'a> {
+    pub traces: u64,
+    pub resource_of: Option<&'a Text>,
+}
+
+impl<'a> Having<'a> {
+    pub fn add(&mut self, resource_of: Option<&'a Text>) {
+        self.resource_of = resource_of.filter(|_| self.traces == 0 || self.resource_of == resource_of);
+        self.traces += 1;
+    }
+}
+
+fn sizes(all: &[Values]) -> HashMap<&Place, f64> {
+    let mut sizes = HashMap::default();
+    all.iter().for_each(|values| *sizes.entry(&values.place).or_default() += 1.0);
+    sizes
+}
+
+/// Returns the most telling values first, and the number of `flagged` traces that had usual ones to be compared with.
+///
+/// Each usual request is weighted so that both sides have the same mix of operations. Otherwise whatever marks the operation that
+/// fails most would seem to mark its failures.
+pub(super) fn distinctive<'a>(flagged: &'a [Values], usual: &'a [Values]) -> (Vec<Distinctive<'a>>, usize) {
+    let (flagged_sizes, usual_sizes) = (sizes(flagged), sizes(usual));
+    let compared = Vec::from_iter(flagged.iter().filter(|values| usual_sizes.contains_key(&values.place)));
+    let (count, mut squared_weights) = (compared.len() as f64, 0.0);
+    let mut shares = HashMap::<(&Text, &Text), (Having<'_>, f64)>::default();
+    for values in &compared {
+        // A status only says again that the request has failed.
+        for (key, held) in values.by_key.iter().filter(|(key, _)| !is_status_key(key.as_bytes())) {
+            let resource_of = held.is_of_resource.then_some(&values.place.0);
+            held.texts.iter().for_each(|text| shares.entry((key, text)).or_default().0.add(resource_of));
+        }
+    }
+    for values in usual {
+        let weight = flagged_sizes.get(&values.place).map_or(0.0, |size| size / count / usual_sizes[&values.place]);
+        squared_weights += weight * weight;
+        for pair in values.by_key.iter().flat_map(|(key, held)| held.texts.iter().map(move |text| (key, text))) {
+            shares.entry(pair).and_modify(|(_, usual_share)| *usual_share += weight);
+        }
+    }
+    let mut found = Vec::new();
+    for ((key, value), (Having { traces, resource_of }, usual_share)) in shares {
+        let (share, usual_share) = (traces as f64 / count, usual_share.min(1.0));
+        let pooled = (traces as f64 + usual_share / squared_weights) / (count + 1.0 / squared_weights);
+        let error = (pooled * (1.0 - pooled) * (1.0 / count + squared_weights)).sqrt();
+        if traces > 1 && share - usual_share >= LEAST_EXCESS.max(LEAST_ERRORS * error) {
+            found.push(Distinctive { key, value, share, usual_share, resource_of });
+        }
+    }
+    found.sort_by(|a, b| b.score().total_cmp(&a.score()).then((a.key, a.value).cmp(&(b.key, b.value))));
+    (found, compared.len())
+}
+
+/// The places of these traces' causes, and their service if they have only one.
+pub(super) fn places(flagged: &[Values]) -> (HashSet<Place>, Option<String>) {
+    let known = flagged.iter().filter(|values| !values.by_key.is_empty());
+    let places = HashSet::from_iter(known.map(|values| values.place.clone()));
+    let services = Vec::from_iter(HashSet::from_iter(places.iter().map(|(service, _)| service.to_string())));
+    (places, <[String; 1]>::try_from(services).ok().map(|[service]| service))
+}

@@ -1,0 +1,85 @@
+//! Fetching, keeping and reading the rates of all requests.
+
+use backtrail_api::Config;
+use backtrail_query::slices::{Coverage, Listing, Slice, Unreported};
+use backtrail_wire::inquiry::{Inquiry, Period, SliceQuestion};
+use backtrail_wire::tagged;
+use bytes::Bytes;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// In the ten seconds with this number, from 07:00 on, each of so many hosts served ten requests. There are two hosts.
+fn slice(number: u64, hosts: u64) -> Slice {
+    let period = Period { length_ms: 10_000, start_unix_ms: START_NS / 1_000_000 - 3_600_000 + number * 10_000 };
+    let unreported = Unreported::of((hosts..2).map(|host| format!("host-{host}").into()).collect());
+    let mut slice =
+        Slice { coverage: Coverage { period, reports: hosts, counted_ms: 10_000, unreported }, ..Slice::default() };
+    slice.operation(&"gateway".into(), KEY.operation("quote")).1.requests.count = 10 * hosts;
+    slice
+}
+
+fn offer(node: &Node, coordinators: Vec<Vec<Slice>>) {
+    node.store.state().inquirer = Some(Box::new(move |inquiry| {
+        let answer = |(own, slices): (u64, &Vec<Slice>)| match &inquiry {
+            Inquiry::Rates(SliceQuestion::Read { holder, periods }) => {
+                let wanted = slices.iter().filter(|it| *holder == own && periods.contains(&it.coverage.period));
+                tagged::encode(&Vec::from_iter(wanted.map(|slice| Bytes::from(slice.encode()))))
+            }
+            _ => tagged::encode(&Listing {
+                holder: own,
+                slices: slices.iter().map(|it| (it.coverage.period, it.coverage.reports)).collect(),
+            }),
+        };
+        (0..).zip(&coordinators).map(|it| Some(answer(it).into())).collect()
+    }));
+}
+
+async fn column(node: &Node, query: &str, field: &str) -> Value {
+    items(&node.ok(&format!("/api/v1/rates?service=gateway&start=7d&{query}")).await["points"])
+        .map(|it| it[field].clone())
+        .collect()
+}
+
+async fn until_counted(node: &Node, query: &str, requests: Value) {
+    until(async || column(node, query, "requests").await == requests).await;
+}
+
+#[tokio::test]
+async fn the_fullest_version_of_each_interval_counts_and_what_it_lacks_is_marked() {
+    let node = Node::start().await;
+    offer(&node, vec![vec![slice(0, 1), slice(1, 2), slice(3, 1)], vec![slice(0, 2), slice(1, 2)]]);
+    until_counted(&node, "", json!([20, 20, 0, 10])).await;
+    assert_eq!(column(&node, "", "complete").await, json!([true, true, false, false]));
+    assert_eq!(column(&node, "step=15s", "unreported_hosts").await, json!([[], ["host-1"]]));
+    offer(&node, vec![vec![slice(0, 1), slice(3, 2)]]);
+    until_counted(&node, "", json!([20, 20, 0, 20])).await;
+
+    assert_eq!(column(&node, "operation=quote&step=1m", "requests").await, json!([]));
+    node.put(&[seal(1, 0, vec![group("host-0", "gateway", [span(1, 0, "quote"), span(2, 1, "inner")])])]);
+    assert_eq!(column(&node, "operation=quote&step=1m", "requests").await, json!([60]));
+    assert_eq!(column(&node, "operation=inner&step=500y", "requests").await, json!([0]));
+    assert_eq!(node.get("/api/v1/rates?start=1m&end=2m").await.0, 400);
+}
+
+#[tokio::test]
+async fn rates_reach_a_new_node_are_repaired_from_it_and_outlast_their_detail() {
+    let (old, new) = (Node::start().await, Node::start().await);
+    offer(&old, vec![(0..31).map(|number| slice(number, 2)).collect()]);
+    until_counted(&old, "step=5m", json!([600, 20])).await;
+    old.store.state().inquirer = None;
+    new.store.state().peers.extend(old.store.state().api.clone());
+    until_counted(&new, "step=5m", json!([600, 20])).await;
+
+    std::fs::read_dir(old.dir.path().join("rates"))
+        .unwrap()
+        .for_each(|file| std::fs::write(file.unwrap().path(), "torn").unwrap());
+    old.store.state().peers.extend(new.store.state().api.clone());
+    until_counted(&old, "step=5m", json!([600, 20])).await;
+
+    new.store.state().elapsed_us = 48 * 3_600_000_000;
+    let new = new.restart(Config::default()).await;
+    until_counted(&new, "step=10s", json!([600, 20])).await;
+    new.store.state().elapsed_us = 72 * 3_600_000_000;
+    until_counted(&new.restart(Config::default()).await, "", json!([])).await;
+}

@@ -1,0 +1,137 @@
+//! Inquiries: what a store node wants to know of every host, apart from any one trace.
+//!
+//! ```text
+//! store node ── Inquiry ──► every coordinator ── HostQuestion ──► every agent
+//! ```
+//!
+//! Each coordinator asks all the hosts and merges their answers, so one coordinator that works is enough.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use backtrail_model::rates::{RateReport, ReportId};
+use backtrail_model::{Cause, Class, HostId, Text, TraceId};
+use serde::{Deserialize, Serialize};
+
+/// A host answers a search within this time, with what it has found so far.
+pub const POOL_SEARCH_MS: u64 = 3_000;
+/// The highest [`PoolSearch::limit`].
+pub const MOST_MATCHES: usize = 1_000;
+pub const MOST_ATTRIBUTES: usize = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Answered by [`FleetMatches`].
+    Search(PoolSearch),
+    Rates(SliceQuestion),
+}
+
+/// About the slices of rates that a coordinator or a store node holds. `backtrail_query::slices` has the answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SliceQuestion {
+    /// Which slices begin at this time or later.
+    List { since_unix_ms: u64 },
+    /// Every node but `holder` answers with no slice.
+    Read { holder: u64, periods: Vec<Period> },
+}
+
+/// The time that a slice of rates covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Period {
+    pub length_ms: u64,
+    pub start_unix_ms: u64,
+}
+
+impl Period {
+    pub fn end_unix_ms(self) -> u64 {
+        self.start_unix_ms.saturating_add(self.length_ms)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostQuestion {
+    Search(PoolSearch),
+    /// Asks for the next few reports. It also sets the clock by which the host dates them.
+    Rates {
+        store_unix_ms: u64,
+        after: Option<ReportId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostAnswer {
+    Matches(PoolMatches),
+    Rates(Vec<Arc<RateReport>>),
+}
+
+/// Looks for requests in a pool. One host's spans of `service` must meet all the conditions, as redaction leaves those spans.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolSearch {
+    /// Drawn at random. A host that is asked by several coordinators searches once.
+    pub id: u64,
+    pub service: Option<Text>,
+    /// One span must have both this name and the duration.
+    pub operation: Option<Text>,
+    pub min_duration_ns: Option<u64>,
+    /// Filters such as `key=value`.
+    pub attributes: Vec<String>,
+    /// How long before the search the spans reached the pool.
+    pub age_ms: RangeInclusive<u64>,
+    pub limit: usize,
+    /// Asks for a random sample of the requests that have neither failed nor been flagged, in place of the newest of all.
+    pub is_baseline: bool,
+}
+
+/// A search keeps the least of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Match {
+    /// Its age in microseconds, or for a baseline a hash on which all hosts agree.
+    pub order: u64,
+    pub trace: TraceId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Matches {
+    /// In order, and each trace once.
+    pub least: Vec<Match>,
+    pub has_more: bool,
+}
+
+impl Matches {
+    pub fn merge(&mut self, other: Self, limit: usize) {
+        let mut seen = std::collections::HashSet::new();
+        self.least.extend(other.least);
+        self.least.sort();
+        self.least.retain(|it| seen.insert(it.trace));
+        self.has_more |= other.has_more || self.least.len() > limit;
+        self.least.truncate(limit);
+    }
+}
+
+/// One host's answer to a search.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolMatches {
+    pub id: u64,
+    pub matches: Matches,
+    /// Set if the host ran out of time: it has not searched what is older.
+    pub reached_age_ms: Option<u64>,
+}
+
+/// One coordinator's answer to a search.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FleetMatches {
+    pub matches: Matches,
+    pub roster: Vec<Text>,
+    /// The hosts that answered, each with its [`PoolMatches::reached_age_ms`].
+    pub answered: Vec<(HostId, Option<u64>)>,
+}
+
+/// Triggers from the API for the traces that a search has found. The fleet's log keeps this type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keep {
+    pub traces: Vec<TraceId>,
+    pub class: Class,
+    pub cause: Cause,
+    /// That of the first trigger, drawn at random. The others take the numbers after it.
+    pub sequence: u64,
+}
