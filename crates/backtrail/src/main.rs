@@ -40,10 +40,12 @@ enum Command {
     Up(up::Args),
     /// Show one trace as a waterfall, with its gaps
     Trace(oncall::trace::Args),
-    /// List stored traces, or their kinds of failure
+    /// List stored traces, their kinds of failure, or what they have in common
     Search(oncall::search::Args),
-    /// Collect a trace that nothing flagged, while its hosts still hold it
+    /// Collect requests that nothing flagged, by ID or by a search, while their hosts still hold them
     Trigger(oncall::trigger::Args),
+    /// Show how many requests there were, flagged or not, with their failures and durations
+    Rates(oncall::rates::Args),
     /// Show the nodes, the hosts and what became of every trigger
     Status(oncall::status::Args),
     /// List the slow thresholds, with slowdowns and lasting changes
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Trace(args) => process::block_on(one_thread(), oncall::trace::run(args)),
         Command::Search(args) => process::block_on(one_thread(), oncall::search::run(args)),
         Command::Trigger(args) => process::block_on(one_thread(), oncall::trigger::run(args)),
+        Command::Rates(args) => process::block_on(one_thread(), oncall::rates::run(args)),
         Command::Status(args) => process::block_on(one_thread(), oncall::status::run(args)),
         Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
         Command::Thresholds(args) => process::block_on(one_thread(), oncall::thresholds::run(args)),

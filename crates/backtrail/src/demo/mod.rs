@@ -1,5 +1,6 @@
 //! The demo: six HTTP services that quote for parcels, each a process that records through the SDK's layers.
 
+mod instances;
 mod services;
 
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use backtrail_sdk::Recorder;
 use backtrail_sdk::tower::ServerLayer;
 use rand::seq::IndexedRandom;
 
+pub use self::instances::Instance;
 pub use self::services::Service;
 use crate::process;
 
@@ -25,14 +27,15 @@ const DESTINATIONS: [(&str, u32); 6] =
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Its place in `Instance::ALL`
     #[arg(long)]
-    service: Service,
+    instance: usize,
     #[arg(long)]
     http: SocketAddr,
     /// The agent's folder
     #[arg(long)]
     data_dir: PathBuf,
-    /// Every service's address, in the order of `Service::ALL`
+    /// The address of every instance that runs, in the same order
     #[arg(long, required = true, value_delimiter = ',')]
     services: Vec<SocketAddr>,
     /// A store node's web page
@@ -42,15 +45,17 @@ pub struct Args {
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
     process::die_with_parent()?;
-    ensure!(args.services.len() == Service::ALL.len(), "--services needs an address for each service");
-    let recorder = Recorder::builder(args.service.name()).data_dir(args.data_dir).ring_bytes(1 << 20).build()?;
+    ensure!(args.services.len() >= Instance::running(false).len(), "--services needs an address for each service");
+    let instance = *Instance::ALL.get(args.instance).context("there is no such --instance")?;
+    let recorder = Recorder::builder(instance.service.name()).attribute("service.version", instance.version());
+    let recorder = recorder.data_dir(args.data_dir).ring_bytes(1 << 20).build()?;
     let layer = ServerLayer::new(recorder.clone()).listening_on(args.http);
-    let layer = if args.service == Service::Gateway { layer.edge() } else { layer };
+    let layer = if instance.service == Service::Gateway { layer.edge() } else { layer };
     let ready = async move || match recorder.is_attached() {
         true => axum::http::StatusCode::OK,
         false => axum::http::StatusCode::SERVICE_UNAVAILABLE,
     };
-    let app = args.service.routes(args.services, args.page).layer(layer).route("/ready", get(ready));
+    let app = services::routes(instance, args.services, args.page).layer(layer).route("/ready", get(ready));
     let listener =
         tokio::net::TcpListener::bind(args.http).await.with_context(|| format!("cannot listen on {}", args.http))?;
     // A service that died amid a request would rightly be flagged for it.
@@ -77,6 +82,8 @@ pub fn instructions(gateway: &str, dir_flag: &str, victim: &str, pid: u32) -> St
          curl '{gateway}/quote?to={}'   # fails, and gives its trace's ID and page\n  \
          backtrail trace ID{dir_flag}\n  \
          backtrail search --kinds{dir_flag}\n  \
+         curl '{gateway}/quote?to=leeds&id=8812'   # succeeds, so nothing flags it\n  \
+         backtrail trigger --attribute parcel.id=8812{dir_flag}\n  \
          kill -9 {pid}   # {victim}'s agent: new traces name it as a gap\n",
         services::UNTARIFFED,
     )

@@ -8,7 +8,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Query, State};
@@ -22,16 +22,19 @@ use http_body_util::BodyExt;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use rand::seq::IteratorRandom;
 use serde::Deserialize;
 use serde_json::json;
 use tower::{Layer, ServiceExt};
+
+use super::instances::{Fault, Instance};
 
 /// Customs has no tariff table for this destination, so every quote to it fails.
 pub const UNTARIFFED: &str = "atlantis";
 const DOMESTIC: [&str; 2] = ["leeds", "bristol"];
 const DEPOT_TIMEOUT: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Service {
     Gateway,
     Addresses,
@@ -42,9 +45,6 @@ pub enum Service {
 }
 
 impl Service {
-    pub const ALL: [Self; 6] =
-        [Self::Gateway, Self::Addresses, Self::Routing, Self::Depots, Self::Rates, Self::Customs];
-
     pub fn name(self) -> &'static str {
         ["gateway", "addresses", "routing", "depots", "rates", "customs"][self as usize]
     }
@@ -52,23 +52,27 @@ impl Service {
     fn path(self) -> &'static str {
         ["/quote", "/validate", "/route", "/capacity", "/price", "/duty"][self as usize]
     }
+}
 
-    pub fn routes(self, addresses: Vec<SocketAddr>, page: String) -> Router {
-        let handle = async move |State(peers): State<Arc<Peers>>, Query(parcel): Query<Parcel>| {
-            with_current(|span| _ = span.attribute("parcel.to", &*parcel.to).attribute("parcel.kg", parcel.kg));
-            let result = match self {
-                Self::Gateway => gateway(&peers, &parcel).await,
-                Self::Addresses => addresses_check(&parcel).await,
-                Self::Routing => routing(&peers, &parcel).await,
-                Self::Depots => depots().await,
-                Self::Rates => rates(&peers, &parcel).await,
-                Self::Customs => customs(&parcel).await,
-            };
-            respond(result, (self == Self::Gateway).then_some(&peers.page))
+pub fn routes(instance: Instance, addresses: Vec<SocketAddr>, page: String) -> Router {
+    let (service, started) = (instance.service, Instant::now());
+    let handle = async move |State(peers): State<Arc<Peers>>, Query(parcel): Query<Parcel>| {
+        with_current(|span| {
+            span.attribute("parcel.to", &*parcel.to).attribute("parcel.kg", parcel.kg);
+            span.attribute("parcel.id", parcel.id).attribute("parcel.country", parcel.country());
+        });
+        let result = match service {
+            Service::Gateway => gateway(&peers, &parcel).await,
+            Service::Addresses => addresses_check(&parcel).await,
+            Service::Routing => routing(&peers, &parcel, instance.is_slow(started.elapsed())).await,
+            Service::Depots => depots().await,
+            Service::Rates => rates(&peers, &parcel, instance.fault == Some(Fault::BadDeploy)).await,
+            Service::Customs => customs(&parcel).await,
         };
-        let client = Client::builder(TokioExecutor::new()).build_http();
-        Router::new().route(self.path(), get(handle)).with_state(Arc::new(Peers { client, addresses, page }))
-    }
+        respond(result, (service == Service::Gateway).then_some(&peers.page))
+    };
+    let client = Client::builder(TokioExecutor::new()).build_http();
+    Router::new().route(service.path(), get(handle)).with_state(Arc::new(Peers { client, addresses, page }))
 }
 
 #[derive(Deserialize)]
@@ -76,6 +80,23 @@ struct Parcel {
     to: String,
     #[serde(default)]
     kg: u16,
+    #[serde(default = "new_parcel_id")]
+    id: u32,
+}
+
+fn new_parcel_id() -> u32 {
+    rand::random_range(10_000_000..100_000_000)
+}
+
+impl Parcel {
+    fn country(&self) -> &'static str {
+        match &*self.to {
+            "oslo" => "NO",
+            "lyon" => "FR",
+            to if DOMESTIC.contains(&to) => "GB",
+            _ => "ZZ",
+        }
+    }
 }
 
 /// A cost in cents, or why there is none.
@@ -107,7 +128,9 @@ struct Peers {
 impl Peers {
     async fn call(&self, service: Service, parcel: &Parcel) -> Outcome {
         let call = async {
-            let url = format!("http://{}{}", self.addresses[service as usize], service.path());
+            let serving = Instance::ALL.iter().zip(&self.addresses).filter(|(it, _)| it.service == service);
+            let (_, address) = serving.choose(&mut rand::rng()).expect("every service has an instance");
+            let url = format!("http://{address}{}?id={}", service.path(), parcel.id);
             let url = reqwest::Url::parse_with_params(&url, [("to", &parcel.to), ("kg", &parcel.kg.to_string())])?;
             let client = ClientLayer::new().service(service.name()).direct().layer(self.client.clone());
             let answer = client.oneshot(Request::get(url.as_str()).body(Body::empty())?).await?;
@@ -145,8 +168,8 @@ async fn addresses_check(parcel: &Parcel) -> Outcome {
     Ok(0)
 }
 
-async fn routing(peers: &Peers, parcel: &Parcel) -> Outcome {
-    query("SELECT lanes", 3).await;
+async fn routing(peers: &Peers, parcel: &Parcel, is_slow: bool) -> Outcome {
+    query("SELECT lanes", if is_slow { 800 } else { 3 }).await;
     let depot = || tokio::time::timeout(DEPOT_TIMEOUT, peers.call(Service::Depots, parcel));
     let (Ok(origin), Ok(destination)) = tokio::join!(depot(), depot()) else {
         return Err((StatusCode::GATEWAY_TIMEOUT, "a depot did not answer in time".into()));
@@ -159,7 +182,10 @@ async fn depots() -> Outcome {
     Ok(150)
 }
 
-async fn rates(peers: &Peers, parcel: &Parcel) -> Outcome {
+async fn rates(peers: &Peers, parcel: &Parcel, is_bad_deploy: bool) -> Outcome {
+    if is_bad_deploy && parcel.country() == "NO" {
+        return Err((StatusCode::INTERNAL_SERVER_ERROR, "unknown currency: NOK".into()));
+    }
     // An error that is handled flags nothing either.
     if rand::random_bool(0.1) {
         span("GET rate cache").fail("connection reset");

@@ -1,8 +1,11 @@
 //! On-call's commands, which are clients of the HTTP API.
 
+mod breakdown;
 mod client;
 mod doubt;
 pub mod inventory;
+mod keep;
+pub mod rates;
 pub mod remove_host;
 pub mod search;
 pub mod status;

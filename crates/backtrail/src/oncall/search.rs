@@ -82,6 +82,14 @@ pub struct Args {
     #[arg(long)]
     kinds: bool,
 
+    /// Count the matching traces by their cause's host, service or operation, or by an attribute such as service.version
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["kinds", "page", "draft"])]
+    by: Option<String>,
+
+    /// Show the values that set the matching traces apart from usual requests
+    #[arg(long, conflicts_with_all = ["kinds", "page", "draft", "by"])]
+    distinctive: bool,
+
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -197,6 +205,8 @@ struct Found {
     unreachable_shards: Vec<Unreachable>,
     maybe_lost_shards: Vec<u32>,
     unsearched_drafts: bool,
+    #[serde(flatten)]
+    breakdown: super::breakdown::Breakdown,
 }
 
 #[derive(Deserialize)]
@@ -208,6 +218,7 @@ struct Unreachable {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
     let (start, end) = api_times(args.start, args.end, SystemTime::now());
+    let is_breakdown = args.by.is_some() || args.distinctive;
     let filters = [
         ("service", args.service),
         ("operation", args.operation),
@@ -223,16 +234,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("end", end),
         ("limit", Some(args.limit.to_string())),
         ("page", args.page),
+        ("by", args.by),
     ];
     let filters = filters.into_iter().filter_map(|(name, value)| Some((name, value?)));
     let mut query: Vec<_> = filters.chain(args.attribute.into_iter().map(|pair| ("attribute", pair))).collect();
-    query.extend((args.draft || !(args.kinds || args.client.json)).then(draft));
+    query.extend((args.draft || !(args.kinds || is_breakdown || args.client.json)).then(draft));
     let path = if args.kinds { "kinds" } else { "traces" };
+    let path = if is_breakdown { "breakdown" } else { path };
     if args.client.json {
         return print_json(client.get(path, &query).await?.error_for_status()?).await;
     }
     let found: Found = client.read(path, &query).await?;
-    write!(std::io::stdout(), "{}", found.table())?;
+    write!(std::io::stdout(), "{}", if is_breakdown { found.breakdown.text(found.total) } else { found.table() })?;
     if let Some(next) = &found.next {
         eprintln!("To go on, add --page {}", harmless(next));
     }
@@ -318,7 +331,7 @@ impl Found {
 
 /// Dates the times of day: the start is the last such time, and the end is the first one after that start. The API
 /// reads every other form.
-fn api_times(start: Option<String>, end: Option<String>, now: SystemTime) -> (Option<String>, Option<String>) {
+pub fn api_times(start: Option<String>, end: Option<String>, now: SystemTime) -> (Option<String>, Option<String>) {
     const DAY: Duration = Duration::from_secs(24 * 60 * 60);
     let last_by = |text: &str, limit: SystemTime| {
         let (second, limit) = (second_of_day(text)?, limit.duration_since(UNIX_EPOCH).ok()?.as_secs());

@@ -12,10 +12,11 @@ use super::trace::{COLLECTION_TIME, fetch};
 #[derive(clap::Args)]
 pub struct Args {
     /// The trace's ID, or a whole traceparent
-    id: TraceId,
+    #[arg(required_unless_present = "search", conflicts_with = "search")]
+    id: Option<TraceId>,
 
     /// Another trace to collect with it, at the lowest priority. Repeatable
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", conflicts_with = "search")]
     related: Vec<TraceId>,
 
     /// Wait until the trace is stored, and fail if it is refused
@@ -23,11 +24,15 @@ pub struct Args {
     wait: bool,
 
     #[command(flatten)]
+    search: super::keep::Search,
+
+    #[command(flatten)]
     client: ClientArgs,
 }
 
-pub async fn run(Args { id, related, wait, client: args }: Args) -> anyhow::Result<()> {
+pub async fn run(Args { id, related, wait, search, client: args }: Args) -> anyhow::Result<()> {
     let client = Client::new(&args)?;
+    let Some(id) = id else { return super::keep::run(&client, search, wait, args.json).await };
     let related: Vec<String> = related.iter().map(ToString::to_string).collect();
     let mut answer =
         client.post("triggers", &serde_json::json!({"trace_id": id.to_string(), "related": related})).await?;

@@ -55,6 +55,10 @@ pub struct Args {
     #[arg(long)]
     demo: bool,
 
+    /// Give the demo a bad deploy, and an instance that turns slow after 15 s
+    #[arg(long, requires = "demo")]
+    incidents: bool,
+
     /// Use mutual TLS between the nodes, and make tokens to try in tls/oncall and tls/reader
     #[arg(long)]
     tls: bool,

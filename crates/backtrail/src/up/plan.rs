@@ -14,7 +14,7 @@ use super::Args;
 use super::manifest::{Entry, Manifest, read_json, write_json};
 use super::ports::Ports;
 use crate::credentials;
-use crate::demo::{self, Service};
+use crate::demo::{self, Instance, Service};
 
 /// A small cluster's coordinators and store nodes need less warm memory than the default.
 const WARM_KIB_PER_HOST: u64 = 512;
@@ -71,22 +71,24 @@ impl<'a> Planner<'a> {
         Ok(Manifest { pid: std::process::id(), nodes: [agents, coordinators, stores].concat(), demo })
     }
 
-    /// The services take the hosts in turn.
+    /// The services take the hosts in turn, and a further instance takes the host after the last one's.
     fn demo(&mut self, agents: &[Entry], page: &str) -> anyhow::Result<Vec<Entry>> {
-        let addresses = Service::ALL.map(|service| self.port(demo::GATEWAY_PORT, service == Service::Gateway));
-        let addresses: Vec<_> = addresses.into_iter().collect::<Result<_, _>>()?;
-        let plan = |(service, agent): (Service, &Entry)| {
+        let instances = Instance::running(self.args.incidents);
+        let addresses = instances.iter().map(|it| self.port(demo::GATEWAY_PORT, it.service == Service::Gateway));
+        let addresses: Vec<_> = addresses.collect::<Result<_, _>>()?;
+        let plan = |(place, instance): (usize, &Instance)| {
+            let agent = &agents[(instance.service as usize + instance.number) % agents.len()];
             let data_dir = agent.data_dir.as_ref().expect("an agent has a folder").display();
             let flags: [(_, &dyn Display); _] = [
-                ("--service", &service.name()),
+                ("--instance", &place),
                 ("--data-dir", &data_dir),
                 ("--services", &list(&addresses)),
                 ("--page", &page),
             ];
-            let process = self.process(demo::COMMAND, service.name(), addresses[service as usize], &flags);
+            let process = self.process(demo::COMMAND, &instance.name(), addresses[place], &flags);
             Entry { host: Some(agent.name.clone()), ..process }
         };
-        Ok(Service::ALL.into_iter().zip(agents.iter().cycle()).map(plan).collect())
+        Ok(instances.iter().enumerate().map(plan).collect())
     }
 
     /// The default cluster's first nodes get the ports that the documents name.

@@ -5,6 +5,7 @@ mod deploying;
 mod disks;
 mod doors;
 mod drafts;
+mod inquiries;
 mod inventory;
 mod known_issues;
 mod ledger;
