@@ -1,6 +1,6 @@
 // Says why a trace is not stored, and offers to collect it.
 
-import { Forbidden, ask, traceLink } from "./api.js";
+import { Forbidden, askToTrigger, traceLink } from "./api.js";
 import { button, fill, h, note, warning } from "./dom.js";
 
 /** @import { Absence } from "./api.js" */
@@ -49,10 +49,10 @@ function explain({ state, reason = "", host, class: kind, latest_revision: lates
 
 /**
  * A browser keeps a password until it is closed, so the page cannot ask for another.
- * @param {string} id
+ * @param {string} words those of the command that triggers the same
  */
-function otherToken(id) {
-  const command = h("code", {}, `backtrail trigger ${id} --credentials oncall`);
+export function otherToken(words) {
+  const command = h("code", {}, `backtrail trigger ${words} --credentials oncall`);
   return note("Sign in with that token in a private window, or run ", command);
 }
 
@@ -66,12 +66,7 @@ export function absencePanel(id, absence, onTriggered) {
   const action = h("p");
   const trigger = async () => {
     fill(action, ["Triggering…"]);
-    const request = {
-      method: "POST",
-      headers: { "content-type": "application/json" },
-      body: JSON.stringify({ trace_id: id }),
-    };
-    await ask("triggers", {}, request).then(onTriggered, (problem) =>
+    await askToTrigger({ trace_id: id }).then(onTriggered, (problem) =>
       fill(action, [warning(problem), problem instanceof Forbidden && otherToken(id)]),
     );
   };

@@ -151,6 +151,19 @@ export async function ask(path, query = {}, options = {}) {
   throw new (answer.status === 400 ? Invalid : Error)(body.error ?? `HTTP ${answer.status}`);
 }
 
+/**
+ * @template T
+ * @param {object} body a trace's ID, or what to search the hosts for
+ * @returns {Promise<T>}
+ */
+export function askToTrigger(body) {
+  return ask(
+    "triggers",
+    {},
+    { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) },
+  );
+}
+
 /** The nodes as this one sees them. The answer also sets the page's clock. */
 export async function askCluster() {
   /** @type {Cluster} */

@@ -15,7 +15,7 @@ const FIELDS = [
   ["host", "Host", "any"],
   ["attribute", "Attribute", "key=value, !=, ^=, >"],
   ["min_duration", "Slower than", "250ms"],
-  ["class", "Class", ["error", "slow", "manual", "sampled", "related"]],
+  ["class", "Class", ["error", "slow", "manual", "sampled", "related", "baseline"]],
   ["rule", "Rule", "any"],
   ["verdict", "Verdict", ["complete", "partial", "unverified"]],
   ["doubt", "Doubt", ["near", "remote"]],

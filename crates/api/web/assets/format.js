@@ -25,6 +25,14 @@ export function number(value) {
 }
 
 /**
+ * A share that is not quite none or all never reads as 0% or 100%.
+ * @param {number} share
+ */
+export function percent(share) {
+  return `${share < 0.1 ? Number((100 * share).toPrecision(2)) : Math.min(Math.round(100 * share), share < 0.999999 ? 99 : 100)}%`;
+}
+
+/**
  * @param {number} value
  * @param {string} noun
  */

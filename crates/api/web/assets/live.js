@@ -29,6 +29,7 @@ export function whileInUse(region, status) {
       [
         [selection && !selection.isCollapsed && selection.containsNode(region, true), "text is selected"],
         [region.querySelector("table:hover, svg:hover"), "the pointer is on a table or chart"],
+        [region.querySelector("input:focus"), "a field has the focus"],
         [region.querySelector("a:focus-visible, button:focus-visible"), "a link has the focus"],
       ].find(([applies]) => applies) ?? [];
     status.textContent = reason ? `Paused while ${reason}` : "";

@@ -11,7 +11,7 @@ const HEIGHT = 170;
 const [LEFT, RIGHT, TOP, BOTTOM] = [58, 14, 10, 22];
 
 /** Axes for a range of time, and a value that `levels` names from the bottom to the top. */
-class Frame {
+export class Frame {
   /**
    * @param {number} width
    * @param {[number, number]} range
@@ -146,9 +146,7 @@ export function ledgerPlot(width, samples) {
           Math.max((times[before + 1] - times[before]) / 1000, 1),
       );
   const lines = { plain: rates("fired"), complete: rates("stored"), error: rates("refused") };
-  const peak = Math.max(1, ...Object.values(lines).flat());
-  const step = 10 ** Math.floor(Math.log10(peak));
-  const top = Math.ceil(peak / step) * step;
+  const top = roundedUp(Math.max(1, ...Object.values(lines).flat()));
   const frame = new Frame(
     width,
     [times[0], times[times.length - 1]],
@@ -162,4 +160,13 @@ export function ledgerPlot(width, samples) {
     frame.element.append(svg("polyline", { points: points.join(" "), "data-kind": kind }));
   }
   return frame.element;
+}
+
+/**
+ * The least number of one figure that reaches a peak, for the top of an axis.
+ * @param {number} peak
+ */
+export function roundedUp(peak) {
+  const step = 10 ** Math.floor(Math.log10(peak));
+  return Math.ceil(peak / step) * step;
 }

@@ -1,14 +1,17 @@
 // The first view: recent flagged traces. Its filters are its address, so a search can be shared.
 
 import { Invalid, ask, traceLink } from "./api.js";
+import { breakdownPanel } from "./breakdown.js";
 import { causeLink, causesPanel, countCauses, shardWarning } from "./causes.js";
 import { badge, button, fill, h, note, panel, settlingBadge, table, verdictBadge, warning } from "./dom.js";
 import { address, filterForm } from "./filters.js";
 import { clock, duration } from "./format.js";
+import { keepPanel } from "./keep.js";
 import { keepFresh, whileInUse } from "./live.js";
 import { now } from "./now.js";
 import { durationPlot } from "./plot.js";
 import { parseRange, withDates } from "./range.js";
+import { ratesPanel } from "./rates.js";
 import { newsPanel } from "./thresholds.js";
 
 /** @import { Found, Summary } from "./api.js" */
@@ -53,14 +56,21 @@ export async function showSearch(main, typed) {
     live.checked = live.defaultChecked = false;
     history.replaceState(paged, "");
   };
-  fill(main, [filterForm(query, h("label", { class: "inline" }, live, "Live")), paused, problems, results]);
+  fill(main, [
+    filterForm(query, h("label", { class: "inline" }, live, "Live")),
+    paused,
+    problems,
+    keepPanel(query),
+    results,
+  ]);
   /** @param {Record<string, string>} changes */
   const linkWith = (changes) =>
     address([...[...query].filter(([name]) => !(name in changes)), ...Object.entries(changes)]);
+  const breakdown = breakdownPanel(query);
   let hasFailed = false;
   const refresh = async () => {
     try {
-      fill(results, await panels(query, results.clientWidth - 26, linkWith, paging));
+      fill(results, await panels(query, results.clientWidth - 26, linkWith, paging, breakdown));
       fill(problems, []);
       hasFailed = false;
     } catch (problem) {
@@ -77,21 +87,31 @@ export async function showSearch(main, typed) {
  * @param {number} width
  * @param {(changes: Record<string, string>) => string} linkWith
  * @param {Paging} paging
+ * @param {ReturnType<typeof breakdownPanel>} breakdown
  */
-async function panels(query, width, linkWith, paging) {
+async function panels(query, width, linkWith, paging, breakdown) {
   const [from, end] = paging.left?.range ?? parseRange(query, now());
   const to = Math.min(end, now());
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
   filters.set("start", new Date(from).toJSON());
   filters.delete("end");
   if (end < Infinity) filters.set("end", new Date(end).toJSON());
-  const counting = countInRange(filters, !query.get("start"), from, to).then((kinds) =>
-    causesPanel(kinds, to, linkWith),
-  );
-  const [found, causes, latency] = await Promise.all([
+  /** @param {number} start @param {number} end */
+  const narrow = (start, end) =>
+    location.assign(linkWith({ start: new Date(start).toJSON(), end: new Date(end).toJSON() }));
+  const counting = countInRange(filters, !query.get("start"), from, to);
+  // The rates behind one cause are those of its service.
+  const kind = query.get("kind")
+    ? counting.then(
+        ({ kinds }) => kinds[0],
+        () => undefined,
+      )
+    : Promise.resolve(undefined);
+  const [found, causes, latency, rates] = await Promise.all([
     search(filters, { limit: String(NEWEST), draft: "true" }),
-    counting.catch(warning),
+    counting.then((kinds) => causesPanel(kinds, to, linkWith)).catch(warning),
     newsPanel(filters, from, to),
+    kind.then((cause) => ratesPanel(filters, cause?.service, width, narrow)).catch(warning),
   ]);
   if (!found.traces.length && !found.next) {
     const advice = note(
@@ -101,7 +121,7 @@ async function panels(query, width, linkWith, paging) {
       h("a", { href: address([["start", "7d"]]) }, "Show the last week, unfiltered"),
     );
     const syntax = query.get("attribute") && note(ATTRIBUTE_FORMS);
-    return [shardWarning(found), latency, panel("No traces", "", advice, syntax, draftsNote(found))];
+    return [shardWarning(found), latency, panel("No traces", "", advice, syntax, draftsNote(found)), rates];
   }
   const plotted = found.traces.concat(
     found.next ? await sampleEarlier(filters, from, Date.parse(found.traces.at(-1)?.time ?? "") || to) : [],
@@ -109,9 +129,6 @@ async function panels(query, width, linkWith, paging) {
   const times = plotted.map((trace) => Date.parse(trace.time));
   /** @type {[number, number]} */
   const range = [query.has("start") ? from : Math.min(to - SHORTEST_RANGE_MS, ...times), Math.max(to, ...times)];
-  /** @param {number} start @param {number} end */
-  const narrow = (start, end) =>
-    location.assign(linkWith({ start: new Date(start).toJSON(), end: new Date(end).toJSON() }));
   const listedUntil = Math.min(end, Date.parse(found.traces[0]?.time) + 1 || to);
   const legend = h(
     "span",
@@ -119,12 +136,14 @@ async function panels(query, width, linkWith, paging) {
     badge("error"),
     badge("slow"),
     badge("manual"),
-    ...["sampled", "related"].map((name) => plotted.some((trace) => trace.class === name) && badge(name)),
+    ...["sampled", "related", "baseline"].map((name) => plotted.some((trace) => trace.class === name) && badge(name)),
     ` hollow if partial${found.next ? ", with busy times sampled at intervals" : ""}; drag to narrow`,
   );
   return [
     causes,
+    breakdown(filters, await kind),
     latency,
+    rates,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),
     await listPanel(filters, found, paging.left?.rows ?? ROWS, (rows) =>
       paging.hold({ rows, range: [from, listedUntil] }),

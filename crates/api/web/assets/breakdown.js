@@ -1,0 +1,225 @@
+// What a search's traces have in common: the values that set them apart, and their count by any key.
+
+import { ask, askToTrigger } from "./api.js";
+import { shardWarning } from "./causes.js";
+import { button, fill, h, note, svg, table, warning } from "./dom.js";
+import { address } from "./filters.js";
+import { clock, count, number, percent } from "./format.js";
+import { refusal, shortfalls } from "./keep.js";
+import { sleep } from "./live.js";
+
+/** @import { Kind, Shortfall } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+/** @import { Kept } from "./keep.js" */
+
+/** @typedef {{value: string, resource_of: string | null}} Value */
+/**
+ * @typedef {Shortfall & {total: number, examined: number, searched_back_to: string | null,
+ *   values: (Value & {traces: number})[], distinct: number, without_value: number,
+ *   distinctive: (Value & {key: string, share: number, usual_share: number})[], compared: number,
+ *   usual_examined: number, usual_from: "baseline" | "other_traces" | null}} Breakdown
+ */
+
+const ROWS = 6;
+const KEYS = ["host", "service.version", "service", "operation"];
+/** A breakdown reads hundreds of traces, so it is refreshed less often than the rest. */
+const REFRESH_MS = 20_000;
+const BASELINE_SIZE = 200;
+const LONGEST_COLLECTION_MS = 20_000;
+
+/**
+ * Returns a function that gives the panel. The panel is made once and loads by itself, so that it never holds up the
+ * other results.
+ * @param {URLSearchParams} query as in the address
+ */
+export function breakdownPanel(query) {
+  let [filters, loadedAt] = [query, -Infinity];
+  /** @type {Kind | undefined} */
+  let cause;
+  const key = h("input", { value: KEYS[0], list: "breakdown-keys", "aria-label": "Count by", spellcheck: "false" });
+  const [apart, loadApart] = loader(
+    () => filters,
+    (found) => distinctiveValues(found, query),
+  );
+  const [counts, loadCounts] = loader(
+    () => new URLSearchParams([...filters, ["by", key.value.trim() || KEYS[0]]]),
+    (found, asked) => countedValues(found, asked.get("by") ?? "", query),
+  );
+  key.addEventListener("change", loadCounts);
+  const progress = h("div", { role: "status" });
+  const compare = button("Compare with healthy requests", async () => {
+    compare.disabled = true;
+    await collectBaseline(cause, query, progress).then(loadApart, (problem) => fill(progress, refusal(problem)));
+    compare.disabled = false;
+  });
+  const keys = h("datalist", { id: "breakdown-keys" }, ...KEYS.map((value) => h("option", { value })));
+  const element = h(
+    "section",
+    { class: "panel breakdown" },
+    h("h2", {}, "What they have in common"),
+    h(
+      "div",
+      { class: "columns" },
+      h("div", { class: "apart" }, h("p", { class: "actions" }, compare), progress, apart),
+      h("div", { class: "counted" }, h("label", { class: "actions" }, "Count by the cause's", key, keys), counts),
+    ),
+  );
+  /**
+   * @param {URLSearchParams} newFilters as the API takes them
+   * @param {Kind | undefined} onlyCause
+   */
+  return (newFilters, onlyCause) => {
+    if (![...newFilters.keys()].some((name) => !["start", "end"].includes(name))) return null;
+    [filters, cause] = [newFilters, onlyCause];
+    if (performance.now() - loadedAt > REFRESH_MS) {
+      loadedAt = performance.now();
+      loadApart().then(loadCounts);
+    }
+    return element;
+  };
+}
+
+/**
+ * An element, and a function that fills it with the answer to the latest question.
+ * @param {() => URLSearchParams} question
+ * @param {(found: Breakdown, asked: URLSearchParams) => Child[]} show
+ * @returns {[HTMLElement, () => Promise<void>]}
+ */
+function loader(question, show) {
+  const element = h("div", {}, note("Reading traces…"));
+  let latest = 0;
+  const load = async () => {
+    const [own, asked] = [++latest, new URLSearchParams(question())];
+    asked.set("limit", String(ROWS));
+    /** @param {Breakdown} found */
+    const whole = (found) => [
+      shardWarning(found),
+      ...(found.total ? show(found, asked) : [note("None is stored yet.")]),
+    ];
+    const children = await ask("breakdown", asked).then(whole, (problem) => [warning(problem)]);
+    if (own === latest) fill(element, children);
+  };
+  return [element, load];
+}
+
+/**
+ * Keeps a sample of healthy requests, and waits until they are stored.
+ * @param {Kind | undefined} cause
+ * @param {URLSearchParams} query
+ * @param {HTMLElement} progress
+ */
+async function collectBaseline(cause, query, progress) {
+  fill(progress, [note("Asking every host…")]);
+  // The operation of a service that did not answer is the name of its caller's span.
+  const operation = cause ? (cause.basis === "missing" ? null : cause.operation) : query.get("operation");
+  /** @type {Kept} */
+  const kept = await askToTrigger({
+    baseline: true,
+    service: cause?.service ?? query.get("service"),
+    operation,
+    limit: BASELINE_SIZE,
+  });
+  const wanted = kept.trace_ids.length;
+  const request = {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ trace_ids: kept.trace_ids }),
+  };
+  let stored = 0;
+  for (const start = performance.now(); stored < wanted && performance.now() - start < LONGEST_COLLECTION_MS;) {
+    fill(progress, [note(`Collecting ${count(wanted, "healthy request")}, which takes a few seconds…`)]);
+    await sleep(1000);
+    /** @type {{traces: {state: string}[]}} */
+    const { traces } = await ask("bulk/status", {}, request);
+    stored = traces.filter(({ state }) => state === "stored").length;
+  }
+  fill(progress, [
+    wanted === 0 && warning("The hosts hold no healthy request of this kind."),
+    stored < wanted &&
+      warning(`Only ${number(stored)} of ${number(wanted)} were stored. Under overload they are refused first.`),
+    ...shortfalls(kept),
+  ]);
+}
+
+/**
+ * The search, narrowed to one value. A resource's value counts only in the search's own service, so another service
+ * that the search names becomes one that the request must pass through.
+ * @param {URLSearchParams} query
+ * @param {string} key
+ * @param {Value} value
+ * @param {boolean} isAttribute
+ */
+function narrowed(query, key, { value, resource_of: owner }, isAttribute) {
+  const next = new URLSearchParams(query);
+  const [service, former] = [isAttribute ? owner : key === "service" && value, query.get("service")];
+  if (service && service !== former && (former || !query.get("operation"))) {
+    next.set("service", service);
+    next.delete("operation");
+    if (former) next.append("attribute", `service.name==${former.split("/").at(-1)}`);
+  }
+  const operator = value.endsWith("…") ? "^=" : /^[=~]/.test(value) ? "==" : "=";
+  if (isAttribute) next.append("attribute", `${key.replace(/[!^<>~*$]$/, "$& ")}${operator}${value.replace(/…$/, "")}`);
+  else next.set(key, value);
+  return address([...next]);
+}
+
+/**
+ * @param {number} share
+ * @param {string} kind
+ */
+function shareBar(share, kind) {
+  const frame = {
+    class: "share",
+    viewBox: "0 0 1 1",
+    preserveAspectRatio: "none",
+    "data-kind": kind,
+    "aria-hidden": "true",
+  };
+  return h("span", {}, percent(share), svg("svg", frame, svg("rect", { width: share, height: 1 })));
+}
+
+/** @param {Breakdown} found */
+function extent({ examined, total, searched_back_to: since }) {
+  const traces =
+    examined < total ? `A sample of ${number(examined)} from about ${count(total, "trace")}` : count(total, "trace");
+  return since ? `${traces} since ${clock(since)}` : traces;
+}
+
+/**
+ * @param {Breakdown} found
+ * @param {URLSearchParams} query
+ */
+function distinctiveValues(found, query) {
+  if (!found.usual_from)
+    return [note("No healthy request of this kind is stored, so there is nothing to compare with yet.")];
+  const rows = found.distinctive.map((it) => [
+    h("a", { href: narrowed(query, it.key, it, true) }, `${it.key} `, h("b", {}, it.value || "(empty)")),
+    shareBar(it.share, "error"),
+    shareBar(it.usual_share, "plain"),
+  ]);
+  const usual = found.usual_from === "baseline" ? "of healthy requests" : "that succeeded in other stored traces";
+  return [
+    rows.length ? table(["Stands out", "#In these", "#Usually"], rows) : note("No value stands out."),
+    note(`${extent(found)}, against ${count(found.usual_examined, "span")} ${usual}.`),
+  ];
+}
+
+/**
+ * @param {Breakdown} found
+ * @param {string} key
+ * @param {URLSearchParams} query
+ */
+function countedValues(found, key, query) {
+  const isAttribute = !["host", "service", "operation"].includes(key);
+  /** @param {Child} label @param {number} traces */
+  const row = (label, traces) => [label, traces, shareBar(traces / found.examined, "manual")];
+  const rows = found.values.map((it) =>
+    row(h("a", { href: narrowed(query, key, it, isAttribute) }, h("b", {}, it.value || "(empty)")), it.traces),
+  );
+  if (found.without_value) rows.push(row("no such value", found.without_value));
+  const more = found.distinct - found.values.length;
+  return [
+    table(["Value", "#Traces", "#Share"], rows),
+    note(extent(found), more > 0 && `, with ${count(more, "more value")}`, "."),
+  ];
+}
