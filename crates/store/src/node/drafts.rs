@@ -14,6 +14,8 @@ use tokio::time::{Instant, timeout};
 const LONGEST_POLL: Duration = Duration::from_secs(1);
 /// A coordinator that has not polled for this long is no longer asked.
 const GONE: Duration = Duration::from_secs(3);
+/// An asker with this much patience waits even for a coordinator that is overdue, as all may be in a storm.
+const PATIENT: Duration = Duration::from_secs(1);
 /// A coordinator with this many questions waiting is not asked more.
 const MOST_WAITING: usize = 256;
 
@@ -32,7 +34,7 @@ struct State {
     polled_at: Option<Instant>,
     unsent: Vec<(u64, Bytes)>,
     askers: HashMap<u64, oneshot::Sender<Option<Bytes>>>,
-    /// A reader has waited for it in vain, and it has answered nothing since. It is still asked, but nobody waits.
+    /// A reader has waited for it in vain, and it has answered nothing since. It is still asked, but only the patient wait.
     is_overdue: bool,
 }
 
@@ -61,7 +63,7 @@ impl DraftLines {
     /// See [`backtrail_api::Store::ask_coordinators`].
     pub fn ask(&self, question: &Bytes, patience: Duration) -> BoxStream<'static, Option<Bytes>> {
         let ask = |line: &Arc<Line>| {
-            let (line, answer) = (line.clone(), line.send(question));
+            let (line, answer) = (line.clone(), line.send(question, patience >= PATIENT));
             async move {
                 let answer = timeout(patience, answer?).await;
                 line.state.lock().is_overdue |= answer.is_err();
@@ -80,7 +82,7 @@ impl DraftLines {
 
 impl Line {
     /// Returns the answer to wait for, if it is worth waiting.
-    fn send(&self, question: &Bytes) -> Option<oneshot::Receiver<Option<Bytes>>> {
+    fn send(&self, question: &Bytes, is_patient: bool) -> Option<oneshot::Receiver<Option<Bytes>>> {
         let (mut state, number, (asker, answer)) = (self.state.lock(), rand::random(), oneshot::channel());
         state.askers.retain(|_, asker| !asker.is_closed());
         if state.unsent.len().max(state.askers.len()) >= MOST_WAITING {
@@ -89,7 +91,7 @@ impl Line {
         state.unsent.push((number, question.clone()));
         state.askers.insert(number, asker);
         self.wake.notify_one();
-        (!state.is_overdue).then_some(answer)
+        (is_patient || !state.is_overdue).then_some(answer)
     }
 }
 
@@ -114,4 +116,14 @@ async fn a_silent_coordinator_is_waited_for_once_and_again_only_when_it_has_answ
     assert_eq!(ask_while_only_the_first_answers().await, (one_of_two, patience));
     tokio::time::sleep(GONE).await;
     assert_eq!(lines.ask(&question, patience).count().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_patient_asker_gets_the_answer_of_an_overdue_coordinator() {
+    let (lines, question) = (DraftLines::default(), Bytes::from_static(b"?"));
+    lines.poll(1).await;
+    assert_eq!(lines.ask(&question, PATIENT / 2).next().await, Some(None));
+    let mut answers = lines.ask(&question, PATIENT);
+    lines.poll(1).await.into_iter().for_each(|(number, question)| lines.take_answer(1, number, Some(question)));
+    assert_eq!(answers.next().await, Some(Some(question)));
 }
