@@ -215,7 +215,7 @@ fn a_bad_file_is_refused_with_its_line_and_cause() {
         ("[[rule]]\nname = 'a'\nmin_duration = '250'", ["line 3", "like \"250ms\""]),
         ("[[rule]]\nname = 'a'\nsample = 5", ["line 3", "from 0 to 1"]),
         ("[[rule]]\nname = 'a'\nsample = nan", ["line 3", "from 0 to 1"]),
-        ("[[rule]]\nname = 'a'\nclass = 'manual'", ["line 3", "`slow` or `error`"]),
+        ("[[rule]]\nname = 'a'\nclass = 'manual'", ["line 3", "`slow`, `error`, `baseline`"]),
         ("[[rule]]\nname = 'a'\nattributes = { a = [1] }", ["line 3", "one string, number or boolean"]),
         ("\n[[rule]]\nname = 'a'", ["line 2", "has no condition"]),
         ("[[rule]]\nname = 'a'\nsample = 1\n[[rule]]\nname = 'a'\nsample = 1", ["line 4", "earlier rule"]),
