@@ -3,7 +3,7 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::{Attempt, Chunk, Class, Source, SpanGroup, Ticket};
-use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, Packer, VERSION};
+use backtrail_pack::{Block, Content, Directory, Effort, Entries, Item, Note, Packer, VERSION};
 
 fn section(version: u8, content: &[u8]) -> Vec<u8> {
     let rest = [&[version], content].concat();
@@ -28,8 +28,9 @@ libfuzzer_sys::fuzz_target!(|parts: [&[u8]; 4]| {
 
     let (codec, any) = (&block[9..10], section(VERSION, parts[0]));
     let [shape, codes, listed] = [0, 1, 3].map(|part| stream(parts[part]));
-    for version in [6, VERSION] {
-        let _ = Content::read(&section(version, &[codec, &shape, &codes, &listed, parts[2]].concat()), 0);
+    for (version, more) in [(6, Vec::new()), (VERSION, stream(parts[2]))] {
+        let block = section(version, &[codec, &shape, &codes, &listed, &more, parts[2]].concat());
+        let _ = (Content::read(&block, 0), Entries::open(&block).map(|entries| entries.evidence(0)));
     }
     let _ = Block::open(&section(2, &[codec, &shape, &listed, parts[2]].concat()));
     let _ = (Block::open(&any), Note::parse(&any));

@@ -1,7 +1,6 @@
 //! Makes the digest of one piece, on its agent.
 
 use backtrail_model::conceal::plainest;
-use backtrail_model::plain::append;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::{Source, Text};
@@ -126,7 +125,7 @@ impl Builder {
         let is_whole = self.begins == 1 && self.ends == 1 && !self.has_loose_spans;
         self.reduce(if is_whole { Budget::WHOLE_VISIT } else { Budget::PART });
         (self.begins, self.ends, self.has_loose_spans) = (0, 0, false);
-        append(&self.digest, out);
+        self.digest.append_piece(out);
         self.digest.nodes.clear();
         self.digest.covers.clear();
         self.digest.dropped = Dropped::default();

@@ -17,7 +17,7 @@ const ENTRY_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Callees {
-    /// Digests as postcard, end to end.
+    /// [Pieces](crate::piece), end to end.
     #[serde(with = "serde_bytes")]
     pieces: Vec<u8>,
     /// By the parent of a failure and the start of its piece, that piece's end.

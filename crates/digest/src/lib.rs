@@ -15,6 +15,7 @@ mod headline;
 mod merger;
 mod name;
 mod node;
+mod piece;
 mod reduce;
 mod wire;
 
@@ -52,7 +53,7 @@ pub struct Digest {
 }
 
 /// Bounds on what reductions have forgotten, from which a headline knows when it cannot name the longest wait.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Dropped {
     /// The most own time of a dropped span.
     wait_ns: u64,
@@ -122,7 +123,9 @@ impl Digest {
     fn spare_callees(&mut self) -> &mut Callees {
         let mut first = Callees::default();
         if self.callees.is_none() && self.nodes.iter().any(Node::is_failed_callee) {
-            first.keep(&postcard::to_stdvec(self).expect("a digest is plain data"), &self.nodes);
+            let mut piece = Vec::new();
+            self.append_piece(&mut piece);
+            first.keep(&piece, &self.nodes);
         }
         Arc::make_mut(self.callees.get_or_insert_with(|| first.into()))
     }

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use backtrail_model::fetch::fetch;
+
 use crate::callees::Callees;
 use crate::reduce::Budget;
 use crate::{Digest, node};
@@ -13,7 +15,7 @@ use crate::{Digest, node};
 /// So many bytes hold about a third of the nodes that a digest may have.
 const MOST_UNREAD: usize = 8 << 10;
 /// The digests of a usual trace fit in this.
-const USUAL_BYTES: usize = 1536;
+const USUAL_BYTES: usize = 1280;
 /// A reduction has room for the chains of this many failed callees.
 const FEW_CALLEES: usize = 8;
 /// A chain of failures is recalled through at most this many pieces.
@@ -22,7 +24,7 @@ const MOST_HOPS: usize = 64;
 #[derive(Debug, Default)]
 pub struct Merger {
     merged: Digest,
-    /// Digests as postcard, end to end.
+    /// [Pieces](crate::piece), end to end.
     unread: Vec<u8>,
 }
 
@@ -39,7 +41,7 @@ impl Merger {
         (self.merged == Digest::default()).then_some(&self.unread)
     }
 
-    /// Adds a piece's digest, as postcard. If it is malformed, only the headline suffers.
+    /// Adds a piece's digest, as a [`crate::Builder`] wrote it. If it is malformed, only the headline suffers.
     pub fn add(&mut self, digest: &[u8]) {
         self.unread.reserve(USUAL_BYTES.saturating_sub(self.unread.len()));
         self.unread.extend_from_slice(digest);
@@ -59,6 +61,14 @@ impl Merger {
             self.recall(&callees);
         }
         &mut self.merged
+    }
+
+    /// All that has been added, and the same to store with a revision. That is either a compacted digest, or the pieces as
+    /// they came, which a pack stores in a few bytes a node.
+    pub fn merged_and_stored(&mut self) -> (&Digest, (Digest, Vec<u8>)) {
+        let (is_unmerged, pieces) = (self.unmerged().is_some(), self.read(true));
+        let merged = self.merged();
+        (merged, if is_unmerged { (Digest::default(), pieces) } else { (merged.compacted(), Vec::new()) })
     }
 
     /// Merges again the pieces that carry on where a chain of failures ends, each at most once.
@@ -83,10 +93,16 @@ impl Merger {
         }
     }
 
-    /// Pieces that are not new have been recalled, and so are among the callees already.
-    fn read(&mut self, is_new: bool) {
-        let mut unread = &self.unread[..];
+    /// Pieces that are not new have been recalled, and so are among the callees already. Returns the bytes that it has read.
+    fn read(&mut self, is_new: bool) -> Vec<u8> {
+        let bytes = std::mem::take(&mut self.unread);
+        if bytes.is_empty() {
+            return bytes;
+        }
+        let mut unread = &bytes[..];
+        fetch(unread);
         self.merged.nodes.reserve(unread.len() / 32);
+        self.merged.covers.reserve(unread.len() / 48);
         loop {
             let (mut rest, known) = (unread, self.merged.nodes.len());
             if self.merged.take_piece(&mut rest).is_none() {
@@ -97,10 +113,10 @@ impl Merger {
             }
             unread = rest;
         }
-        self.unread = Vec::new();
         self.merged.tidy();
         if self.merged.is_full() {
             self.merged.reduce(Budget::WIDE);
         }
+        bytes
     }
 }

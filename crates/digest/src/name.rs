@@ -9,6 +9,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use backtrail_model::Text;
+use backtrail_model::proto::{read_varint, write_varint};
 
 const LONGEST_SHORT: usize = 23;
 
@@ -36,9 +37,17 @@ impl Name {
         copied.and_then(|()| Self::short(&ample, bytes.len())).unwrap_or_else(|| Self(Bytes::Long(bytes.into())))
     }
 
-    /// Takes a name of so many bytes off the front of `bytes`.
+    /// Appends its length and its bytes.
     #[inline(always)]
-    pub fn take(bytes: &mut &[u8], len: usize) -> Option<Self> {
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        write_varint(out, self.as_bytes().len() as u64);
+        out.extend_from_slice(self.as_bytes());
+    }
+
+    /// Takes the same off the front of `bytes`.
+    #[inline(always)]
+    pub fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let len = read_varint(bytes)?.try_into().ok()?;
         let (ample, own) = (bytes.first_chunk(), bytes.split_off(..len)?);
         Some(ample.and_then(|ample| Self::short(ample, len)).unwrap_or_else(|| Self::new(own)))
     }

@@ -142,6 +142,14 @@ pub fn sort(nodes: &mut [Node]) {
     nodes.sort_unstable_by(|a, b| (a.parent, a.id).cmp(&(b.parent, b.id)).then_with(|| a.key().cmp(&b.key())));
 }
 
+/// The order in which nodes are written, since a parent then usually comes just before its child.
+#[inline]
+pub fn by_start(nodes: &[Node]) -> SmallVec<[&Node; USUAL_NODES]> {
+    let mut nodes: SmallVec<_> = nodes.iter().collect();
+    nodes.sort_by_key(|node: &&Node| node.start_unix_ns);
+    nodes
+}
+
 /// The place of one of the nodes, which are sorted by key.
 pub fn place(nodes: &[Node], node: &Node) -> usize {
     nodes.partition_point(|other| other.key() < node.key())

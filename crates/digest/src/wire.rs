@@ -1,4 +1,4 @@
-//! The compact form of a digest's nodes. Each one is written as its difference from the one before.
+//! The stored form of a merged digest. Each node is written as its difference from the one before.
 //!
 //! A row with no ID and no [`role::TOP`] is neither a span nor a running visit. It is a [`Cover`] if it has a parent, and
 //! otherwise the digest's [`Dropped`]. Digests that version 0.4.0 stored have no such rows. A digest that has spared a
@@ -6,17 +6,14 @@
 
 use std::fmt::{self, Formatter};
 
-use backtrail_model::proto::read_varint;
-use backtrail_model::record::take;
-use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use crate::callees::Callees;
 use crate::cover::{self, Cover, Stretch};
 use crate::name::Name;
-use crate::node::{self, Failure, Node, USUAL_NODES, role};
-use crate::{Call, Digest, Dropped};
+use crate::node::{self, Failure, Node, role};
+use crate::{Digest, Dropped};
 
 /// The bit of a cover's row that holds [`Cover::has_callee`].
 const HAS_CALLEE: u8 = role::ENTRY;
@@ -88,9 +85,7 @@ impl Serialize for Rows<'_> {
         let Digest { nodes, covers, dropped, .. } = self.0;
         let dropped = (*dropped != Dropped::default()).then(|| dropped_row(*dropped));
         let others: Vec<Node> = covers.iter().flat_map(cover_rows).chain(dropped).collect();
-        // Reading sorts the nodes again. In order of their start, a parent usually comes just before its child.
-        let mut rows: SmallVec<[&Node; USUAL_NODES]> = nodes.iter().collect();
-        rows.sort_by_key(|node| node.start_unix_ns);
+        let mut rows = node::by_start(nodes);
         rows.extend(&others);
         write(&rows, serializer)
     }
@@ -207,50 +202,6 @@ impl Previous {
             failure: written.failure,
         }
     }
-}
-
-impl Digest {
-    /// Takes one piece's digest off the front of `bytes` and adds it, which leaves this digest untidy.
-    pub(crate) fn take_piece(&mut self, bytes: &mut &[u8]) -> Option<()> {
-        let mut previous = Previous::default();
-        for _ in 0..read_varint(bytes)? {
-            self.add_row(previous.follow_with(Written::take(bytes)?));
-        }
-        let (calls, replies): (Vec<Call>, Vec<u32>) = take_postcard(bytes)?;
-        self.calls.extend(calls);
-        self.replies.extend(replies);
-        Some(())
-    }
-}
-
-impl Written<Name, Box<Failure>> {
-    /// Does what deserializing does, in under half the time.
-    #[inline(always)]
-    fn take(bytes: &mut &[u8]) -> Option<Self> {
-        #[inline(always)]
-        fn name(bytes: &mut &[u8]) -> Option<Name> {
-            let len = read_varint(bytes)?.try_into().ok()?;
-            Name::take(bytes, len)
-        }
-        let is_some = |bytes: &mut &[u8]| bytes.split_off_first().map(|&flag| flag != 0);
-        Some(Self {
-            id: u64::from_le_bytes(take(bytes)?),
-            parent: if is_some(bytes)? { Some(take(bytes)?) } else { None },
-            process: if is_some(bytes)? { Some((name(bytes)?, name(bytes)?)) } else { None },
-            name: name(bytes)?,
-            roles: *bytes.split_off_first()?,
-            start_step_ns: read_varint(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1))?,
-            duration_ns: read_varint(bytes)?,
-            children_ns: read_varint(bytes)?,
-            failure: if is_some(bytes)? { Some(take_postcard(bytes)?) } else { None },
-        })
-    }
-}
-
-fn take_postcard<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    Some(value)
 }
 
 /// Postcard writes text as it does bytes.

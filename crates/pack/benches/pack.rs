@@ -13,7 +13,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use backtrail_model::{Seal, SpanGroup};
-use backtrail_pack::{Block, Content, Directory, Effort, Item, Note, Packer, salted};
+use backtrail_pack::{Block, Content, Directory, Effort, Entries, Item, Note, Packer, salted};
 use compactor::Compactor;
 use sbbf_rs_safe::Filter;
 
@@ -68,10 +68,16 @@ fn measure(name: &str, seals: &[Seal], expected: &[Seal], (effort, per_pack): (E
     });
     let entries = Vec::from_iter(entries);
     for ((block, location), seal) in entries.iter().zip(expected) {
-        assert!(Content::read(block, location.slot).unwrap().spans == seal.spans.to_otlp());
+        let Content { evidence, spans } = Content::read(block, location.slot).unwrap();
+        assert!(spans == seal.spans.to_otlp() && evidence.unwrap().skeleton == seal.skeleton);
     }
     let reading = time(entries.len().div_ceil(7), || {
         entries.iter().step_by(7).for_each(|(block, location)| drop(black_box(Content::read(block, location.slot))));
+    });
+    let prior = time(entries.len().div_ceil(7), || {
+        for (block, location) in entries.iter().step_by(7) {
+            black_box(Entries::open(block).unwrap().evidence(location.slot).unwrap());
+        }
     });
     let terms = time(entries.len(), || {
         for same in entries.chunk_by(|_, next| next.1.slot > 0) {
@@ -82,7 +88,7 @@ fn measure(name: &str, seals: &[Seal], expected: &[Seal], (effort, per_pack): (E
     let bytes = packs.iter().map(Vec::len).sum::<usize>() / seals.len();
     let notes = entries.iter().map(|(_, location)| location.note.len as usize).sum::<usize>() / seals.len();
     println!(
-        "{name:22} {:8} {per_pack:6} {packing:>12} {reading:>12} {terms:>12} {bytes:6} {notes:6}",
+        "{name:22} {:8} {per_pack:6} {packing:>12} {reading:>12} {prior:>12} {terms:>12} {bytes:6} {notes:6}",
         format!("{effort:?}")
     );
 }
@@ -95,7 +101,9 @@ fn run(name: &str, plain: &[Seal]) {
     let memory = sent.iter().map(|seal| seal.spans.clone().memory()).sum::<usize>() / sent.len();
     let size = plain.iter().map(|seal| seal.spans.size()).sum::<usize>() / plain.len();
     println!("{name}: a trace's spans take {size} B as OTLP, and {memory} B of memory");
-    println!("spans                  effort   a pack   µs to pack      to read    for terms  bytes   note");
+    println!(
+        "spans                  effort   a pack   µs to pack      to read  for a prior    for terms  bytes   note"
+    );
     for setting in [(Effort::Smallest, 1), (Effort::Smallest, 4), (Effort::Small, 100), (Effort::Fast, 100)] {
         measure("templates and values", &sent, plain, setting);
     }

@@ -17,3 +17,12 @@ pub fn push_cut<const N: usize>(out: &mut Vec<u8>, bytes: [u8; N], len: usize) {
     out.extend_from_slice(&bytes);
     out.truncate(end);
 }
+
+/// Appends the first `len` of `ample`, which are mostly few.
+#[inline(always)]
+pub fn push_short(out: &mut Vec<u8>, ample: &[u8], len: usize) {
+    match ample.first_chunk::<32>() {
+        Some(&ample) if len <= 32 => push_cut(out, ample, len),
+        _ => out.extend_from_slice(&ample[..len]),
+    }
+}

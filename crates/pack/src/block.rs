@@ -1,13 +1,13 @@
 //! Blocks: a few entries, compressed together.
 //!
 //! ```text
-//! block  codec: u8, shape, codes, listing and letters, noise
+//! block  codec: u8, shape, words' codes, listing's text and letters, listing's codes, noise
 //! ```
 //!
-//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are. The codes
-//! and letters make up the [text](crate::words). The shape, text and noise hold first the [spans that are
-//! OTLP](crate::spans), and then the [rows](crate::rows). The lengths of those three first parts follow the listing.
-//! Formats before 7 have no rows, and no such lengths.
+//! All but the noise are [compressed](crate::compress). The [listing](crate::listing) says what the entries are, and has the
+//! start of the noise. The words' codes and letters make up the [text](crate::words). The shape, text and noise then hold
+//! the [spans that are OTLP](crate::spans), and last the [rows](crate::rows). The lengths of the OTLP's three parts follow the
+//! listing's text. Formats before 7 have no rows, no such lengths, and a listing that is all text.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,10 +15,11 @@ use std::sync::Arc;
 use backtrail_model::cursor::{Cursor, SLACK};
 use backtrail_model::{Gap, Headline, Source, SpanGroup, TriggerCount, TriggerNote};
 use bytes::Bytes;
+use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{decompress, take_stream};
-use crate::listing::Listing;
+use crate::listing::{self, Former, Head, Listing};
 use crate::rows::{self, Table, TermsGiven};
 use crate::section::{self, PackError};
 use crate::{format_2, format_6, spans, term, words};
@@ -37,6 +38,64 @@ pub struct Evidence {
     pub watched_until_unix_us: u64,
     #[serde(with = "serde_bytes")]
     pub skeleton: Vec<u8>,
+}
+
+/// A block's entries without their spans.
+#[derive(Debug)]
+pub struct Entries(AnyListing);
+
+#[derive(Debug)]
+enum AnyListing {
+    Former(Former),
+    Current(Box<Listing>),
+}
+
+impl Entries {
+    pub fn open(block: &[u8]) -> Result<Self, PackError> {
+        let (version, content) = section::open_versioned(block)?;
+        let decode = || {
+            let (&codec, mut rest) = content.split_first()?;
+            let span_streams = if version >= 3 { 2 } else { 1 };
+            (0..span_streams).try_for_each(|_| take_stream(&mut rest).map(drop))?;
+            Some(Self(match version {
+                ..=format_6::VERSION => {
+                    AnyListing::Former(Former::take(version, &decompress(version, codec, &mut rest)?)?.0)
+                }
+                _ => AnyListing::Current(take_listing(version, codec, &mut rest)?.into()),
+            }))
+        };
+        decode().ok_or(PackError::Corrupt)
+    }
+
+    /// `None` for a chunk.
+    pub fn evidence(&self, slot: u32) -> Result<Option<Evidence>, PackError> {
+        self.evidence_by(slot, Listing::evidence)
+    }
+
+    fn evidence_by(
+        &self,
+        slot: u32,
+        read: impl FnOnce(&Listing, usize) -> Option<Option<Evidence>>,
+    ) -> Result<Option<Evidence>, PackError> {
+        let evidence = match &self.0 {
+            AnyListing::Former(former) => former.entries.get(slot as usize).map(|(evidence, _)| evidence.clone()),
+            AnyListing::Current(listing) => read(listing, slot as usize),
+        };
+        evidence.ok_or(PackError::Corrupt)
+    }
+
+    fn source(&self, number: u32) -> Result<&Arc<Source>, PackError> {
+        let source = match &self.0 {
+            AnyListing::Former(former) => former.sources.get(number as usize),
+            AnyListing::Current(listing) => listing.source(number),
+        };
+        source.ok_or(PackError::Corrupt)
+    }
+}
+
+fn take_listing(version: u8, codec: u8, rest: &mut &[u8]) -> Option<Listing> {
+    let (text, codes) = (decompress(version, codec, rest)?, decompress(version, codec, rest)?);
+    Listing::new(version, text.into_owned(), codes.into_owned(), rest)
 }
 
 /// One entry, read back.
@@ -62,71 +121,62 @@ impl Content {
 /// A block, checked and decompressed. An entry's spans become OTLP only when it is asked for.
 #[derive(Debug)]
 pub struct Block {
-    sources: Vec<Arc<Source>>,
-    slots: Vec<Slot>,
+    entries: Entries,
+    /// Each entry's groups.
+    slots: Vec<Vec<Group>>,
     table: Table,
 }
 
 #[derive(Debug)]
-struct Slot {
-    evidence: Option<Evidence>,
-    groups: Vec<Group>,
-}
-
-#[derive(Debug)]
 struct Group {
-    source: usize,
+    source: u32,
     count: u32,
     rows: Range<usize>,
+}
+
+impl Group {
+    /// `end` counts the rows of the block's groups so far.
+    fn after(end: &mut usize, listing::Group { source, spans, rows }: listing::Group) -> Self {
+        *end += rows as usize;
+        Self { source, count: spans, rows: *end - rows as usize..*end }
+    }
 }
 
 impl Block {
     pub fn open(block: &[u8]) -> Result<Self, PackError> {
         let (version, content) = section::open_versioned(block)?;
-        Self::decode(version, content).ok_or(PackError::Corrupt)
+        let decode = if version <= format_6::VERSION { Self::decode_former } else { Self::decode };
+        content.split_first().and_then(|(&codec, rest)| decode(version, codec, rest)).ok_or(PackError::Corrupt)
     }
 
-    /// The evidence in each slot of a block, without the cost of decoding its spans.
-    pub fn evidence(block: &[u8]) -> Result<Vec<Option<Evidence>>, PackError> {
-        let (version, content) = section::open_versioned(block)?;
-        let decode = || {
-            let (&codec, mut rest) = content.split_first()?;
-            let span_streams = if version >= 3 { 2 } else { 1 };
-            (0..span_streams).try_for_each(|_| take_stream(&mut rest).map(drop))?;
-            Some(Listing::take(version, &decompress(version, codec, &mut rest)?)?.0.into_evidence())
+    fn decode(version: u8, codec: u8, mut rest: &[u8]) -> Option<Self> {
+        let (shape, codes) = (decompress(version, codec, &mut rest)?, decompress(version, codec, &mut rest)?);
+        let listing = take_listing(version, codec, &mut rest)?;
+        let (mut heads, mut end) = (Vec::with_capacity(rest.len() / 48), 0);
+        let slot = |slot| {
+            let mut groups = Vec::with_capacity(16);
+            listing.groups(slot, &mut heads, |group| groups.push(Group::after(&mut end, group))).map(|_| groups)
         };
-        decode().ok_or(PackError::Corrupt)
+        let slots = (0..listing.entries()).map(slot).collect::<Option<_>>()?;
+        let (parts, letters) = postcard::take_from_bytes(listing.text_after()).ok()?;
+        let table = OtlpParts::read(parts, &shape, &words::decode(&codes, letters)?, rest, &heads)?;
+        (end == table.len()).then(|| Self { entries: Entries(AnyListing::Current(listing.into())), slots, table })
     }
 
-    fn decode(version: u8, content: &[u8]) -> Option<Self> {
-        let (&codec, mut rest) = content.split_first()?;
+    fn decode_former(version: u8, codec: u8, mut rest: &[u8]) -> Option<Self> {
         let shape = decompress(version, codec, &mut rest)?;
         let codes = if version >= 3 { Some(decompress(version, codec, &mut rest)?) } else { None };
         let listed = decompress(version, codec, &mut rest)?;
-        let (Listing { sources, entries }, after) = Listing::take(version, &listed)?;
-        let lens = entries.iter().flat_map(|(_, groups)| groups).map(|&(.., len)| len as usize);
-        let table = match codes {
-            None => Table::of_otlp(joined(lens.clone().sum(), |out| format_2::join(&shape, after, rest, out))?, lens),
-            Some(codes) if version <= format_6::VERSION => {
-                let text = words::decode(&codes, after)?;
-                Table::of_otlp(joined(lens.clone().sum(), |out| spans::join(&shape, &text, rest, out))?, lens)
-            }
-            Some(codes) => {
-                let (parts, letters) = postcard::take_from_bytes(after).ok()?;
-                OtlpParts::read(parts, &shape, &words::decode(&codes, letters)?, rest)?
-            }
-        };
-        let mut end = 0;
-        let mut group = |(source, count, len): (u32, u32, u32)| {
-            let start = end;
-            end += if version <= format_6::VERSION { 1 } else { len as usize };
-            Some(Group { source: source as usize, count, rows: start..end }).filter(|it| it.source < sources.len())
-        };
-        let slot = |(evidence, groups): (_, Vec<_>)| {
-            Some(Slot { evidence, groups: groups.into_iter().map(&mut group).collect::<Option<_>>()? })
-        };
-        let slots = entries.into_iter().map(slot).collect::<Option<_>>()?;
-        (end == table.len()).then_some(Self { sources, slots, table })
+        let (former, after) = Former::take(version, &listed)?;
+        let lens = former.entries.iter().flat_map(|(_, groups)| groups).map(|&(.., len)| len as usize);
+        let otlp = joined(lens.clone().sum(), |out| match codes {
+            None => format_2::join(&shape, after, rest, out),
+            Some(codes) => spans::join(&shape, &words::decode(&codes, after)?, rest, out),
+        })?;
+        let (table, mut end) = (Table::of_otlp(otlp, lens), 0);
+        let mut group = |&(source, spans, _): &_| Group::after(&mut end, listing::Group { source, spans, rows: 1 });
+        let slots = former.entries.iter().map(|(_, groups)| groups.iter().map(&mut group).collect()).collect();
+        Some(Self { entries: Entries(AnyListing::Former(former)), slots, table })
     }
 
     /// About the bytes of its spans as OTLP, which is more than it holds.
@@ -136,34 +186,36 @@ impl Block {
 
     /// About the bytes of one entry's spans as OTLP.
     pub fn entry_size(&self, slot: u32) -> usize {
-        self.slot(slot).map_or(0, |slot| slot.groups.iter().map(|group| self.table.size(group.rows.clone())).sum())
+        self.slot(slot).map_or(0, |groups| groups.iter().map(|group| self.table.size(group.rows.clone())).sum())
     }
 
-    fn slot(&self, slot: u32) -> Result<&Slot, PackError> {
+    fn slot(&self, slot: u32) -> Result<&Vec<Group>, PackError> {
         self.slots.get(slot as usize).ok_or(PackError::Corrupt)
     }
 
     pub fn entry(&self, slot: u32) -> Result<Content, PackError> {
-        let Slot { evidence, groups } = self.slot(slot)?;
-        let group = |&Group { source, count, ref rows }: &Group| SpanGroup {
-            source: Arc::clone(&self.sources[source]),
-            count,
-            bytes: self.table.to_otlp(rows.clone()),
+        let group = |&Group { source, count, ref rows }: &Group| {
+            Ok(SpanGroup {
+                source: Arc::clone(self.entries.source(source)?),
+                count,
+                bytes: self.table.to_otlp(rows.clone()),
+            })
         };
-        Ok(Content { evidence: evidence.clone(), spans: groups.iter().map(group).collect() })
+        let spans = self.slot(slot)?.iter().map(group).collect::<Result<_, PackError>>()?;
+        Ok(Content { evidence: self.entries.evidence(slot)?, spans })
     }
 
     /// Passes on the hash of each term of these entries, at least once. It makes OTLP of few spans or none.
     pub fn terms(&self, slots: impl IntoIterator<Item = u32>, each: &mut impl FnMut(u64)) -> Result<(), PackError> {
-        let (mut given, mut is_source_given) = (TermsGiven::default(), vec![false; self.sources.len()]);
+        let (mut given, mut given_sources) = (TermsGiven::default(), HashSet::default());
         for slot in slots {
-            let Slot { evidence, groups } = self.slot(slot)?;
+            let (groups, evidence) = (self.slot(slot)?, &self.entries.evidence_by(slot, Listing::bare_evidence)?);
             if let Some(Evidence { headline, triggers, gaps, .. }) = evidence {
                 term::of_seal(headline, triggers, gaps, &mut |term| each(term.hash()));
             }
             for group in groups {
-                let source = &self.sources[group.source];
-                if !std::mem::replace(&mut is_source_given[group.source], true) {
+                let source = self.entries.source(group.source)?;
+                if given_sources.insert(group.source) {
                     term::of_source(source, &mut |term| each(term.hash()));
                 }
                 self.table.terms(group.rows.clone(), &source.service, &mut given, each);
@@ -183,9 +235,9 @@ pub(crate) struct OtlpParts {
 }
 
 impl OtlpParts {
-    fn read(self, mut shape: &[u8], mut text: &[u8], mut noise: &[u8]) -> Option<Table> {
+    fn read(self, mut shape: &[u8], mut text: &[u8], mut noise: &[u8], heads: &[Head]) -> Option<Table> {
         let first = (shape.split_off(..self.shape)?, text.split_off(..self.text)?, noise.split_off(..self.noise)?);
-        rows::read(shape, text, noise, joined(self.joined, |out| spans::join(first.0, first.1, first.2, out))?)
+        rows::read(shape, text, noise, heads, joined(self.joined, |out| spans::join(first.0, first.1, first.2, out))?)
     }
 }
 

@@ -6,7 +6,7 @@ use backtrail_span::group::{self, Fixed};
 
 use crate::block::OtlpParts;
 use crate::compress::Compressor;
-use crate::listing::Lister;
+use crate::listing::{Head, Lister};
 use crate::origin::Upcoming;
 use crate::rows::RowWriter;
 use crate::spans::Splitter;
@@ -19,17 +19,16 @@ pub struct BlockWriter {
     splitter: Splitter,
     rows: RowWriter,
     words: words::Encoder,
-    /// The streams that are compressed: the shape, the codes, and the listing with the letters.
+    /// The streams that are compressed: the shape, the words' codes, and the listing's text with the letters.
     streams: [Vec<u8>; 3],
     compressor: Compressor,
-    /// For each of those streams; see [`Compressor::append`].
-    rests: [u8; 3],
+    /// For each of those streams and for the listing's codes; see [`Compressor::append`].
+    rests: [u8; 4],
 }
 
 impl BlockWriter {
-    /// Begins a block of so many entries.
-    pub fn begin(&mut self, entries: usize) {
-        self.lister.begin_block(entries);
+    pub fn begin(&mut self) {
+        self.lister.begin_block();
         self.splitter.begin_block();
         self.rows.begin_block();
     }
@@ -37,25 +36,31 @@ impl BlockWriter {
     /// Adds an entry, and returns the hashes of its spans' terms. `None` if some values do not fit their template.
     /// Without `templates`, values are stored as OTLP.
     pub fn add(&mut self, item: Item<'_>, mut templates: Option<&mut Upcoming<'_>>) -> Option<&mut Vec<u64>> {
-        self.lister.begin_entry(item);
+        self.lister.begin_entry(item.spans().groups().len());
         self.splitter.begin_entry();
         self.rows.begin_entry();
         for (head, bytes) in item.spans().groups() {
+            let source = self.lister.begin_group(head, self.splitter.terms());
             let rows = match LinkOrigin::of(head).zip(templates.as_deref_mut()) {
-                Some((origin, templates)) => self.add_values(origin, bytes, templates)?,
+                Some((origin, templates)) => self.add_values((origin, source), bytes, templates)?,
                 None => {
                     self.add_otlp(&head.origin.source().service, |out| head.origin.append_otlp(bytes, out));
                     1
                 }
             };
-            self.lister.add(head, rows, self.splitter.terms());
+            self.lister.end_group(source, head.count, rows);
         }
+        self.lister.end_entry(item);
         Some(self.splitter.terms())
     }
 
     /// Adds a row for each span of a link's group, and returns their number.
-    fn add_values(&mut self, origin: &LinkOrigin, group: &[u8], templates: &mut Upcoming<'_>) -> Option<usize> {
-        origin.listed.fetch_parts();
+    fn add_values(
+        &mut self,
+        (origin, source): (&LinkOrigin, u32),
+        group: &[u8],
+        templates: &mut Upcoming<'_>,
+    ) -> Option<usize> {
         let (mut last, mut count) = (Fixed::default(), 0);
         for span in group::spans(group) {
             count += 1;
@@ -64,8 +69,9 @@ impl BlockWriter {
                 continue;
             }
             let values = span.unfold(last)?;
-            self.rows.add((templates.take()?, origin), values, self.splitter.terms())?;
+            let duration = self.rows.add((templates.take()?, origin), values, self.splitter.terms())?;
             last = values.0;
+            self.lister.add_head(Head { id: last.id, parent: last.parent, start: last.start, duration, source });
         }
         Some(count)
     }
@@ -86,9 +92,10 @@ impl BlockWriter {
         self.words.encode([otlp.text, rows.text], codes, listed);
         section::write(out, |out| {
             out.push(effort.codec());
-            for (stream, rest) in self.streams.iter().zip(&mut self.rests) {
+            for (stream, rest) in self.streams.iter().chain([&self.lister.codes]).zip(&mut self.rests) {
                 self.compressor.append(stream, effort, rest, out);
             }
+            out.extend_from_slice(&self.lister.noise);
             out.extend_from_slice(otlp.noise);
             out.extend_from_slice(rows.noise);
         })

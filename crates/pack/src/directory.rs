@@ -3,15 +3,14 @@
 use std::ops::Range;
 
 use backtrail_model::ruling::Filing;
-use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch, plain};
+use backtrail_model::{Attempt, Class, StoredBy, TraceId, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::format_3;
+use crate::directory_rows::{self, DirectoryWriter};
 use crate::section::{self, PackError};
+use crate::{format_3, format_6};
 
 const MAGIC: [u8; 3] = *b"BTP";
-/// The first format whose directory ends with each entry's filing.
-const FILINGS_FROM: u8 = 7;
 const PREFIX_LEN: usize = Directory::PREFIX_LEN;
 
 /// A range of a pack's bytes.
@@ -62,7 +61,7 @@ pub struct Entry {
     /// It is a seal with no gaps.
     pub complete: bool,
     pub location: Location,
-    /// A directory lists these apart, after all else.
+    /// Formats before 7 have none.
     #[serde(skip)]
     pub filing: Filing,
 }
@@ -133,12 +132,13 @@ impl Directory {
     fn parse_with_end(pack: &[u8]) -> Result<(Self, usize), PackError> {
         let (version, extent) = Self::locate(pack)?;
         let content = section::open(extent.of(pack)?)?;
-        let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = section::take(version, content)?;
-        let ((stored_by, watches), rest) =
-            if version > format_3::VERSION { section::take(version, rest)? } else { Default::default() };
-        let filings: Vec<Filing> = if version >= FILINGS_FROM { section::take(version, rest)?.0 } else { Vec::new() };
-        entries.iter_mut().zip(filings).for_each(|(entry, filing)| entry.filing = filing);
         let end = extent.offset.checked_add(extent.len).ok_or(PackError::Corrupt)?;
+        if version > format_6::VERSION {
+            return Ok((directory_rows::read(version, content, end).ok_or(PackError::Corrupt)?, end as usize));
+        }
+        let ((notes_len, mut entries), rest): ((u32, Vec<Entry>), _) = section::take(version, content)?;
+        let ((stored_by, watches), _) =
+            if version > format_3::VERSION { section::take(version, rest)? } else { Default::default() };
         for Entry { location, .. } in &mut entries {
             location.note = location.note.moved(end)?;
             location.block = location.block.moved(end)?.moved(notes_len)?;
@@ -147,20 +147,12 @@ impl Directory {
     }
 }
 
-/// Joins a pack. The entries' extents count from the start of `notes` and of `blocks`.
-pub(crate) fn join(
-    entries: &[Entry],
-    stored_by: &[Option<StoredBy>],
-    watches: &[Option<Watch>],
-    notes: &[u8],
-    blocks: &[u8],
-) -> Vec<u8> {
-    let mut pack = Vec::with_capacity(32 + entries.len() * 112 + notes.len() + blocks.len());
+/// Joins a pack.
+pub(crate) fn join(directory: &mut DirectoryWriter, notes: &[u8], blocks: &[u8]) -> Vec<u8> {
+    let mut pack = Vec::with_capacity(32 + directory.len() + notes.len() + blocks.len());
     pack.extend_from_slice(&MAGIC);
     pack.extend_from_slice(&[section::format_in_scope(), 0, 0, 0, 0]);
-    let filings: Vec<Filing> = entries.iter().map(|entry| entry.filing).collect();
-    let content = (notes.len() as u32, entries, stored_by, watches, filings);
-    let extent = section::write(&mut pack, |out| plain::append(&content, out));
+    let extent = section::write(&mut pack, |out| directory.finish(notes.len(), out));
     pack[4..PREFIX_LEN].copy_from_slice(&extent.len.to_le_bytes());
     pack.extend_from_slice(notes);
     pack.extend_from_slice(blocks);

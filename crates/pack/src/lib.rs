@@ -18,6 +18,7 @@ mod block_writer;
 mod comparison;
 mod compress;
 mod directory;
+mod directory_rows;
 mod format_2;
 mod format_3;
 mod format_4;
@@ -37,7 +38,7 @@ mod templates;
 pub mod term;
 mod words;
 
-pub use block::{Block, Content, Evidence};
+pub use block::{Block, Content, Entries, Evidence};
 pub use comparison::{BadComparison, Comparison};
 pub use compress::Effort;
 pub use directory::{Directory, Entry, Extent, Location, Part};

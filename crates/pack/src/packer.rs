@@ -5,6 +5,7 @@ use backtrail_model::version::Version;
 use backtrail_model::{Chunk, Seal, SpanBuffer, TraceId};
 
 use crate::block_writer::BlockWriter;
+use crate::directory_rows::DirectoryWriter;
 use crate::note::NoteWriter;
 use crate::origin::Upcoming;
 use crate::{Effort, Entry, Location, Part, directory};
@@ -79,6 +80,7 @@ pub struct Packer {
     pub version: Version,
     block_writer: BlockWriter,
     note_writer: NoteWriter,
+    directory: DirectoryWriter,
     notes: Vec<u8>,
     blocks: Vec<u8>,
 }
@@ -89,41 +91,31 @@ impl Packer {
         self.version.scope(|| self.pack_in_scope(items, effort))
     }
 
-    fn pack_in_scope(&mut self, items: &[Item<'_>], effort: Effort) -> Vec<u8> {
+    fn pack_in_scope(&mut self, mut items: &[Item<'_>], effort: Effort) -> Vec<u8> {
         self.notes.clear();
         self.blocks.clear();
-        let mut entries = Vec::<Entry>::with_capacity(items.len());
-        while entries.len() < items.len() {
-            let (rest, before) = (&items[entries.len()..], (entries.len(), self.notes.len()));
-            let items = &rest[..next_block(rest)];
-            if self.add_block(items, Some(Upcoming::of(items)), effort, &mut entries).is_none() {
-                entries.truncate(before.0);
-                self.notes.truncate(before.1);
-                self.add_block(items, None, effort, &mut entries).expect("any bytes can be stored as OTLP");
+        while !items.is_empty() {
+            let (block, notes_len) = (items.split_off(..next_block(items)).unwrap_or_default(), self.notes.len());
+            if self.add_block(block, Some(Upcoming::of(block)), effort).is_none() {
+                self.notes.truncate(notes_len);
+                self.add_block(block, None, effort).expect("any bytes can be stored as OTLP");
             }
         }
-        let stored_by: Vec<_> = items.iter().map(|item| item.seal()?.stored_by).collect();
-        let watches: Vec<_> = items.iter().map(|item| item.seal()?.watch()).collect();
-        directory::join(&entries, &stored_by, &watches, &self.notes, &self.blocks)
+        directory::join(&mut self.directory, &self.notes, &self.blocks)
     }
 
-    /// `None` if an agent has sent values that do not fit their template. Some entries and notes may have been added.
-    fn add_block(
-        &mut self,
-        items: &[Item<'_>],
-        mut templates: Option<Upcoming<'_>>,
-        effort: Effort,
-        entries: &mut Vec<Entry>,
-    ) -> Option<()> {
-        let first = entries.len();
-        self.block_writer.begin(items.len());
-        for (&item, slot) in items.iter().zip(0..) {
-            items.get(slot as usize + 1).inspect(|next| next.fetch_parts());
-            let note = self.note_writer.write(item, self.block_writer.add(item, templates.as_mut())?, &mut self.notes);
-            entries.push(item.entry(Location { note, slot, ..Location::default() }));
+    /// `None` if an agent has sent values that do not fit their template. Some notes may have been added.
+    fn add_block(&mut self, items: &[Item<'_>], mut templates: Option<Upcoming<'_>>, effort: Effort) -> Option<()> {
+        let mut notes = Vec::with_capacity(items.len());
+        self.block_writer.begin();
+        for (place, &item) in items.iter().enumerate() {
+            items.get(place + 1).inspect(|next| next.fetch_parts());
+            notes.push(self.note_writer.write(item, self.block_writer.add(item, templates.as_mut())?, &mut self.notes));
         }
         let block = self.block_writer.finish(effort, &mut self.blocks);
-        entries[first..].iter_mut().for_each(|entry| entry.location.block = block);
+        for ((&item, note), slot) in items.iter().zip(notes).zip(0..) {
+            self.directory.add(item, Location { note, block, slot });
+        }
         Some(())
     }
 }

@@ -37,6 +37,11 @@ fn intern<T: ?Sized>(
     new
 }
 
+pub(crate) fn shared_bytes(bytes: &[u8]) -> Arc<[u8]> {
+    static ALL: Interned<[u8]> = LazyLock::new(Mutex::default);
+    intern(&ALL, xxh3_64(bytes), |known| known == bytes, || bytes.into())
+}
+
 /// A template, with all that packing its spans would otherwise work out for each of them.
 #[derive(Debug)]
 pub struct Prepared {
@@ -68,7 +73,6 @@ impl Prepared {
     }
 
     fn new(template: &Template) -> Self {
-        static ALL_CONSTANTS: Interned<[u8]> = LazyLock::new(Mutex::default);
         let (layout, mut terms, mut names) = (Self::layout_of(template), SmallVec::new(), SmallVec::new());
         let constant_of = |field: &Field| template.slot(field.place.into()).constant;
         for field in &layout.constants {
@@ -87,7 +91,7 @@ impl Prepared {
         };
         let prefixes = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(Vec::new(), append);
         let bytes = layout.constants.iter().fold(Arc::as_ptr(&layout).addr().to_ne_bytes().into(), append);
-        let constants = intern(&ALL_CONSTANTS, xxh3_64(&bytes), |known| known == bytes, || bytes[..].into());
+        let constants = shared_bytes(&bytes);
         let (may_fail, whole) = (template.may_tell_outcome(is_status_key), OnceLock::new());
         Self { layout, constants, prefixes: prefixes[..].into(), terms, names, may_fail, whole }
     }

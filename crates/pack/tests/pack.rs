@@ -10,8 +10,8 @@ use backtrail_model::{
     Attempt, Chunk, Class, Doubt, Gap, GapReason, Headline, Seal, Source, SpanBuffer, SpanGroup, Ticket,
 };
 use backtrail_pack::{
-    Block, Content, Directory, Effort, Entry, Evidence, Item, Note, Outline, PackError, Packer, Part, filter_of,
-    is_intact, salted, term,
+    Block, Content, Directory, Effort, Entries, Entry, Evidence, Item, Note, Outline, PackError, Packer, Part,
+    filter_of, is_intact, salted, term,
 };
 use compactor::Compactor;
 use rand::rngs::StdRng;
@@ -186,8 +186,8 @@ fn check(packer: &mut Packer, items: &[Item<'_>], effort: Effort) -> usize {
     assert_eq!(directory.entries.len(), items.len());
     for (entry, item) in directory.entries.iter().zip(items) {
         let content = Content::read(entry.location.block.of(&pack).unwrap(), entry.location.slot).unwrap();
-        let evidence = Block::evidence(entry.location.block.of(&pack).unwrap()).unwrap();
-        assert_eq!(evidence[entry.location.slot as usize], content.evidence);
+        let evidence = Entries::open(entry.location.block.of(&pack).unwrap()).unwrap();
+        assert_eq!(evidence.evidence(entry.location.slot).unwrap(), content.evidence);
         assert!(content.spans == item.spans().to_otlp(), "{:?} changed", entry.trace);
         let note = Note::parse(entry.location.note.of(&pack[..directory.head_len()]).unwrap()).unwrap();
         let filter = Filter::from_bytes(note.filter).unwrap();
@@ -266,8 +266,8 @@ fn digest(pack: &[u8]) -> (usize, u64) {
     for entry in Directory::verify(pack).unwrap().entries {
         let filter = Filter::from_bytes(Note::parse(entry.location.note.of(pack).unwrap()).unwrap().filter).unwrap();
         let content = Content::read(entry.location.block.of(pack).unwrap(), entry.location.slot).unwrap();
-        let evidence = Block::evidence(entry.location.block.of(pack).unwrap()).unwrap();
-        assert_eq!(evidence[entry.location.slot as usize], content.evidence);
+        let evidence = Entries::open(entry.location.block.of(pack).unwrap()).unwrap();
+        assert_eq!(evidence.evidence(entry.location.slot).unwrap(), content.evidence);
         assert_eq!(content.evidence.unwrap().skeleton, entry.attempt.ticket.0.to_le_bytes());
         for group in content.spans {
             term::of_group(&group, &mut |term| {

@@ -4,7 +4,7 @@
 //! from its evidence, so that a search means the same for old traces as for new ones.
 
 use backtrail_node::throttled;
-use backtrail_pack::{Block, Entry, Evidence, Extent, Note, Outline, filter_of, term};
+use backtrail_pack::{Entries, Entry, Evidence, Extent, Note, Outline, filter_of, term};
 use bytes::Bytes;
 
 use crate::reader::{MATCH_ALL, offload};
@@ -25,7 +25,7 @@ impl<'a> Restated<'a> {
         commit: &'a Commit,
         seals: &[(Entry, u32)],
     ) -> Result<Vec<Self>, Unavailable> {
-        let (mut all, mut block, mut slots) = (Vec::with_capacity(seals.len()), None, Vec::new());
+        let (mut all, mut block, mut entries) = (Vec::with_capacity(seals.len()), None, None);
         for (Entry { trace, location, .. }, _) in seals {
             let Note { outline, filter, is_outdated } = Note::parse(location.note.of(&commit.head)?)?;
             let outline = outline.ok_or_else(|| Unavailable("a seal has no outline".into()))?;
@@ -34,12 +34,13 @@ impl<'a> Restated<'a> {
                 continue;
             }
             if block.replace(location.block) != Some(location.block) {
-                let read = evidence_in(store, shard, commit.position, location.block).await;
+                let read = entries_in(store, shard, commit.position, location.block).await;
                 let warn = |error: &Unavailable| throttled!(warn, shard, %error, "old traces keep their old class");
-                slots = read.inspect_err(warn).unwrap_or_default();
+                entries = read.inspect_err(warn).ok();
             }
             // A block that no replica can give must not stop the index. Its traces are then read for every term.
-            let Some(Some(Evidence { headline, triggers, gaps, .. })) = slots.get(location.slot as usize) else {
+            let evidence = entries.as_ref().and_then(|entries| entries.evidence(location.slot).ok()?);
+            let Some(Evidence { headline, triggers, gaps, .. }) = &evidence else {
                 all.push(Self { outline, filter, seal_filter: Some(MATCH_ALL) });
                 continue;
             };
@@ -54,12 +55,7 @@ impl<'a> Restated<'a> {
     }
 }
 
-async fn evidence_in(
-    store: &dyn Store,
-    shard: u32,
-    position: u64,
-    block: Extent,
-) -> Result<Vec<Option<Evidence>>, Unavailable> {
+async fn entries_in(store: &dyn Store, shard: u32, position: u64, block: Extent) -> Result<Entries, Unavailable> {
     let bytes = store.read(shard, position, block).await?;
-    Ok(offload(bytes.len(), move || Block::evidence(&bytes)).await?)
+    Ok(offload(bytes.len(), move || Entries::open(&bytes)).await?)
 }

@@ -50,10 +50,10 @@ pub(crate) struct Terms {
     pub due_at: Instant,
     /// Or else why the trace is to be judged again when it is due.
     pub(super) clearance: Result<Clearance, Reopening>,
-    /// The pieces' digests as they came, if the rest of the evidence can be read back from the seal.
-    digests: Option<Box<[u8]>>,
-    /// Where the facts begin in the seal's skeleton.
-    facts_from: usize,
+    /// All the evidence can be read back from the seal.
+    is_all_in_seal: bool,
+    /// Of the seal's skeleton.
+    head_len: usize,
 }
 
 /// What a seal whose only doubts are bystanders needs in order to leave with no further verdict.
@@ -109,12 +109,12 @@ impl Collection {
             silent: tally.awaited().len(),
         });
         let clearance = clearance.ok_or(if is_whole { Reopening::RanOn } else { Reopening::Partial });
-        let digests = self.evidence.digest.unmerged().filter(|_| clearance.is_ok() && self.is_all_in_seal(common));
-        let digests = digests.map(Box::from);
+        let is_all_in_seal =
+            clearance.is_ok() && self.evidence.digest.unmerged().is_some() && self.is_all_in_seal(common);
         let (gaps, as_of) = (self.gaps(&findings, common), self.as_of(&verdict, common));
-        let facts_from = self.make_seal(verdict, gaps, as_of, shared);
+        let head_len = self.make_seal(verdict, gaps, as_of, shared);
         let due_at = wait_ends.filter(|&at| !is_clear && at > common.now).unwrap_or(expiry);
-        Next::Settle(Terms { due_at, clearance, digests, facts_from })
+        Next::Settle(Terms { due_at, clearance, is_all_in_seal, head_len })
     }
 
     /// Whether the seal's skeleton and a [`Drained`] for each stream say all that a later verdict needs. They do if each
@@ -136,7 +136,7 @@ impl Collection {
 }
 
 impl Finished {
-    pub(crate) fn new(mut collection: Box<Collection>, mut terms: Terms) -> Self {
+    pub(crate) fn new(mut collection: Box<Collection>, terms: Terms) -> Self {
         assert!(
             collection.base.is_none() && collection.spool.lent_to.is_some(),
             "only a first revision's seal settles"
@@ -145,9 +145,9 @@ impl Finished {
         collection.schedule = Schedule::default();
         let Collection { trace, dates, rolls, .. } = *collection;
         let rank = collection.triggers.rank();
-        let body = match terms.digests.take() {
-            Some(digests) => Body::Packed(Packed::new(*collection, digests, terms.facts_from)),
-            None => Body::Whole(collection),
+        let body = match terms.is_all_in_seal {
+            true => Body::Packed(Packed::new(*collection, terms.head_len)),
+            false => Body::Whole(collection),
         };
         Self { trace, terms, stage: Stage::Waiting, dates, rolls, rank, body }
     }

@@ -16,6 +16,7 @@ use super::dates::Dates;
 use super::filing::Filer;
 use super::finished::{Body, Finished, Stage};
 use super::grants::FIRST_ALLOWANCE;
+use super::skeleton::pieces_and_facts;
 use super::spool::Spool;
 use super::triggers::Triggers;
 use super::walk::Drained;
@@ -35,32 +36,30 @@ pub(super) struct Packed {
     /// Sorted by their hosts' IDs.
     pub streams: Box<[Drained]>,
     pub spool: Spool,
-    /// The pieces' digests as they came.
-    digests: Box<[u8]>,
-    /// Where the facts begin in the seal's skeleton.
-    facts_from: usize,
+    /// Of the seal's skeleton.
+    head_len: usize,
 }
 
 impl Packed {
-    pub(super) fn new(collection: Collection, digests: Box<[u8]>, facts_from: usize) -> Self {
+    pub(super) fn new(collection: Collection, head_len: usize) -> Self {
         let Collection { history, mut triggers, walk, spool, evidence, .. } = collection;
         (triggers.notes, triggers.unplaced) = Default::default();
         let streams = walk.drained(|host| evidence.facts.has_host(host));
-        Self { history, triggers, streams, spool, digests, facts_from }
+        Self { history, triggers, streams, spool, head_len }
     }
 
     /// The collection as it was when it settled, but for its phase and its rounds. The seal still has its spans.
     pub(super) fn unpack(self, dates: Dates) -> Box<Collection> {
-        let Self { history, mut triggers, streams, spool, digests, facts_from } = self;
+        let Self { history, mut triggers, streams, spool, head_len } = self;
         let seal = spool.lent_to.as_deref().expect("a finished trace has its seal");
         let mut collection = Box::new(Collection::new(seal.trace, seal.attempt, dates));
         let (evidence, nobody) = (&mut collection.evidence, Crumb { host: HostId(0), epoch_tag: 0 });
-        facts::read(&seal.skeleton[facts_from..], nobody, 0, &mut evidence.facts)
-            .expect("this process wrote the skeleton");
+        let (digests, facts) = pieces_and_facts(&seal.skeleton[head_len..]).expect("this process wrote the skeleton");
+        facts::read(facts, nobody, 0, &mut evidence.facts).expect("this process wrote the skeleton");
         let generation = |host| streams[streams.partition_point(|stream| stream.id < host)].generation;
         evidence.facts.visits.iter_mut().for_each(|visit| visit.stream = generation(visit.id.host));
         evidence.weight = evidence.facts.weight();
-        evidence.digest = digests.into_vec().into();
+        evidence.digest = digests.to_vec().into();
         triggers.notes = seal.triggers.clone();
         (collection.history, collection.triggers) = (history, triggers);
         collection.walk.restore(&streams);

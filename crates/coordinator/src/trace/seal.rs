@@ -303,7 +303,7 @@ impl Collection {
         Headline { duration_ns: stored.duration_ns.max(later_by_ns.saturating_add(fresh.duration_ns)), ..stored }
     }
 
-    /// Makes the seal, and lends it the spans. Returns where the facts begin in its skeleton.
+    /// Makes the seal, and lends it the spans. Returns the length of its skeleton's head.
     pub(super) fn make_seal(&mut self, verdict: Verdict, gaps: Vec<Gap>, as_of: Instant, shared: &mut Shared) -> usize {
         let (common, now) = (shared.common(), shared.now);
         let base = self.base.as_ref().map_or(0, |base| base.revision);
@@ -312,7 +312,7 @@ impl Collection {
         // Each passage between clocks errs early, which must not take a revision back before its base.
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));
-        let (digest, spans) = (self.evidence.digest.merged(), self.spool.lend(shared));
+        let ((digest, stored), spans) = (self.evidence.digest.merged_and_stored(), self.spool.lend(shared));
         let sighting = Sighting {
             facts: &self.evidence.facts,
             digest,
@@ -325,7 +325,7 @@ impl Collection {
         };
         let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
         let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at.instant(), as_of_unix_us, common, now);
-        let (headline, digest) = (digest.finish(&gaps, &self.triggers.notes, &clocks), digest.compacted());
+        let headline = digest.finish(&gaps, &self.triggers.notes, &clocks);
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
@@ -339,9 +339,10 @@ impl Collection {
             changed_at: self.dates.changed_at,
             leads: self.open_leads(&verdict.open),
             search: verdict.search,
-            digest,
+            digest: stored.0,
+            pieces: stored.1,
         };
-        let (skeleton, facts_from) =
+        let (skeleton, head_len) =
             head.encode(common.cluster_version, &self.evidence.facts.above(Prior::parent(base + 1)));
         let seal = Arc::new(Seal {
             trace: self.trace,
@@ -362,7 +363,7 @@ impl Collection {
             skeleton,
         });
         self.spool.lent_to = Some(seal);
-        facts_from
+        head_len
     }
 
     /// Adds what a digest does not know: the counts, a missing callee's name, and what the stored revision had found.

@@ -1,9 +1,10 @@
 //! What a revision keeps of its proof, so that any coordinator can make the next one.
 //!
-//! A skeleton is the cluster [`Version`], a [`Head`] as postcard, and the [`facts`] that the revisions up to
-//! [`Prior::parent`] lack.
+//! A skeleton is the cluster [`Version`], a [`Head`] as postcard, its pieces after their length, and the [`facts`] that
+//! the revisions up to [`Prior::parent`] lack. Version 0.5.0 wrote no pieces.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 
 use backtrail_digest::Digest;
 use backtrail_model::identity::{Identifier, SpanIdentity};
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shared;
 use super::collection::Collection;
+use crate::intake::KEEP_BYTES;
 use crate::time::{Earliest, Instant, LONG_AGO, millis};
 
 /// What 0.5.0 wrote in place of a version. Earlier skeletons are not read.
@@ -50,20 +52,28 @@ pub(super) struct Head {
     /// Of the hosts that an open obligation names.
     pub leads: Vec<Lead>,
     pub digest: Digest,
+    /// The digests of pieces that `digest` lacks, as their agents wrote them.
+    #[serde(skip)]
+    pub pieces: Vec<u8>,
 }
 
 impl Head {
-    /// A skeleton, and where its facts begin.
+    /// A skeleton, and where its [pieces and facts](pieces_and_facts) begin.
     pub(super) fn encode(&self, version: Version, facts: &Facts) -> (Vec<u8>, usize) {
-        let mut bytes = Vec::with_capacity(768 + 24 * facts.len());
-        version.scope(|| plain::append(&(version, self), &mut bytes));
-        let head_len = bytes.len();
-        facts::write(facts, Default::default(), &mut bytes);
-        if bytes.len() > MOST_BYTES {
-            bytes.truncate(head_len);
-        }
-        // A seal may wait for seconds, and a copy has no spare room.
-        (bytes.to_vec(), head_len)
+        thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::default());
+        SCRATCH.with_borrow_mut(|bytes| {
+            version.scope(|| plain::append(&(version, self), bytes));
+            let head_len = bytes.len();
+            plain::append(&self.pieces.len(), bytes);
+            bytes.extend_from_slice(&self.pieces);
+            let facts_from = bytes.len();
+            facts::write(facts, Default::default(), bytes);
+            // A seal may wait for seconds, and a copy has no spare room.
+            let skeleton = if bytes.len() > MOST_BYTES { &bytes[..facts_from] } else { &bytes[..] }.to_vec();
+            bytes.clear();
+            bytes.shrink_to(KEEP_BYTES);
+            (skeleton, head_len)
+        })
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<(Self, Option<Facts>)> {
@@ -73,9 +83,16 @@ impl Head {
             _ => return None,
         };
         let (head, rest) = version.scope(|| postcard::take_from_bytes(bytes)).ok()?;
+        let (pieces, rest) = if version == Version::UNNUMBERED { (&[][..], rest) } else { pieces_and_facts(rest)? };
+        let head = Self { pieces: pieces.to_vec(), ..head };
         let (nobody, mut stored) = (Crumb { host: HostId(0), epoch_tag: 0 }, Facts::default());
         Some((head, facts::read(rest, nobody, 0, &mut stored).ok().map(|_| stored)))
     }
+}
+
+/// Splits what follows a skeleton's head.
+pub(super) fn pieces_and_facts(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    postcard::take_from_bytes(bytes).ok()
 }
 
 /// The latest stored revision.
@@ -282,6 +299,9 @@ impl Collection {
             ..search
         });
         self.evidence.digest.merged().merge(head.digest);
+        self.evidence.digest.add(&head.pieces);
+        // Each later revision would otherwise store these pieces once more, with their repeats.
+        self.evidence.digest.merged();
         head.leads
     }
 }

@@ -154,7 +154,7 @@ fn a_cause_that_stops_at_a_call_whose_callee_was_forgotten_says_so() {
     // Digests that are merged directly spare no callees, as a merger that has run out of room does not.
     let mut digest = Digest::default();
     for Visit { source, records, .. } in visits {
-        digest.merge(postcard::from_bytes(&piece(&mut Builder::default(), &source, &records)).unwrap());
+        digest.merge(crate::trace::read_piece(&source, &records));
     }
     let headline = case.headline(&postcard::from_bytes(&postcard::to_stdvec(&digest).unwrap()).unwrap());
     assert_eq!((&*headline.cause.unwrap().site.service, headline.is_cause_approximate), ("gateway", true));

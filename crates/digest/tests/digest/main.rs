@@ -368,7 +368,7 @@ fn a_call_that_is_answered_after_a_revision_is_not_missing() {
     let quote = server("gateway", "quote", 0, 900);
     let case = kept(Class::Slow, "gateway", "quote", quote.over([client("GET", 1, 890).answered_by("rates")]));
     let Visit { source, records, .. } = &case.tree.visits(false)[0];
-    let read = |records| postcard::from_bytes::<Digest>(&piece(&mut Builder::default(), source, records)).unwrap();
+    let read = |records| trace::read_piece(source, records);
     // The first revision has the visit's beginning and its call. The host then sends the whole visit.
     let mut digest = read(&records[..2]).compacted();
     digest.merge(read(records));

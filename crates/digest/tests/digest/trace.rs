@@ -239,3 +239,8 @@ pub fn merged_from_pieces(visits: &[Visit], seed: u64, is_stored: bool) -> Diges
     }
     merger.merged().clone()
 }
+
+/// The digest of one piece, as a coordinator reads it.
+pub fn read_piece(source: &Source, records: &[Vec<u8>]) -> Digest {
+    backtrail_digest::Merger::from(piece(&mut Builder::default(), source, records)).merged().clone()
+}

@@ -5,7 +5,7 @@
 //! and string where it first uses it, and numbers them from zero in that order, so it needs nothing outside itself.
 //!
 //! ```text
-//! row       PLAIN <length>  |  template, the two links <ID> <parent> <start - the last start> <end - start>, values
+//! row       PLAIN <length>  |  template, values
 //! template  KNOWN_TEMPLATE + its number  |  NEW_TEMPLATE layout, a string for each constant field
 //! layout    1 + its number  |  0, a string with the template less its constants, a string with a byte a slot: it varies
 //! value     <an event's time - start>  |  number  |  string  |  (PREFIXED string)? packed
@@ -16,6 +16,7 @@
 //!
 //! Codes are varints. Parts in `<>` are in the noise, and a distance counts back through the noise. A new string may
 //! begin with `kept` bytes of an earlier one, its base. A `PLAIN` row stands for so many bytes of the block's OTLP.
+//! Any other row's IDs and times are the next [head](crate::listing::Head) in the listing.
 //!
 //! A constant that is only the start of a value counts as part of that value. So the many templates that differ only in
 //! where a statement is cut all store that statement once.
@@ -31,8 +32,6 @@ pub use read::read;
 pub use table::{Table, TermsGiven};
 pub use write::RowWriter;
 
-use crate::ODD;
-
 mod code {
     pub const PLAIN: u64 = 0;
     pub const NEW_TEMPLATE: u64 = 1;
@@ -46,35 +45,4 @@ mod code {
     pub const INLINE: u8 = 0x80;
     pub const NOISY: u8 = 0x90;
     pub const REPEATED: u8 = 0xa0;
-}
-
-/// How a span's ID or its parent's is written. The shape has a byte with the first link, and 8 times the second.
-mod link {
-    /// In eight bytes.
-    pub const FAR: u8 = 0;
-    pub const LAST_ID: u8 = 1;
-    pub const LAST_PARENT: u8 = 2;
-    /// In a byte of [steps](backtrail_model::record::steps_between): an ID's from the last ID, a parent's from its child's.
-    pub const NEAR: u8 = 3;
-    /// In a byte, its [`super::id_slot`].
-    pub const SEEN: u8 = 4;
-}
-
-/// The IDs that a block's rows have had so far. The writer and the reader keep the same.
-struct Ids {
-    last: [u64; 2],
-    /// The latest ID with each [`id_slot`].
-    seen: [u64; 256],
-}
-
-impl Default for Ids {
-    fn default() -> Self {
-        Self { last: [0; 2], seen: [0; _] }
-    }
-}
-
-#[inline(always)]
-fn id_slot(id: u64) -> usize {
-    // Near IDs differ by multiples of one constant, which a product alone could send to one slot.
-    ((id ^ id >> 29).wrapping_mul(ODD) >> 56) as usize
 }

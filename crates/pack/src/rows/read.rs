@@ -1,15 +1,15 @@
 //! Reading [rows](super) from their streams. It trusts nothing in them.
 
 use backtrail_model::proto::read_varint;
-use backtrail_model::record::{after_steps, take};
 use backtrail_span::{Text, unzigzag};
 use bytes::Bytes;
 
+use super::code;
 use super::layout::{Kind, Layout};
 use super::table::{Cell, Definition, Row, RowContent, Span, Table};
-use super::{Ids, code, id_slot, link};
 use crate::ample::{padded, push_cut};
 use crate::block::MOST_BYTES;
+use crate::listing::Head;
 use crate::number;
 
 /// About what OTLP adds to a slot's bytes in a template: tags, lengths, an ID or a time.
@@ -23,20 +23,18 @@ struct Reader<'a> {
     noise: &'a [u8],
     strings: Vec<Cell>,
     text: Vec<u8>,
-    ids: Ids,
-    last_start: u64,
+    heads: &'a [Head],
     /// About the length as OTLP of all that has been read.
     size: usize,
 }
 
 /// `otlp` has the spans that the plain rows stand for.
-pub fn read(shape: &[u8], new_text: &[u8], noise: &[u8], otlp: Bytes) -> Option<Table> {
+pub fn read(shape: &[u8], new_text: &[u8], noise: &[u8], heads: &[Head], otlp: Bytes) -> Option<Table> {
     let (strings, text) = (Vec::with_capacity(shape.len() / 8), Vec::with_capacity(2 * new_text.len()));
-    let ids = Ids::default();
-    let mut reader = Reader { shape, new_text, all_noise: noise, noise, strings, text, ids, last_start: 0, size: 0 };
+    let mut reader = Reader { shape, new_text, all_noise: noise, noise, strings, text, heads, size: 0 };
     let (mut table, mut plain_end) = (Table { otlp, ..Table::default() }, 0);
     table.cells.reserve(shape.len().min(noise.len()));
-    table.rows.reserve(noise.len() / 32);
+    table.rows.reserve(heads.len());
     while !reader.shape.is_empty() {
         let content = match read_varint(&mut reader.shape)? {
             code::PLAIN => {
@@ -58,13 +56,9 @@ impl<'a> Reader<'a> {
             code::NEW_TEMPLATE => self.template(table)?,
             _ => (code - code::KNOWN_TEMPLATE) as usize,
         };
-        let (definition, links) = (*table.templates.get(template)?, *self.shape.split_off_first()?);
-        let id = self.id(links % 8, self.ids.last[0])?;
-        let parent = self.id(links / 8, id)?;
-        let start = self.time_after(self.last_start)?;
-        (self.ids.last, self.last_start) = ([id, parent], start);
-        let (head, first_cell) =
-            ([id.swap_bytes(), parent.swap_bytes(), start, self.time_after(start)?], table.cells.len());
+        let (definition, first_cell) = (*table.templates.get(template)?, table.cells.len());
+        let Head { id, parent, start, duration, .. } = *self.heads.split_off_first()?;
+        let head = [id.swap_bytes(), parent.swap_bytes(), start, start.wrapping_add(duration)];
         self.size += definition.size;
         for field in &table.layouts[definition.layout as usize].variables {
             let cell = match field.kind {
@@ -101,20 +95,6 @@ impl<'a> Reader<'a> {
         }
         table.templates.push(Definition { layout: number as u32, first_cell, size });
         Some(table.templates.len() - 1)
-    }
-
-    #[inline(always)]
-    fn id(&mut self, link: u8, near: u64) -> Option<u64> {
-        let id = match link {
-            link::FAR => u64::from_le_bytes(take(&mut self.noise)?),
-            link::LAST_ID => self.ids.last[0],
-            link::LAST_PARENT => self.ids.last[1],
-            link::NEAR => after_steps(near, i8::from_le_bytes(take(&mut self.noise)?)),
-            link::SEEN => self.ids.seen[usize::from(*self.noise.split_off_first()?)],
-            _ => return None,
-        };
-        self.ids.seen[id_slot(id)] = id;
-        Some(id)
     }
 
     #[inline(always)]

@@ -3,16 +3,15 @@
 use std::collections::hash_map::Entry;
 
 use backtrail_model::proto::{read_varint, write_varint};
-use backtrail_model::record::steps_between;
 use backtrail_rules::has_failed;
 use backtrail_span::group::Fixed;
-use backtrail_span::{Text, tag, take_number, take_sized, zigzag};
+use backtrail_span::{Text, tag, take_number, take_sized, unzigzag};
 use foldhash::HashMap;
 
+use super::code;
 use super::layout::{Field, Kind, Layout};
 use super::strings::Strings;
-use super::{Ids, code, id_slot, link};
-use crate::ample::{padded, push_cut};
+use crate::ample::{padded, push_short};
 use crate::spans::Streams;
 use crate::templates::Prepared;
 use crate::{LinkOrigin, ODD, number, term};
@@ -27,8 +26,6 @@ pub struct RowWriter {
     shape: Vec<u8>,
     noise: Noise,
     strings: Strings,
-    ids: Ids,
-    last_start: u64,
     /// By a template's identity: its number, and the last entry that was given its terms.
     templates: HashMap<usize, (u32, u32)>,
     /// By a layout's address, its number.
@@ -63,10 +60,7 @@ impl Noise {
             return true;
         }
         *slot = (check, end as u32);
-        match ample.first_chunk::<16>() {
-            Some(&ample) if len <= 16 => push_cut(&mut self.bytes, ample, len),
-            _ => self.bytes.extend_from_slice(&ample[..len]),
-        }
+        push_short(&mut self.bytes, ample, len);
         false
     }
 }
@@ -78,7 +72,7 @@ impl RowWriter {
         self.strings.begin_block();
         self.templates.clear();
         self.layouts.clear();
-        (self.ids, self.last_start, self.entry) = Default::default();
+        self.entry = 0;
     }
 
     pub fn begin_entry(&mut self) {
@@ -95,26 +89,21 @@ impl RowWriter {
         number::write(&mut self.noise.bytes, len as u64);
     }
 
-    /// Adds a span's row, and the hashes of its terms. The template must live until the block is finished. `None` means
-    /// that the values do not fit their template, and then the block must be begun again.
+    /// Adds a span's row and the hashes of its terms, and returns its duration. The template must live until the block is
+    /// finished. `None` means that the values do not fit their template, and then the block must be begun again.
     #[inline]
     pub fn add(
         &mut self,
         (template, origin): (&Prepared, &LinkOrigin),
         (fixed, all_values): (Fixed, &[u8]),
         terms: &mut Vec<u64>,
-    ) -> Option<()> {
+    ) -> Option<u64> {
         self.template(template, terms);
         for &name in &template.names {
             terms.extend(origin.services().iter().map(|&service| term::endpoint_hash(service, name)));
         }
-        let links = self.id(fixed.id, self.ids.last[0]) + 8 * self.id(fixed.parent, fixed.id);
-        self.shape.push(links);
-        self.ids.last = [fixed.id, fixed.parent];
-        let last_start = std::mem::replace(&mut self.last_start, fixed.start);
-        number::write_any(&mut self.noise.bytes, zigzag(fixed.start.wrapping_sub(last_start)));
         let (layout, mut prefixes, values) = (&*template.layout, &*template.prefixes, &mut &*all_values);
-        self.time(values)?;
+        let duration = unzigzag(read_varint(values)?);
         for &field in &layout.variables {
             match field.kind {
                 Kind::Text | Kind::Name | Kind::Sized => {
@@ -131,7 +120,7 @@ impl RowWriter {
             fixed.decode(template.template(), all_values, &mut self.otlp).ok()?;
             terms.extend(has_failed(&self.otlp).then(|| term::FAILED.hash()));
         }
-        values.is_empty().then_some(())
+        values.is_empty().then_some(duration)
     }
 
     #[inline(always)]
@@ -168,22 +157,6 @@ impl RowWriter {
         let start = self.strings.bytes.len();
         self.strings.bytes.extend_from_slice(text);
         self.strings.write(start, &mut self.shape, &mut self.noise.bytes);
-    }
-
-    /// Writes an ID, and returns its link.
-    #[inline(always)]
-    fn id(&mut self, id: u64, near: u64) -> u8 {
-        let (slot, noise) = (id_slot(id), &mut self.noise.bytes);
-        let is_seen = std::mem::replace(&mut self.ids.seen[slot], id) == id;
-        let (link, word, len) = match steps_between(near, id) {
-            _ if id == self.ids.last[1] => (link::LAST_PARENT, 0, 0),
-            _ if id == self.ids.last[0] => (link::LAST_ID, 0, 0),
-            Some(steps) => (link::NEAR, steps as u64, 1),
-            None if is_seen => (link::SEEN, slot as u64, 1),
-            None => (link::FAR, id, 8),
-        };
-        push_cut(noise, word.to_le_bytes(), len);
-        link
     }
 
     #[inline(always)]

@@ -2,7 +2,7 @@
 
 use backtrail_api::{Revision, Store, Stored, Unavailable};
 use backtrail_model::TraceId;
-use backtrail_pack::{Block, Evidence, Extent};
+use backtrail_pack::{Entries, Evidence, Extent};
 use backtrail_wire::store::Prior;
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
@@ -16,8 +16,8 @@ use crate::{blocking, unavailable};
 /// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
 const AMPLE_BYTES: usize = 16 << 20;
 
-/// By a block's position and extent, the evidence in each of its slots.
-type Blocks = HashMap<(u64, Extent), Result<Vec<Option<Evidence>>, Unread>>;
+/// By a block's position and extent, its entries.
+type Blocks = HashMap<(u64, Extent), Result<Entries, Unread>>;
 
 impl Context {
     /// The traces share one barrier, and each block is read once. A trace that cannot be read fails alone.
@@ -38,7 +38,7 @@ impl Context {
         };
         let (blocks, now_us) = (join_all(places.into_iter().map(read)).await, self.now_us());
         let answer = move || {
-            let decode = |block: Result<bytes::Bytes, Unread>| Block::evidence(&block?).map_err(|_| Unread::Lost);
+            let decode = |block: Result<bytes::Bytes, Unread>| Entries::open(&block?).map_err(|_| Unread::Lost);
             let blocks: Blocks = blocks.into_iter().map(|(place, block)| (place, decode(block))).collect();
             let mut bytes = 0;
             let answer = |revisions: &Vec<Revision>| {
@@ -64,8 +64,8 @@ fn chain(revisions: &[Revision]) -> impl Iterator<Item = Stored> {
 fn prior(revisions: &[Revision], blocks: &Blocks, ruled_through: u64, now_us: u64) -> Result<Option<Prior>, Unread> {
     let Some(latest) = revisions.last() else { return Ok(None) };
     let evidence = |Stored { position, location }| {
-        let slots = blocks[&(position, location.block)].as_ref().map_err(Clone::clone)?;
-        slots.get(location.slot as usize).cloned().flatten().ok_or(Unread::Lost)
+        let entries = blocks[&(position, location.block)].as_ref().map_err(Clone::clone)?;
+        entries.evidence(location.slot).ok().flatten().ok_or(Unread::Lost)
     };
     let mut chain = chain(revisions).map(evidence).collect::<Result<Vec<_>, _>>()?;
     let skeletons = chain.iter_mut().map(|evidence| std::mem::take(&mut evidence.skeleton).into()).collect();
