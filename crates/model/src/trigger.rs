@@ -214,6 +214,27 @@ pub struct OpenTriggers {
     pub refused: Vec<RefusedTriggers>,
     /// How many the pool has ever listed, up to the last of `refused`.
     pub refusals_made: u64,
+    /// Further pending triggers, each with a count of one, whose traces the store has from an earlier status. Each is the
+    /// step from the sequence number before it.
+    #[serde(default, with = "crate::version::Since::<10>")]
+    pub still_pending: Vec<u64>,
+}
+
+impl OpenTriggers {
+    /// Turns sequence numbers into [`Self::still_pending`], in which a trigger takes about one byte in place of 21.
+    pub fn abridge(mut sequences: Vec<u64>) -> Vec<u64> {
+        sequences.sort_unstable();
+        sequences.iter_mut().fold(0, |last, sequence| std::mem::replace(sequence, *sequence - last));
+        sequences
+    }
+
+    /// The sequence numbers of [`Self::still_pending`], in order.
+    pub fn abridged(&self) -> impl Iterator<Item = u64> {
+        self.still_pending.iter().scan(0_u64, |last, &step| {
+            *last = last.saturating_add(step);
+            Some(*last)
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

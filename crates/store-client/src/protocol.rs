@@ -70,12 +70,15 @@ pub struct SyncCall {
     vitals: Vitals,
     /// For each status.
     #[serde(with = "positional")]
-    triggers: Vec<(Vec<PendingTrigger>, Vec<RefusedTriggers>)>,
+    triggers: Vec<(Vec<PendingTrigger>, Vec<RefusedTriggers>, Vec<u64>)>,
 }
 
 impl From<Box<Sync>> for SyncCall {
     fn from(mut sync: Box<Sync>) -> Self {
-        let lists = sync.statuses.iter_mut().map(|it| (take(&mut it.open.pending), take(&mut it.open.refused)));
+        let lists = sync
+            .statuses
+            .iter_mut()
+            .map(|it| (take(&mut it.open.pending), take(&mut it.open.refused), take(&mut it.open.still_pending)));
         Self { triggers: lists.collect(), vitals: take(&mut sync.vitals), sync }
     }
 }
@@ -83,7 +86,7 @@ impl From<Box<Sync>> for SyncCall {
 impl From<SyncCall> for Box<Sync> {
     fn from(SyncCall { mut sync, vitals, triggers }: SyncCall) -> Self {
         for (status, lists) in sync.statuses.iter_mut().zip(triggers) {
-            (status.open.pending, status.open.refused) = lists;
+            (status.open.pending, status.open.refused, status.open.still_pending) = lists;
         }
         sync.vitals = vitals;
         sync

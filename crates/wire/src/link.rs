@@ -408,6 +408,11 @@ pub enum ToAgent {
     /// Sent once an operator has raised it. The agent may then keep its pool in this version.
     ClusterVersion(backtrail_model::version::Version),
     Question(Arc<crate::inquiry::HostQuestion>),
+    /// The store knows the traces of the pool's pending triggers with sequence numbers below this, so statuses may
+    /// [abridge](OpenTriggers::abridge) those. It falls if the store turns out to lack one.
+    Named {
+        below: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

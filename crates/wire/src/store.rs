@@ -206,6 +206,8 @@ pub struct Synced {
     pub lessons: crate::routes::LessonPage,
     /// The shards are far behind in filing refusals, so hosts must keep theirs until they have caught up.
     pub is_behind_with_refusals: bool,
+    /// For each status that had pending triggers, what its pool is told by [`ToAgent::Named`](crate::link::ToAgent::Named).
+    pub named: Vec<(HostId, Epoch, u64)>,
 }
 
 /// Tells a coordinator to take over the watch of every process that is not `live`.

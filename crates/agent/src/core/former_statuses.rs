@@ -18,7 +18,7 @@ impl Agent {
     /// Moves the present epoch's counts and refusals to its last status.
     pub(super) fn close_epoch(&mut self) {
         let most_named = self.pool.journal.capacity() / JOURNAL_BYTES_FOR_EACH_NAME;
-        let mut open = self.open_triggers();
+        let mut open = self.open_triggers(0);
         open.pending.truncate(most_named);
         open.refused.drain(..open.refused.len().saturating_sub(most_named));
         let status = HostStatus { sequence: self.totals.status_sequence + 1, ..self.status() };

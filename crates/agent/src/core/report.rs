@@ -37,6 +37,8 @@ pub struct Reports {
     pub refusals: VecDeque<RefusedTriggers>,
     refusals_by_class: [usize; Class::ALL.len()],
     pub former: Vec<FormerStatus>,
+    /// The store knows the traces of the pending triggers with sequence numbers below this.
+    pub named_below: u64,
     sketches_ms: u64,
     pub pins_given_up: u64,
     pub sent_bytes: u64,
@@ -100,23 +102,24 @@ impl Agent {
         self.reports.keep_newest_refusals(totals.refusals_made - totals.refusals_counted);
     }
 
-    pub(super) fn open_triggers(&self) -> OpenTriggers {
-        let pending = self.pins.on_offer().flat_map(|pin| {
-            pin.pending.iter().filter(|pending| pending.unsettled() > 0).map(
-                |pending @ &Pending { sequence, class, .. }| PendingTrigger {
-                    trace: pin.trace,
-                    sequence,
-                    class,
-                    count: pending.unsettled(),
-                },
-            )
-        });
+    /// Leaves out the traces of the triggers below that sequence number. One that has repeats may have been settled in between.
+    pub(super) fn open_triggers(&self, named_below: u64) -> OpenTriggers {
+        let all = self.pins.on_offer().flat_map(|pin| pin.pending.iter().map(|pending| (pin.trace, pending)));
+        let (mut pending, mut known) = (Vec::new(), Vec::new());
+        for (trace, it @ &Pending { sequence, class, .. }) in all.filter(|(_, it)| it.unsettled() > 0).take(MOST_LISTED)
+        {
+            match sequence < named_below && it.repeats == 0 {
+                true => known.push(sequence),
+                false => pending.push(PendingTrigger { trace, sequence, class, count: it.unsettled() }),
+            }
+        }
         let held_back = self.reports.refusals.len().saturating_sub(Class::ALL.len() * MOST_LISTED);
         OpenTriggers {
             next_sequence: self.totals.next_trigger,
-            pending: pending.take(MOST_LISTED).collect(),
+            pending,
             refused: self.reports.refusals.iter().take(Class::ALL.len() * MOST_LISTED).copied().collect(),
             refusals_made: self.totals.refusals_made - held_back as u64,
+            still_pending: OpenTriggers::abridge(known),
         }
     }
 
@@ -239,7 +242,8 @@ impl Agent {
         // The steps are uneven, so that a restored snapshot does not use the numbers of the reports that it has forgotten.
         self.totals.status_sequence += 1 + self.now.unix_us % SEQUENCE_STEPS;
         self.changes.any = true;
-        let (status, open, counts) = (Box::new(self.status()), Box::new(self.open_triggers()), self.counts());
+        let (status, counts) = (Box::new(self.status()), self.counts());
+        let open = Box::new(self.open_triggers(self.reports.named_below));
         let (reports, link) = (&mut self.reports, &mut self.links[place]);
         (reports.status, reports.status_ms, reports.status_link) = (counts, Some(self.now.ms), Some(place));
         reports.resend = false;

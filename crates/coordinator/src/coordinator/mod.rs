@@ -233,7 +233,7 @@ impl Coordinator {
         if fleet.stalled_at.take_if(|stalled_at| self.report.sent_at() >= *stalled_at).is_some() {
             rounds.catch_up_all(fleet, *now);
         }
-        self.report.acknowledge(fleet);
+        self.report.acknowledge(fleet, &synced.named);
         for manual in self.report.synced(manual) {
             self.parts[part_of_trace(manual.trace, self.common.settings.parts)]
                 .input

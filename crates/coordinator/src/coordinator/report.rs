@@ -47,11 +47,13 @@ impl Report {
         }
     }
 
-    /// Call it once the store has answered the sync. The hosts then stop repeating the refusals that were in it.
-    pub(crate) fn acknowledge(&mut self, fleet: &mut Fleet) {
-        for (id, epoch, refusals) in self.uncounted.drain(..) {
+    /// Call it once the store has answered the sync. The hosts then stop repeating the refusals and trace IDs that were in it.
+    pub(crate) fn acknowledge(&mut self, fleet: &mut Fleet, named: &[(HostId, Epoch, u64)]) {
+        let counted = self.uncounted.drain(..).map(|(id, epoch, refusals)| (id, epoch, ToAgent::Counted { refusals }));
+        let named = named.iter().map(|&(id, epoch, below)| (id, epoch, ToAgent::Named { below }));
+        for (id, epoch, message) in counted.chain(named) {
             if let Some(host) = fleet.find(id).filter(|&host| fleet[host].info.epoch == epoch) {
-                fleet.send(host, ToAgent::Counted { refusals });
+                fleet.send(host, message);
             }
         }
         for (id, epoch, sequence) in self.former.drain(..) {

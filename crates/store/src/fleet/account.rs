@@ -1,7 +1,7 @@
 //! One origin's counts: what it reported, corrected by what the shards committed.
 
 use backtrail_api::Stretch;
-use backtrail_model::{ByReason, Class, Counts, Ledger, PendingTrigger, RefusalReason};
+use backtrail_model::{ByReason, Class, Counts, Ledger, OpenTriggers, PendingTrigger, RefusalReason};
 use serde::{Deserialize, Serialize};
 
 /// What the store knows of one pool's triggers, beyond the counts in its last status.
@@ -21,6 +21,9 @@ pub(super) struct Account {
     pub refusals_read: u64,
     pub reported_unix_ms: Option<u64>,
     pub end: Option<End>,
+    /// `pending` has each trigger of the last status whose sequence number is below this.
+    #[serde(default, with = "backtrail_model::version::Since::<10>")]
+    pub named_below: u64,
 }
 
 /// The pool was lost, or its host expired.
@@ -38,10 +41,20 @@ impl Account {
     }
 
     /// Takes the pending triggers of a newer status.
-    pub fn set_pending(&mut self, pending: &[PendingTrigger], next_sequence: u64) {
-        let former = std::mem::replace(&mut self.pending, pending.iter().map(|&trigger| (trigger, false)).collect());
-        self.pending.sort_unstable_by_key(|(trigger, _)| trigger.sequence);
-        self.next_sequence = next_sequence;
+    pub fn set_pending(&mut self, open @ &OpenTriggers { next_sequence, .. }: &OpenTriggers) {
+        let former =
+            std::mem::replace(&mut self.pending, Vec::with_capacity(open.pending.len() + open.still_pending.len()));
+        (self.next_sequence, self.named_below) = (next_sequence, next_sequence);
+        let mut known = former.iter().map(|(trigger, _)| trigger).peekable();
+        for sequence in open.abridged() {
+            while known.next_if(|trigger| trigger.sequence < sequence).is_some() {}
+            match known.next_if(|trigger| trigger.sequence == sequence) {
+                Some(&trigger) => self.pending.push((PendingTrigger { count: 1, ..trigger }, false)),
+                None => self.named_below = self.named_below.min(sequence),
+            }
+        }
+        self.pending.extend(open.pending.iter().map(|&trigger| (trigger, false)));
+        self.pending.sort_by_key(|(trigger, _)| trigger.sequence);
         let reported: Vec<_> = self.unreported.extract_if(.., |(sequence, _)| *sequence < next_sequence).collect();
         let found = former.into_iter().filter(|(_, is_stored)| *is_stored).map(|(trigger, _)| trigger.sequence);
         found.chain(reported.into_iter().map(|(sequence, _)| sequence)).for_each(|sequence| self.cover(sequence));

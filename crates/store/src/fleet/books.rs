@@ -17,7 +17,7 @@ use backtrail_api::{Absence, Stretch};
 use backtrail_model::{
     Cause, Class, Epoch, HostId, Ledger, OpenTriggers, PendingTrigger, RefusedTriggers, StoredBy, TraceId,
 };
-use backtrail_wire::store::ManualOutcome;
+use backtrail_wire::store::{HostReport, ManualOutcome};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,12 @@ impl Books {
         self.progress.values().map(|cursor| cursor.taken).min().unwrap_or(0) < self.refused.first_number()
     }
 
+    /// As [`Synced::named`](backtrail_wire::store::Synced::named).
+    pub(super) fn named(&self, &HostReport { host, epoch, ref open, .. }: &HostReport) -> Option<(HostId, Epoch, u64)> {
+        let below = || self.accounts.get(&(host, epoch)).map_or(0, |account| account.named_below);
+        (open.pending.len() + open.still_pending.len() > 0).then(|| (host, epoch, below()))
+    }
+
     pub(super) fn is_behind_with_refusals(&self) -> bool {
         self.refused.is_crowded()
     }
@@ -177,7 +183,7 @@ impl Books {
     /// Takes the newest status of a pool.
     pub(super) fn report(&mut self, origin: Origin, open: &OpenTriggers, unix_ms: u64) {
         let Some(account) = self.account(origin) else { return };
-        account.set_pending(&open.pending, open.next_sequence);
+        account.set_pending(open);
         account.reported_unix_ms = account.reported_unix_ms.max((unix_ms > 0).then_some(unix_ms));
         if let Some(End { unix_ms: ended_unix_ms, is_clean }) = account.end {
             self.end(origin, ended_unix_ms.max(unix_ms), is_clean);

@@ -99,6 +99,7 @@ impl Dispatcher {
             roster: (sync.roster_version != version).then(|| (version, fleet.roster())),
             manual: fleet.pending.values().filter(|_| may_take).filter_map(hand_out).collect(),
             tier,
+            named: sync.statuses.iter().filter_map(|report| fleet.books.named(report)).collect(),
             lessons: fleet.lessons.page_after(sync.vitals.lessons_read),
             is_behind_with_refusals: fleet.books.is_behind_with_refusals(),
             rejoined: sync

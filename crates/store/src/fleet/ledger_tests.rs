@@ -13,6 +13,8 @@ struct Rig {
     unix_ms: u64,
     shard: MemoryShard,
     stored: BTreeSet<TraceId>,
+    /// What the host was last told.
+    named_below: u64,
 }
 
 fn trace(number: u64) -> TraceId {
@@ -48,12 +50,14 @@ impl Rig {
         let trigger = |&sequence: &u64| PendingTrigger { trace: trace(sequence), sequence, class, count: 1 };
         let open = OpenTriggers {
             next_sequence: fired,
-            pending: pending.iter().map(trigger).collect(),
+            pending: pending.iter().filter(|&&it| it >= self.named_below).map(trigger).collect(),
+            still_pending: OpenTriggers::abridge(pending.iter().copied().filter(|&it| it < self.named_below).collect()),
             refused: refused.iter().map(refusal).collect(),
             refusals_made: refused.len() as u64,
         };
         let report = HostReport { host: HostId::of("host"), epoch: Epoch(1), status, open, unix_ms: self.unix_ms };
-        self.sync(Sync { statuses: vec![report], ..Sync::default() });
+        self.sync(Sync { statuses: vec![report.clone()], ..Sync::default() });
+        self.named_below = self.fleet.books.named(&report).map_or(self.named_below, |(.., below)| below);
     }
 
     /// The trace is stored by the trigger of that number on the host, in the slow class, or on another, as an error.
@@ -235,4 +239,21 @@ fn one_tally_hands_a_full_tier_the_refusals_of_a_round_that_a_slow_shard_held_up
     rig.report(refused.len() as u64, &[], &refused);
     let handed = rig.fleet.questions(12).by_shard.iter().map(|question| question.refused.len()).sum::<usize>();
     assert_eq!(handed, refused.len());
+}
+
+#[test]
+fn a_store_that_has_gone_back_has_the_pending_triggers_named_again() {
+    let are_pending =
+        |rig: &Rig| [0, 1, 2].map(|it| rig.fleet.absences(&[trace(it)]) == [backtrail_api::Absence::Pending]);
+    let mut rig = Rig::new();
+    rig.report(1, &[0], &[]);
+    let backup = rig.fleet.clone();
+    rig.report(3, &[2, 0, 1], &[]);
+    rig.report(3, &[2, 0], &[]);
+    assert_eq!((are_pending(&rig), rig.named_below), ([true, false, true], 3));
+    rig.fleet = backup;
+    rig.report(3, &[2, 0], &[]);
+    assert_eq!((are_pending(&rig), rig.named_below), ([true, false, false], 2));
+    rig.report(3, &[2, 0], &[]);
+    assert_eq!((are_pending(&rig), rig.named_below), ([true, false, true], 3));
 }

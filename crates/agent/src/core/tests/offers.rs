@@ -300,6 +300,22 @@ fn a_refusal_is_repeated_across_a_restart_until_the_store_has_counted_it() {
 }
 
 #[test]
+fn a_status_leaves_out_the_traces_that_the_store_has_acknowledged() {
+    let mut rig = flagged(1, Class::Slow);
+    rig.fire(2, Class::Slow);
+    let [first, second] = rig.agent.open_triggers(0).pending[..] else { panic!("two triggers are pending") };
+    rig.receive(0, ToAgent::Named { below: first.sequence.max(second.sequence) });
+    rig.wait(10_000);
+    let statuses = rig.take(|_, message| match message {
+        ToCoordinator::Status { open, .. } => {
+            Some((Vec::from_iter(open.pending.iter().map(|it| it.trace)), open.abridged().count()))
+        }
+        _ => None,
+    });
+    assert_eq!(statuses.last(), Some(&(vec![id(2)], 1)));
+}
+
+#[test]
 fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
     let messages = [4_000, 400_000].map(|bytes_a_second| {
         let mut rig = Rig::new(MIN_POOL_BYTES);

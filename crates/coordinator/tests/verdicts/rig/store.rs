@@ -54,6 +54,7 @@ impl Rig {
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));
                 StoreReply::Sync(Box::new(Synced {
                     thresholds: Default::default(),
+                    named: Vec::new(),
                     lessons: LessonPage {
                         lessons: self.lessons[sync.vitals.lessons_read as usize..].into(),
                         read_version: self.lessons.len() as u64,
