@@ -4,6 +4,7 @@ Each has a test whose name begins with `known_issue_`, in `crates/coordinator/te
 
 **A slow coordinator calls a live host `unreachable`.** Found by the simulator. The answer waits on the coordinator's own narrow link, and it cannot tell whose link that is. A review tried
 waiting for hosts that are still being heard, which cured 2 of 9 seeds. The gap's text says only that the host did not answer in time, and a later revision clears it.
+Some of those seeds were the simulator's fault. It delivered a frame only whole, so a host whose frame took 3.7 s on the narrow link seemed mute, where a real link passes on each part. It now delivers one TLS record at a time.
 
 **A seal can wait for silent hosts for too long.** Found by the simulator. In the seeds that were read, a moment's change of weights moved the trace to another coordinator, which waited out the stall afresh. Sparing it that wait would list hosts for a short stall.
 Dead hosts also lower a coordinator's weight, which multiplies its patience. That patience is left out of the last roll call's wait, so the seal is still in time.

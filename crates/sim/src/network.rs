@@ -50,9 +50,13 @@ impl<T> Default for Pipe<T> {
 impl<T> Pipe<T> {
     /// Returns when the frame can arrive, which is never before an earlier one.
     pub fn send(&mut self, frame: Frame<T>, arrival: Time) -> Time {
-        let arrival = self.frames.back().map_or(arrival, |&(last, _)| last.max(arrival));
+        let arrival = self.last_arrival().map_or(arrival, |last| last.max(arrival));
         self.frames.push_back((arrival, frame));
         arrival
+    }
+
+    pub fn last_arrival(&self) -> Option<Time> {
+        self.frames.back().map(|&(arrival, _)| arrival)
     }
 
     pub fn receive(&mut self, now: Time) -> Option<Frame<T>> {

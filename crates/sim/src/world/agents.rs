@@ -90,7 +90,14 @@ impl World<'_> {
     }
 
     pub(super) fn send_up(&mut self, link: usize, frame: Frame<ToCoordinator>) {
-        let arrival = self.arrival(self.links[link].host) + self.queueing(link, true, &frame);
+        let (queued, records) = self.queueing(link, true, &frame);
+        let arrival = self.arrival(self.links[link].host) + queued;
+        // A coordinator's link passes on each part of a large frame as a read with no message.
+        let first_byte = self.links[link].up.last_arrival().unwrap_or_default().clamp(self.now, arrival);
+        for record in 1..records {
+            let at = first_byte + (arrival - first_byte) * record / (records - 1);
+            self.agenda.add(self.links[link].up.send(Frame::Messages(Vec::new()), at), Event::DeliverUp(link));
+        }
         self.agenda.add(self.links[link].up.send(frame, arrival), Event::DeliverUp(link));
     }
 

@@ -140,7 +140,7 @@ impl World<'_> {
     }
 
     pub(super) fn send_down(&mut self, link: usize, frame: Frame<ToAgent>) {
-        let arrival = self.arrival(self.links[link].host) + self.queueing(link, false, &frame);
+        let arrival = self.arrival(self.links[link].host) + self.queueing(link, false, &frame).0;
         self.agenda.add(self.links[link].down.send(frame, arrival), Event::DeliverDown(link));
     }
 

@@ -10,6 +10,7 @@ use crate::network::{Frame, Link};
 
 /// What each frame costs beyond its messages: TCP, IP and TLS headers.
 const FRAME_OVERHEAD: usize = 80;
+const TLS_RECORD: usize = 16 << 10;
 
 /// A cost that applies until some time.
 #[derive(Clone, Copy, Default)]
@@ -52,18 +53,18 @@ impl Bottleneck {
 }
 
 impl World<'_> {
-    /// How long narrow links hold up a frame that is sent now.
-    pub(super) fn queueing<T: serde::Serialize>(&mut self, link: usize, is_up: bool, frame: &Frame<T>) -> Time {
+    /// How long narrow links hold up a frame that is sent now, and in how many TLS records it then trickles in.
+    pub(super) fn queueing<T: serde::Serialize>(&mut self, link: usize, is_up: bool, frame: &Frame<T>) -> (Time, u64) {
         let Link { host, coordinator, .. } = self.links[link];
         let ends = [&mut self.hosts[host].bottleneck, &mut self.coordinators[coordinator].bottleneck];
-        let Frame::Messages(messages) = frame else { return 0 };
+        let Frame::Messages(messages) = frame else { return (0, 1) };
         if ends.iter().all(|end| self.now >= end.until) {
-            return 0;
+            return (0, 1);
         }
         let mut bytes = Vec::new();
         Codec::default().encode(messages, false, &mut bytes);
         let passed = ends.map(|end| end.pass(is_up, link, bytes.len() + FRAME_OVERHEAD, self.now));
-        passed[0].max(passed[1]) - self.now
+        (passed[0].max(passed[1]) - self.now, bytes.len().div_ceil(TLS_RECORD) as u64)
     }
 
     /// A starved coordinator does nothing else while it handles these messages.
