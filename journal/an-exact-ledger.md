@@ -88,3 +88,11 @@ write for each refusal, and one more index lookup for each stored trace, on its 
 The first full-size run read 4,612 refused traces as `unknown`, probably because the fleet's queue had dropped their IDs while a shard was slow. A longer queue only moves that point, and costs 155 bytes a row on three nodes.
 Each host can already keep 600,000 refusals of each class until they are acknowledged. So once the queue is a quarter full, coordinators pass statuses on without their refusals, and the hosts repeat them.
 The price is that one shard with no leader delays the naming of every shard's refusals. A lookup says meanwhile that some refusals have no name, and the counts are never delayed.
+
+## A pending trigger is named once
+
+The wait for a first export keeps a trigger pending for six statuses, and each named its trace again. By arithmetic the full storm put 900,000 of them, or 19 MB, into the fleet's log each second.
+The store now tells each pool below which sequence number it has them all, and a status gives those as steps of about one byte. That leaves about 4 MB/s. The gain in CPU was not measured by itself.
+
+Naming a trigger only in its first status would need no reply, but a status that dies with its coordinator would lose the ID. Stripping the lists on the fleet's leader would save the log and not the way there.
+With the reply, a store that lacks a trigger, as after a restore, lowers the number, and the next status names it again.
