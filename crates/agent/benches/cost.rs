@@ -52,9 +52,8 @@ struct Options {
     /// Flag each visit up to this long after its end, as triggers on other hosts would
     #[arg(long, default_value_t = 0)]
     flag_after_ms: u64,
-    /// Fingerprints a second in roll calls
-    #[arg(long, default_value_t = 0)]
-    called: u64,
+    #[command(flatten)]
+    rolls: support::Rolls,
     /// The agent's default if absent
     #[arg(long)]
     pool_size: Option<String>,
@@ -168,7 +167,7 @@ fn main() {
     let (options, seed) = (Options::parse(), rand::random());
     let (folder, checked) = (tempfile::tempdir_in("/dev/shm").unwrap(), Arc::new([0, 0].map(AtomicU64::new)));
     let counts = checked.clone();
-    let coordinator = support::coordinator(Duration::from_millis(10), options.called, move |event| {
+    let coordinator = support::coordinator(Duration::from_millis(10), options.rolls, move |event| {
         let Seen::Trace(trace, stream, evicted) = event else { return };
         let (mut spans, mut bytes, mut others) = (0, 0, 0);
         for (record, _) in records(stream).map(Result::unwrap) {

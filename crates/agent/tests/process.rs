@@ -48,7 +48,7 @@ fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
     const THIS_TEST: &[&str] = &["kills_at_random_moments"];
     let (folder, collected) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(HashMap::new())));
     let seen = collected.clone();
-    let coordinator = coordinator(Duration::from_millis(2), 0, move |event| {
+    let coordinator = coordinator(Duration::from_millis(2), Default::default(), move |event| {
         if let Seen::Trace(trace, stream, evicted) = event {
             seen.lock().unwrap().entry(trace).or_insert_with(Vec::new).push((spans(stream), evicted));
         }
@@ -91,7 +91,7 @@ fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["a_stop_keeps_the_pool"];
     let (folder, trace, (sender, events)) = (tempfile::tempdir().unwrap(), TraceId::from(7), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| match event {
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| match event {
         Seen::Trace(trace, stream, _) => sender.send(Some((trace, spans(stream)))).unwrap(),
         Seen::Goodbye => sender.send(None).unwrap(),
         Seen::Progress | Seen::Status => {}
@@ -132,7 +132,7 @@ fn the_rules_file_is_reloaded_and_a_bad_one_leaves_the_old_rules() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["the_rules_file_is_reloaded"];
     let (folder, (sender, leaks)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
         if let Seen::Trace(_, stream, _) = event {
             sender.send(stream.windows(6).any(|text| text == b"secret")).unwrap();
         }
@@ -175,7 +175,7 @@ fn from_pod(pod: u64, spans: impl IntoIterator<Item = Value>) -> Value {
 fn a_failure_is_collected_whole_after_many_pods_have_come_and_gone() {
     become_agent_if_asked();
     let (folder, (sender, traces)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
         if let Seen::Trace(trace, stream, evicted) = event {
             sender.send((trace, records(stream).count(), evicted)).unwrap();
         }
@@ -194,7 +194,7 @@ fn a_failure_is_collected_whole_after_many_pods_have_come_and_gone() {
 fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
     become_agent_if_asked();
     let (folder, (sender, events)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
         if !matches!(event, Seen::Progress | Seen::Status) {
             sender.send(matches!(event, Seen::Trace(..))).unwrap();
         }
@@ -214,7 +214,7 @@ fn a_host_with_a_stock_sdk_serves_on_when_its_machine_shuts_down() {
 #[test]
 fn a_span_that_the_pool_cannot_take_is_reported_as_a_partial_success() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
     let agent = AgentProcess::start(&["a_span_that_the_pool"], folder.path(), coordinator, &["--pool-size=64MiB"]);
     agent.wait_until_ready();
     let spans = [8 << 20, 10].map(|len| span(1, len, text("body", &"x".repeat(len as usize))));
@@ -227,7 +227,7 @@ fn a_span_that_the_pool_cannot_take_is_reported_as_a_partial_success() {
 #[test]
 fn the_pool_and_each_ring_hold_all_their_memory_from_the_start() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
     let reserved =
         |path: &std::path::Path| path.metadata().map(|file| (file.len(), file.blocks() * 512 >= file.len())).unwrap();
     // A pool with holes, as an earlier version left it.
@@ -249,7 +249,7 @@ fn the_agents_wake_ups_do_not_preempt_requests() {
     const THIS_TEST: &[&str] = &["the_agents_wake_ups"];
     /// The place of the scheduling policy among the fields that follow a thread's name.
     const POLICY: usize = 38;
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| ()));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| ()));
     let agent = AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=1MiB"]);
     agent.wait_until_ready();
     let threads = std::fs::read_dir(format!("/proc/{}/task", agent.child.id())).unwrap();
@@ -263,7 +263,7 @@ fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["an_agent_that_restarts_after_a_bad_edit"];
     let (folder, (sender, streams)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-    let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+    let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
         if let Seen::Trace(_, stream, _) = event {
             sender.send(String::from_utf8_lossy(stream).into_owned()).unwrap();
         }
@@ -290,7 +290,7 @@ fn an_agent_that_restarts_after_a_bad_edit_keeps_its_last_good_rules() {
 #[test]
 fn failures_that_a_plug_in_says_it_has_dropped_are_counted_once() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
     let agent =
         AgentProcess::start(&["failures_that_a_plug_in_says"], folder.path(), coordinator, &["--pool-size=1MiB"]);
     agent.wait_until_ready();
@@ -326,7 +326,7 @@ fn a_superseded_agent_goes_on_though_a_request_to_it_is_half_sent() {
 #[test]
 fn visits_that_are_open_in_an_older_copy_fire_no_error() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
     let start = || {
         let agent = AgentProcess::start(
             &["visits_that_are_open_in_an_older"],
@@ -361,7 +361,7 @@ fn a_death_fires_for_a_visit_that_has_been_quiet_since_its_pool_was_lost() {
     become_agent_if_asked();
     for loss in ["the pool", "the folder", "a full ring"] {
         let (sender, collected) = mpsc::channel();
-        let coordinator = coordinator(Duration::ZERO, 0, move |event| {
+        let coordinator = coordinator(Duration::ZERO, Default::default(), move |event| {
             if let Seen::Trace(trace, ..) = event {
                 let _ = sender.send(trace);
             }
@@ -421,7 +421,7 @@ fn keeps_its_epoch(files: &[&str], restore: fn(&Path, &Path), witness: Witness, 
     let (store, is_store) = (Arc::<support::HeardOf>::default(), witness == Witness::Store);
     let [witnessing, other] = [store.clone(), if is_store { store.clone() } else { Arc::default() }].map(|store| {
         let reports = reports.clone();
-        support::coordinator_of(store, Duration::ZERO, 0, move |event| {
+        support::coordinator_of(store, Duration::ZERO, Default::default(), move |event| {
             let is_report = matches!((event, is_store), (Seen::Progress, false) | (Seen::Status, true));
             reports.fetch_add(is_report.into(), Ordering::Relaxed);
         })
@@ -533,7 +533,7 @@ fn only_another_machine_can_tell_a_restored_snapshot_from_a_restart() {
 #[test]
 fn a_change_of_mode_while_the_agent_runs_keeps_the_epoch() {
     become_agent_if_asked();
-    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, 0, |_| {}));
+    let (folder, coordinator) = (tempfile::tempdir().unwrap(), coordinator(Duration::ZERO, Default::default(), |_| {}));
     let _recorder = recorder(folder.path());
     let run = || {
         let mut agent = AgentProcess::start(&["a_change_of_mode"], folder.path(), coordinator, &["--pool-size=1MiB"]);

@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `time`, `ids`, `settings`, `snapshot`, `stats` | Plain values |
 //! | `admission` | The limit on work in hand, and the order in which delayed traces go |
+//! | `notes` | Which hosts have lately recorded each trace |
 //! | `fleet` | The hosts, their links, and the log of roll calls |
 //! | `intake` | Splits what a link has read into facts and span bytes |
 //! | `routes` | Where calls have led, by which doubts are ranked |
@@ -19,6 +20,7 @@ mod coordinator;
 mod fleet;
 mod ids;
 mod intake;
+mod notes;
 mod part;
 mod routes;
 mod rulings;
@@ -33,7 +35,7 @@ pub use coordinator::{Coordinator, Done, Job, MAX_TICK_INTERVAL};
 pub use fleet::LinkAction;
 pub use ids::LinkId;
 pub use intake::{Intake, IntakeError};
-pub use settings::{Route, Settings};
+pub use settings::{Following, Route, Settings};
 pub use shell::{Config, run};
 pub use stats::Stats;
 pub use trace::{Progress, Timer};

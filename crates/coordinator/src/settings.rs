@@ -28,6 +28,7 @@ pub struct Settings {
     /// or a mirror that adds no header, then leaves a `complete` trace short of a visit. Turn it on only where neither can
     /// happen. See journal/bugs/direct-replies-skipped-the-roll-call.md.
     pub all_calls_direct: bool,
+    pub notes: Following,
     pub merger: backtrail_rules::MergerConfig,
     /// How many parts share the traces: from 1 to 16.
     pub parts: usize,
@@ -46,11 +47,22 @@ impl Default for Settings {
             export_delay: Duration::from_secs(6),
             routes: Vec::new(),
             all_calls_direct: false,
+            notes: Following::default(),
             merger: backtrail_rules::MergerConfig::default(),
             parts: 4,
             lends_parts: false,
         }
     }
+}
+
+/// When hosts send this coordinator notes of the traces that they record. See journal/notes.md.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Following {
+    /// While that costs less than naming each flagged trace to every host.
+    Auto,
+    Always,
+    #[default]
+    Never,
 }
 
 /// An operator's word that a service is reached only by calls that name it, or that dial this address.

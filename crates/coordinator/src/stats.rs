@@ -49,6 +49,10 @@ pub struct Stats {
     /// Traces put on a roll call: for their proof, and to keep them pinned while they wait.
     pub rolled: u64,
     pub held: u64,
+    /// Notes received, the traces that rounds therefore named only to their own hosts, and the memory that this takes.
+    pub notes: u64,
+    pub narrowed: u64,
+    pub notes_bytes: u64,
     /// Times that a trace was judged.
     pub verdicts: u64,
     /// Times that a trace was taken out of the settling queue before its seal left, by the reason.

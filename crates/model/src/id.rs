@@ -126,10 +126,11 @@ impl Crumb {
 pub struct ClusterKey(pub u64);
 
 impl ClusterKey {
-    /// The trace's keyed hash. Its top 40 bits are the fingerprint, so one table can be probed by either.
+    /// The trace's keyed hash. Its top 40 bits are the fingerprint, so one table can be probed by either. Its [`Slot`] lies
+    /// below those.
     #[inline]
     pub fn hash(self, trace: TraceId) -> u64 {
-        trace.spread(self.0)
+        Slot::of(trace).put_in(trace.spread(self.0))
     }
 
     #[inline]
@@ -139,7 +140,7 @@ impl ClusterKey {
 
     /// Lets two nodes check that they share a key without sending it.
     pub fn check(self) -> u64 {
-        self.hash(TraceId::default())
+        TraceId::default().spread(self.0)
     }
 }
 
@@ -168,10 +169,49 @@ impl Fingerprint {
     }
 }
 
+/// One of the equal shares of all trace IDs. A coordinator owns whole slots, so it can say briefly which traces are its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(u16);
+
+impl Slot {
+    pub const COUNT: usize = 1 << 14;
+    /// Its place in a [keyed hash](ClusterKey::hash), which is all that a pool's index has of a trace.
+    const SHIFT: u32 = 10;
+
+    #[inline]
+    pub fn of(trace: TraceId) -> Self {
+        Self((trace.spread(!SHARD_SEED) % Self::COUNT as u64) as u16)
+    }
+
+    #[inline]
+    pub fn in_hash(hash: u64) -> Self {
+        Self(((hash >> Self::SHIFT) % Self::COUNT as u64) as u16)
+    }
+
+    #[inline]
+    fn put_in(self, hash: u64) -> u64 {
+        hash & !((Self::COUNT as u64 - 1) << Self::SHIFT) | u64::from(self.0) << Self::SHIFT
+    }
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u16).map(Self)
+    }
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    #[inline]
+    pub(crate) fn rendezvous(self, node: HostId) -> u64 {
+        TraceId::from(u128::from(self.0)).spread(node.0)
+    }
+}
+
 /// A node's score for a trace, before [weights](crate::tier::claim).
 #[inline]
 pub fn rendezvous(trace: TraceId, node: HostId) -> u64 {
-    trace.spread(node.0)
+    Slot::of(trace).rendezvous(node)
 }
 
 #[cfg(test)]

@@ -35,7 +35,7 @@ pub use by_reason::ByReason;
 pub use category::Category;
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry};
-pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, TraceId, rendezvous};
+pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, Slot, TraceId, rendezvous};
 pub use seal::{
     Attempt, Awaits, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
     TriggerNote, Wait, Watch,

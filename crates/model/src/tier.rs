@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostId, Text, TraceId, rendezvous};
+use crate::{HostId, Slot, Text, TraceId};
 
 /// The weight of a coordinator that is no slower than its peers.
 pub const FULL_WEIGHT: u8 = 100;
@@ -40,6 +40,15 @@ impl Tier {
     pub fn weight(&self, id: HostId) -> u8 {
         self.member(id).map_or(0, |&(_, weight)| weight)
     }
+
+    /// The slots on which that member has the highest claim.
+    pub fn slots_of(&self, id: HostId) -> impl Iterator<Item = Slot> {
+        let members = Vec::from_iter(self.members.iter().map(|(identity, weight)| (identity.id(), *weight)));
+        Slot::all().filter(move |&slot| {
+            let owner = members.iter().max_by_key(|&&(member, weight)| claim_on_slot(slot, member, weight));
+            owner.is_some_and(|&(owner, _)| owner == id)
+        })
+    }
 }
 
 /// A coordinator's claim on a trace. The highest claim owns it, so each coordinator owns traces in proportion to its
@@ -47,7 +56,11 @@ impl Tier {
 ///
 /// The claim is `weight / -ln(hash)`, with the hash between 0 and 1. The bare hash orders coordinators with no weight.
 pub fn claim(trace: TraceId, coordinator: HostId, weight: u8) -> (u64, u64) {
-    let hash = rendezvous(trace, coordinator);
+    claim_on_slot(Slot::of(trace), coordinator, weight)
+}
+
+fn claim_on_slot(slot: Slot, coordinator: HostId, weight: u8) -> (u64, u64) {
+    let hash = slot.rendezvous(coordinator);
     let fraction = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
     // Positive floats are ordered as their bits are.
     ((f64::from(weight) / -fraction.ln()).to_bits(), hash)

@@ -6,13 +6,14 @@ use std::fmt;
 use backtrail_model::GapReason;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::notes::Notes;
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
 use crate::truth::Visit;
 use crate::workload::{Hop, Workload};
 use crate::world::World;
-use crate::{Check, Violation};
+use crate::{Check, KEY, Violation};
 
 /// Long enough for the slowest queue and for a seal's deadline.
 const SETTLING: Time = 12 * SECOND;
@@ -54,6 +55,9 @@ pub struct Load {
     /// Host 0 falls silent before the first request. The shares leave out the requests that it serves.
     #[arg(long)]
     pub silent_host: bool,
+    /// Coordinators follow their slots. Each link carries this many random notes a second, in place of unflagged requests.
+    #[arg(long, value_name = "N")]
+    pub notes: Option<u32>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -70,6 +74,9 @@ pub(crate) struct Meter {
     /// Encoded bytes in both directions, apart from records.
     control_bytes: u64,
     fingerprints: u64,
+    /// As in [`Load::notes`], and how many of those each link has carried.
+    notes_per_s: u64,
+    notes_sent: std::collections::BTreeMap<usize, u64>,
 }
 
 impl Meter {
@@ -78,6 +85,16 @@ impl Meter {
         self.messages += messages as u64;
         self.control_bytes += (self.frame.len() - record_bytes) as u64;
         self.frame.clear();
+    }
+
+    pub fn add_notes(&mut self, link: usize, messages: &mut Vec<ToCoordinator>, now: Time) {
+        let due = (now.min(self.steady.end) - START) * self.notes_per_s / SECOND;
+        let numbers = self.notes_sent.insert(link, due).unwrap_or(0)..due;
+        if !numbers.is_empty() {
+            let fingerprints =
+                numbers.map(|it| KEY.fingerprint(((link as u128) << 64 | u128::from(it)).into())).collect();
+            messages.push(ToCoordinator::Notes(Notes { fingerprints, ..Notes::default() }));
+        }
     }
 
     pub fn going_up(&mut self, messages: &[ToCoordinator], now: Time) {
@@ -93,6 +110,7 @@ impl Meter {
                 self.fingerprints += call
                     .asked
                     .iter()
+                    .chain(&call.noted)
                     .chain(&call.standing)
                     .chain(&call.held)
                     .map(|batch| batch.len() as u64)
@@ -160,6 +178,7 @@ impl Load {
             declares_routes: self.declare_routes,
             all_calls_direct: self.all_calls_direct,
             export_wait: true,
+            notes: self.notes.is_some(),
             faults: self.silent_host.then_some(silence).into_iter().collect(),
         }
     }
@@ -168,7 +187,11 @@ impl Load {
         let scenario = self.scenario();
         let (mut world, period) = (World::new(&scenario, None, None), scenario.workload.period);
         world.run_until(START);
-        world.meter = Some(Meter { steady: START + period / 2..START + period, ..Meter::default() });
+        world.meter = Some(Meter {
+            steady: START + period / 2..START + period,
+            notes_per_s: self.notes.unwrap_or(0).into(),
+            ..Meter::default()
+        });
         // A stock SDK has no way to fire a trigger, so the query API flags the requests that have none.
         for time in (START..START + period + SECOND).step_by(100 * MS as usize) {
             world.run_until(time);

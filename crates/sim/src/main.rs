@@ -49,8 +49,17 @@ enum Command {
 }
 
 #[derive(clap::Args, Clone, Copy)]
-#[group(multiple = false)]
 struct Mix {
+    #[command(flatten)]
+    kind: Kind,
+    /// Whether hosts send notes. By default they do in half of the seeds.
+    #[arg(long)]
+    notes: Option<bool>,
+}
+
+#[derive(clap::Args, Clone, Copy)]
+#[group(multiple = false)]
+struct Kind {
     /// Adds lost pools, full rings, late triggers and open calls to each seed.
     #[arg(long)]
     harsh: bool,
@@ -66,6 +75,13 @@ struct Mix {
 }
 
 impl Mix {
+    fn scenario(self, seed: u64) -> Scenario {
+        let scenario = self.kind.scenario(seed);
+        Scenario { notes: self.notes.unwrap_or(scenario.notes), ..scenario }
+    }
+}
+
+impl Kind {
     fn scenario(self, seed: u64) -> Scenario {
         match self {
             Self { harsh: true, .. } => Scenario::harsh(seed),

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub all_calls_direct: bool,
     /// Each trace waits for a new stock SDK, as by default. Otherwise coordinators are told that there is none.
     pub export_wait: bool,
+    /// Coordinators follow their slots, whatever that costs.
+    pub notes: bool,
     pub workload: Workload,
     pub faults: Vec<Fault>,
 }
@@ -321,6 +323,7 @@ impl Scenario {
             skew,
             declares_routes: false,
             all_calls_direct: rng.random_bool(0.3),
+            notes: seed % 4 >= 2,
             export_wait: seed % 2 == 1 || (0..services).any(|service| workload.is_exported(service)),
             workload,
             faults,

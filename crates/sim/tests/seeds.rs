@@ -126,6 +126,7 @@ fn load(routes: Routes) -> Load {
         declare_routes,
         all_calls_direct,
         silent_host,
+        notes: None,
         seed: 1,
     }
 }
@@ -157,6 +158,13 @@ fn a_roll_call_finds_every_host_and_only_calls_declared_direct_need_none() {
             assert_eq!(cost.fingerprints_per_s == 0.0, all_calls_direct && matches!(routes, Routes::Direct), "{cost}");
         }
     }
+}
+
+#[test]
+fn notes_find_every_host_with_far_fewer_fingerprints() {
+    let [without, with] = [None, Some(100)].map(|notes| Load { hosts: 100, notes, ..load(Routes::Mixed) }.measure());
+    assert_eq!((with.violations.len(), with.never_whole), (0, 0.0), "{with}");
+    assert!(with.fingerprints_per_s < without.fingerprints_per_s / 3.0, "{with}\n{without}");
 }
 
 /// Whether some seed shows the violation. Any change to the messages moves failures to other seeds, so further ones are

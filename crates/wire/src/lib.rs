@@ -6,6 +6,7 @@ pub mod frame;
 pub mod in_flight;
 pub mod inquiry;
 pub mod link;
+pub mod notes;
 pub mod positional;
 pub mod routes;
 pub mod store;

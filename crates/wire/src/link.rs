@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::fingerprints::Fingerprints;
+use crate::notes::{Notes, Wanted};
 
 /// A [`Piece`] carries at most this many record bytes, unless one record is larger.
 pub const MAX_PIECE_BYTES: usize = 64 << 10;
@@ -117,6 +118,8 @@ pub enum ToCoordinator {
     /// Sent with each status until [`ToAgent::CountedFormer`].
     FormerStatus(Box<FormerStatus>),
     Answer(Box<crate::inquiry::HostAnswer>),
+    /// As [`ToAgent::Follow`] asks. A trace's note goes ahead of the answer to any roll call that came after its first record.
+    Notes(Notes),
 }
 
 /// What a restored pool had counted under its old epoch when it took a new one.
@@ -154,6 +157,8 @@ pub struct Goodbye {
     pub status_sequence: u64,
     /// Its machine is shutting down, and nobody has said that its stock SDKs have exited.
     pub is_powering_off: bool,
+    /// Some coordinator has kept a watch in its place, by its notes. If that one dies, the host may hold late work that nobody saw.
+    pub was_followed: bool,
 }
 
 impl Goodbye {
@@ -255,8 +260,10 @@ pub struct RollCall {
     /// The host says which of these it has, and watches them all for one horizon. If no `Ask` follows a hit, or a
     /// watched trace arrives, it makes a `Late` offer. So an old round that is sent again needs nothing but its answer.
     pub asked: [Fingerprints; Class::ALL.len()],
-    /// An earlier round has asked about these, and the host's [notes](RollAnswer::notes) cannot answer for the time since. It
-    /// says which it has, at the places after `asked`, and does not watch them a second time.
+    /// As `asked`, and at the places after those. Only the hosts that have noted these traces are sent them.
+    pub noted: [Fingerprints; Class::ALL.len()],
+    /// An earlier round has asked about these, and the host's [alerts](RollAnswer::alerts) cannot answer for the time since. It
+    /// says which it has, at the places after `noted`, and does not watch them a second time.
     pub standing: [Fingerprints; Class::ALL.len()],
     /// These traces wait their turn at the coordinator. Their pins end after [`HOLD_MS`], unless they are renewed.
     pub held: [Fingerprints; Rank::ALL.len()],
@@ -266,6 +273,8 @@ pub struct RollCall {
     pub is_last_look: bool,
     /// The pool has answered for what came before this time on its boot clock, and leaves that out. Zero for a first call.
     pub since_ms: u64,
+    /// Asks for notes just once, in [`RollAnswer::recalled`].
+    pub recall: Option<Box<Wanted>>,
 }
 
 impl RollCall {
@@ -278,6 +287,9 @@ impl RollCall {
 pub struct Cursor {
     pub sealer: u64,
     pub next: u64,
+    /// Given while that process watches traces in the host's place. It has acted on the notes of all records from before this
+    /// time on the host's boot clock.
+    pub noted_until_ms: Option<u64>,
 }
 
 /// Follows every piece that the drain before it made ready, so that an answer covers the subscribed traces too.
@@ -286,7 +298,10 @@ pub struct RollAnswer {
     pub round: u64,
     /// The [`Fingerprint`]s that this coordinator had it watch, and for which a record has come since the link's last answer,
     /// while the link had no subscription. An answer to an [inherited](RollCall::INHERITED) round leaves them for the next.
-    pub notes: Fingerprints,
+    pub alerts: Fingerprints,
+    pub recalled: Fingerprints,
+    /// About how many visits the host has recorded since the link's last answer.
+    pub visits: u32,
     /// The places, among all of [`RollCall::asked`] in order, of the traces that the host holds or remembers evicting.
     /// It leaves out those that are wholly in a stored revision, or that this link subscribes to and has been sent.
     pub hits: Vec<u32>,
@@ -413,6 +428,9 @@ pub enum ToAgent {
     Named {
         below: u64,
     },
+    /// The agent sends [`ToCoordinator::Notes`] for these slots from now on, and for no others. The time applies to the slots
+    /// that are new to the link. A link begins with none.
+    Follow(Box<Wanted>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

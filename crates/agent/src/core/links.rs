@@ -75,7 +75,8 @@ pub struct Link {
     pub roll_calls: Vec<Owed>,
     pub pings: usize,
     /// For the next answer to a roll call.
-    pub notes: std::collections::BTreeSet<backtrail_model::Fingerprint>,
+    pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
+    pub follower: super::notes::Follower,
     pub out: Vec<ToCoordinator>,
 }
 

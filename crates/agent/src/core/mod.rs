@@ -13,6 +13,7 @@ mod inquiries;
 mod links;
 mod long_visits;
 mod lost_entries;
+mod notes;
 mod offers;
 mod open_counts;
 mod open_visits;
@@ -180,6 +181,8 @@ pub struct Agent {
     lost_waiting_ms: Option<u64>,
     /// The one that moved last is last. Losing one costs only a repeat of that coordinator's traces, if it dies.
     cursors: Vec<backtrail_wire::link::Cursor>,
+    /// When a cursor last said that its coordinator watches traces in this host's place.
+    followed_ms: Option<u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
     /// The pool has been searched for hangs among the untracked visits that began before then.
@@ -237,6 +240,7 @@ impl Agent {
             recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
             losses: lost_entries::Losses::new(key),
             cursors: Vec::new(),
+            followed_ms: None,
             sweep_ms: now.ms,
             examined_ms: 0,
             is_in_a_hurry: false,
@@ -333,6 +337,7 @@ impl Agent {
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
             ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
             ToAgent::Question(question) => self.take_question(link, &question),
+            ToAgent::Follow(wanted) => self.follow(link, *wanted),
             ToAgent::Tier(tier) => self.receive_tier(link, tier),
         }
     }
@@ -350,6 +355,7 @@ impl Agent {
         self.announce();
         self.review_losses();
         self.review_pins();
+        (0..self.links.len()).for_each(|link| self.send_notes_if_due(link));
         (0..self.links.len()).for_each(|link| self.serve(link));
         self.advance_inquiries();
         self.report();
@@ -364,7 +370,11 @@ impl Agent {
     /// When [`Agent::advance`] must next be called if nothing else happens. It may be the present.
     pub fn deadline_ms(&self) -> u64 {
         let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
-        timers.into_iter().chain([self.losses.due_ms, self.searches.due_ms()]).flatten().fold(self.sweep_ms, u64::min)
+        timers
+            .into_iter()
+            .chain([self.losses.due_ms, self.searches.due_ms(), self.notes_deadline_ms()])
+            .flatten()
+            .fold(self.sweep_ms, u64::min)
     }
 
     /// The history that the pool really holds, where that is less than it is meant to.

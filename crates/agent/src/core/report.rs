@@ -157,6 +157,7 @@ impl Agent {
             sent_at_ms: now.ms,
             status_sequence: self.totals.status_sequence,
             is_powering_off,
+            was_followed: self.was_followed(),
         }));
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(goodbye.clone()));
         self.commit();

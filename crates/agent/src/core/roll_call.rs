@@ -16,10 +16,9 @@ impl Agent {
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
         let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
-        let [asked, standing] =
-            [&call.asked, &call.standing].map(|batches| batches.each_ref().map(Fingerprints::to_vec));
-        let is_watched = !call.is_last_look && self.watch(link, &asked);
-        let batches = [&asked, &standing].into_iter().flat_map(|batches| Class::ALL.into_iter().zip(batches));
+        let groups = [&call.asked, &call.noted, &call.standing].map(|group| group.each_ref().map(Fingerprints::to_vec));
+        let is_watched = !call.is_last_look && self.watch(link, groups[..2].as_flattened());
+        let batches = groups.iter().flat_map(|group| Class::ALL.into_iter().zip(group));
         for (class, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
                 if self.has_news(link, called, call.since_ms) {
@@ -35,8 +34,9 @@ impl Agent {
             before += batch.len() as u32;
         }
         if call.round < RollCall::INHERITED {
-            answer.notes = std::mem::take(&mut self.links[link].notes).into_iter().collect();
+            answer.alerts = std::mem::take(&mut self.links[link].alerts).into_iter().collect();
         }
+        self.answer_for_notes(link, call, &mut answer);
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };
         let has_kept_watches = self.has_kept_watches();

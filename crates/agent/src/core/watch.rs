@@ -94,7 +94,7 @@ const CALLER_SHIFT: u32 = 16;
 const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 
 impl Agent {
-    fn watch_ms(&self) -> u64 {
+    pub(super) fn watch_ms(&self) -> u64 {
         self.settings.horizon_ms + WATCH_EXTRA_MS
     }
 
@@ -187,7 +187,7 @@ impl Agent {
         self.links.iter().position(|link| is_caller(&self.pool, newest, link) && is_fit(link))
     }
 
-    /// Has each coordinator that called the roll for the trace told of a new record: by a note, unless a piece will do
+    /// Has each coordinator that called the roll for the trace told of a new record: by an alert, unless a piece will do
     /// that. Returns whether any has called it.
     #[inline]
     pub(super) fn note_record(&mut self, hash: u64) -> bool {
@@ -197,7 +197,7 @@ impl Agent {
             let links = self.links.iter_mut().enumerate();
             for (place, link) in links.filter(|(_, link)| link.up && is_caller(&self.pool, call, link)) {
                 if self.pins.get(hash).is_none_or(|pin| pin.subscription(place).is_none()) {
-                    link.notes.insert(fingerprint(hash));
+                    link.alerts.insert(fingerprint(hash));
                 }
             }
         }

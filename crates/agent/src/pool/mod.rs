@@ -18,6 +18,7 @@ pub mod journal;
 pub mod log;
 mod memory;
 mod queue;
+pub mod recent;
 mod sieve;
 mod table;
 

@@ -16,6 +16,7 @@ use backtrail_model::{Fingerprint, Ticket, TraceId, Trigger};
 use backtrail_span::{Template, group};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{OfferReason, Outcome, RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::notes::Wanted;
 use backtrail_wire::uplink::{self, Received};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -132,17 +133,26 @@ pub enum Seen<'a> {
 /// A number for each epoch: the last transaction that it told of, or its last status.
 pub type HeardOf = Mutex<HashMap<Option<u64>, u64>>;
 
-/// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval. It calls
-/// the roll for `called` random traces a second, all to be watched.
-pub fn coordinator(flush: Duration, called: u64, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
-    coordinator_of(Arc::default(), flush, called, seen)
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Rolls {
+    /// Fingerprints a second in roll calls, all of random traces
+    #[arg(long, default_value_t = 0)]
+    called: u64,
+    /// Have the agent send a note of every trace
+    #[arg(long)]
+    notes: bool,
+}
+
+/// Listens on loopback for the rest of the process's life, and answers once in each `flush` interval.
+pub fn coordinator(flush: Duration, rolls: Rolls, seen: impl FnMut(Seen<'_>) + Send + 'static) -> SocketAddr {
+    coordinator_of(Arc::default(), flush, rolls, seen)
 }
 
 /// As [`coordinator`], with a store that may outlive it.
 pub fn coordinator_of(
     store: Arc<HeardOf>,
     flush: Duration,
-    called: u64,
+    rolls: Rolls,
     seen: impl FnMut(Seen<'_>) + Send + 'static,
 ) -> SocketAddr {
     let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(seen)));
@@ -152,7 +162,7 @@ pub fn coordinator_of(
         for socket in listener.incoming().flatten() {
             let (seen, heard_of, store) = (seen.clone(), heard_of.clone(), store.clone());
             std::thread::spawn(move || {
-                serve(socket, (flush, called), (&heard_of, &store), |event| seen.lock().unwrap()(event))
+                serve(socket, (flush, rolls), (&heard_of, &store), |event| seen.lock().unwrap()(event))
             });
         }
     });
@@ -168,7 +178,7 @@ pub fn greet(socket: &mut TcpStream, codec: &mut Codec) -> std::io::Result<()> {
 
 fn serve(
     mut socket: TcpStream,
-    (flush, called): (Duration, u64),
+    (flush, Rolls { called, notes }): (Duration, Rolls),
     (heard_of, store): (&HeardOf, &HeardOf),
     mut seen: impl FnMut(Seen<'_>),
 ) -> std::io::Result<()> {
@@ -244,6 +254,8 @@ fn serve(
                 replies.extend(transaction.map(|transaction| ToAgent::HeardOf { transaction }));
                 replies.extend(store.lock().unwrap().get(&epoch).map(|&sequence| ToAgent::Reported { sequence }));
                 replies.push(ToAgent::Welcome);
+                let wanted = Wanted { slots: backtrail_model::Slot::all().collect(), since_ms: u64::MAX };
+                replies.extend(notes.then(|| ToAgent::Follow(Box::new(wanted))));
             }
             Received::Message(ToCoordinator::Progress { transaction }) => {
                 heard_of.lock().unwrap().insert(epoch, transaction);

@@ -100,13 +100,14 @@ impl Coordinator {
         let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
             ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
-            ToCoordinator::RollAnswer(answer) => {
+            ToCoordinator::RollAnswer(mut answer) => {
                 fleet[host].note_answer(&answer, *now);
                 match answer.round >= RollCall::INHERITED {
                     true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
-                    false => rounds.take_answer(fleet, host, &answer, *now),
+                    false => rounds.take_answer(fleet, host, &mut answer, *now),
                 }
             }
+            ToCoordinator::Notes(notes) => rounds.take_notes(fleet, host, &notes, *now),
             ToCoordinator::Status { status, open } => {
                 let (epoch, unix_ms) = (fleet[host].info.epoch, store_clock.remote_us(*now, *now) / 1000);
                 self.report.add_status(HostReport {

@@ -121,6 +121,9 @@ impl Coordinator {
             commit_us: self.commits.median().0 as u64,
             delay_us: self.delay.expected().0 as u64,
             weight: self.weight.into(),
+            notes: self.common.rounds.notebook.notes,
+            narrowed: self.common.rounds.notebook.narrowed,
+            notes_bytes: self.common.rounds.notebook.bytes,
             rulings: self.common.rounds.rulings.sent(),
             ..self.stats
         }

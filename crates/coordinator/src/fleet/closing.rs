@@ -1,8 +1,8 @@
 //! Closing rounds: asking about a trace a second time without sending its fingerprint again.
 //!
-//! A trace that waits for a first export *stands* on the round that named it. A host that watches that round sends a
-//! *note*, the trace's fingerprint, when a further record of it comes, no later than with its next answer. Such a host is
-//! *covered*: it is sent nothing for a round's standing traces, and its notes are its hits. Any other host is sent them all.
+//! A trace that waits for a first export *stands* on the round that named it. A host that watches that round sends an
+//! *alert*, the trace's fingerprint, when a further record of it comes, no later than with its next answer. Such a host is
+//! *covered*: it is sent nothing for a round's standing traces, and its alerts are its hits. Any other host is sent them all.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -14,47 +14,50 @@ use super::host::SentRound;
 use super::{Host, Rounds};
 use crate::time::{DELIVERY, Instant, Micros};
 
-/// Notes are kept for this long, so no host is covered for an older round.
-const NOTES_KEPT: Micros = DELIVERY;
+/// Alerts are kept for this long, so no host is covered for an older round.
+const ALERTS_KEPT: Micros = DELIVERY;
 
 /// How a round's standing traces were put to one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// Its notes answer for them.
+    /// Its alerts answer for them.
     Covered,
     Sent,
     /// No seal and no ruling waits for its answer.
     LeftOut,
 }
 
-/// The notes that have come on one link.
+/// The alerts that have come on one link.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Notes {
+pub(crate) struct Alerts {
     /// Oldest first.
-    notes: VecDeque<Note>,
+    alerts: VecDeque<Alert>,
     /// The highest round that the link has answered.
     answered: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Note {
+pub(super) struct Alert {
     pub fingerprint: Fingerprint,
     /// The answers to later rounds than this have told of its record themselves.
     pub after_round: u64,
     heard_at: Instant,
 }
 
-impl Notes {
+impl Alerts {
     pub(super) fn take(&mut self, answer: &RollAnswer, sent: SentRound, now: Instant) {
-        while self.notes.pop_front_if(|note| note.heard_at < sent.at - NOTES_KEPT).is_some() {}
-        let note = |fingerprint| Note { fingerprint, after_round: self.answered, heard_at: now };
-        self.notes.extend(answer.notes.to_vec().into_iter().map(note));
+        while self.alerts.pop_front_if(|alert| alert.heard_at < sent.at - ALERTS_KEPT).is_some() {}
+        answer.alerts.to_vec().into_iter().for_each(|fingerprint| self.add(fingerprint, now));
         self.answered = self.answered.max(answer.round);
     }
 
+    pub(super) fn add(&mut self, fingerprint: Fingerprint, now: Instant) {
+        self.alerts.push_back(Alert { fingerprint, after_round: self.answered, heard_at: now });
+    }
+
     /// Those that the answer to this round did not make needless.
-    pub(super) fn after(&self, round: u64) -> impl Iterator<Item = Note> {
-        self.notes.iter().rev().take_while(move |note| note.after_round >= round).copied()
+    pub(super) fn after(&self, round: u64) -> impl Iterator<Item = Alert> {
+        self.alerts.iter().rev().take_while(move |alert| alert.after_round >= round).copied()
     }
 }
 
@@ -78,7 +81,7 @@ impl Rounds {
     fn is_covered(&self, host: &Host, named: RangeInclusive<u64>, now: Instant) -> bool {
         let Some((link, oldest)) = host.link.as_deref().zip(self.get(*named.start())) else { return false };
         let is_owed = |sent: &SentRound| sent.look_since.is_none() && named.contains(&sent.number);
-        (link.opened_at.max(host.watching.declined_at).max(now - NOTES_KEPT) < oldest.asked_at)
+        (link.opened_at.max(host.watching.declined_at).max(now - ALERTS_KEPT) < oldest.asked_at)
             && now - oldest.asked_at < host.horizon.unwrap_or_default()
             && !link.rounds.iter().any(is_owed)
             && host.rounds_unsent.range(named).next().is_none()

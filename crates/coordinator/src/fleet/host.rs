@@ -8,9 +8,10 @@ use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 
 use super::PROMPT;
 use super::clock::RemoteClock;
-use super::closing::{Notes, Standing};
+use super::closing::{Alerts, Standing};
 use super::inherited::Replay;
 use super::looks::Watching;
+use super::narrowing::Scope;
 use crate::ids::LinkId;
 use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, STALL, millis};
 
@@ -38,7 +39,9 @@ pub(crate) struct Link {
     slow_at: Instant,
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
-    pub(super) notes: Notes,
+    pub(super) alerts: Alerts,
+    /// Which version of the followed slots it knows.
+    pub(super) slots_version: Option<u64>,
     /// How many lost entries this coordinator had declared when it last told the host of them.
     pub losses_told: u64,
 }
@@ -51,6 +54,7 @@ pub(crate) struct SentRound {
     /// Where the pool has answered the round before: the time from which it is asked again.
     pub look_since: Option<Instant>,
     pub standing: Standing,
+    pub scope: Scope,
 }
 
 impl Link {
@@ -66,7 +70,8 @@ impl Link {
             ponged_at: now,
             slow_at: LONG_AGO,
             rounds,
-            notes: Notes::default(),
+            alerts: Alerts::default(),
+            slots_version: None,
             losses_told: 0,
         }
     }

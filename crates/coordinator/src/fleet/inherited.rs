@@ -18,6 +18,8 @@
 //! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
 //! seals from its silence, oldest first, for those that wait for it.
 
+mod recall;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -116,6 +118,7 @@ pub(crate) struct Inherited {
     ruled: HashMap<(HostId, Lost), usize>,
     /// The hosts that the dead may not have heard from since then.
     away_since: HashMap<HostId, Instant>,
+    recalls: recall::Recalls,
     read_at: Instant,
     calls: u64,
     /// The traces whose late work a host may have lost, for the caller to take.
@@ -191,7 +194,7 @@ impl Inherited {
             }
         };
         (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
-        (self.looks, self.ruled) = Default::default();
+        (self.looks, self.ruled, self.recalls) = Default::default();
         fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
         self.note_absences(clock, fleet, now);
     }
@@ -214,6 +217,7 @@ impl Inherited {
         for index in fleet.indices() {
             self.rule_on_losses(&fleet[index], rulings, now);
             self.take_last_look(fleet, index, ended, key, now);
+            self.recall(fleet, index, key, now);
             let host = &fleet[index];
             let is_due = match host.replay {
                 Replay::Unasked => true,
@@ -230,7 +234,7 @@ impl Inherited {
             has_looked || host.departure.is_some()
         };
         if now - self.read_at > millis(EXPIRE_MS) && fleet.iter().all(|(_, host)| is_done(host)) {
-            (self.batches, self.looks, self.ruled, self.away_since) = Default::default();
+            (self.batches, self.looks, self.ruled, self.away_since, self.recalls) = Default::default();
         }
     }
 
@@ -293,7 +297,8 @@ impl Inherited {
                 // Their watch may go on, so another host's loss may have them judged once more.
                 let unfiled = owed.into_iter().map(|place| &self.batches[place]).filter(|it| it.filed_under.is_none());
                 self.doubted.extend(unfiled.flat_map(|batch| &batch.traces));
-                if let Some(goodbye) = host.careless_goodbye() {
+                if let Some(goodbye) = departure.farewell.as_ref().filter(|it| it.was_followed || !it.has_kept_watches)
+                {
                     let watched = self.batches[looks.next..].iter().flat_map(|batch| &batch.traces);
                     self.doubted.extend(watched.filter(|&&trace| goodbye.lists(key.fingerprint(trace))));
                 }
@@ -313,6 +318,8 @@ impl Inherited {
         if host.link.is_none() {
             // It is still owed its last look, in case it comes back.
             return self.doubt(looks.next..ended, host, None, now);
+        } else if self.awaits_notes(host, last_end) {
+            return;
         } else if host.watching.vouched_at >= last_end
             && host.clock.latest(host.pool_made_at_ms, now).instant() <= first_end
         {
@@ -368,6 +375,7 @@ impl Inherited {
     ) {
         let host = &mut fleet[index];
         self.rule_on_losses(host, rulings, now);
+        self.take_recalled(host, answer, rulings, now);
         if let Some(looks) = self.looks.get_mut(&host.id)
             && let Some((.., next)) = looks.asked.take_if(|(_, round, _)| *round == answer.round)
         {
@@ -389,10 +397,14 @@ impl Inherited {
         if round != answer.round {
             return;
         }
+        if next == 0 {
+            self.begin_recall(host, answer, now);
+        }
+        // A host with a stock SDK must keep its own watches.
+        let cursors = || answer.cursors.iter().filter(|cursor| cursor.noted_until_ms.is_none() || !host.info.uncounted);
         let pool_made_at = host.clock.earliest(host.pool_made_at_ms, now).instant();
         let is_missed = |batch: &Batch| {
-            let has_had =
-                answer.cursors.iter().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
+            let has_had = cursors().any(|cursor| cursor.sealer == batch.sealer && batch.round < cursor.next);
             !has_had && pool_made_at <= batch.watched_until
         };
         match fill(&self.batches, next, is_missed) {

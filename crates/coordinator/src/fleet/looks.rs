@@ -17,6 +17,7 @@ use backtrail_model::HostId;
 use backtrail_wire::link::RollAnswer;
 
 use super::host::SentRound;
+use super::narrowing::{Proxy, Scope};
 use super::rounds::{ROUND_BYTES, Round};
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
@@ -42,12 +43,13 @@ pub(crate) struct Watching {
     /// It has kept every watch that ended before then.
     pub(super) vouched_at: Instant,
     /// When the latest call that it has answered was sent, and the last drop that it told of.
-    answered_at: Instant,
+    pub(super) answered_at: Instant,
     pub(super) dropped_at_ms: Option<u64>,
     /// The traces of the rounds before this number have been given the doubt of a drop, where they need it.
     doubted_until: u64,
     /// It has been sent the traces that the rounds before this number only watch.
     named_until: u64,
+    pub(super) proxy: Proxy,
 }
 
 impl Default for Watching {
@@ -62,6 +64,7 @@ impl Default for Watching {
             dropped_at_ms: None,
             doubted_until: 0,
             named_until: 0,
+            proxy: Proxy::default(),
         }
     }
 }
@@ -75,10 +78,12 @@ impl Watching {
     pub(super) fn forget_before(&mut self, number: u64) {
         self.looks_unsent = self.looks_unsent.split_off(&number);
         self.unwatched = self.unwatched.split_off(&number);
+        self.proxy.forget_before(number);
     }
 
     pub(super) fn oldest_round(&self) -> Option<u64> {
-        self.looks_unsent.first().into_iter().chain(self.unwatched.keys().next()).min().copied()
+        let whole = self.looks_unsent.first().into_iter().chain(self.unwatched.keys().next());
+        whole.copied().chain(self.proxy.rounds().next()).min()
     }
 }
 
@@ -134,7 +139,9 @@ impl Rounds {
         if answer.watch_ms == 0 {
             watching.declined_at = now;
         }
-        let was_unwatched = watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
+        let is_partial = matches!(sent.scope, Scope::Matched(_));
+        let was_unwatched =
+            is_partial || watching.unwatched.remove(&sent.number).is_some() || sent.look_since.is_none();
         if let Some(round) = self.get(sent.number) {
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now).instant());
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
@@ -143,7 +150,7 @@ impl Rounds {
                 // A host's first look comes a whole interval after the first round that it declines.
                 watching.looked_at =
                     if watching.unwatched.is_empty() && sent.look_since.is_none() { now } else { watching.looked_at };
-                watching.unwatched.insert(sent.number, sent.at);
+                watching.unwatched.entry(sent.number).or_insert(sent.at);
             }
         }
         // A trace that had no roll call is watched only by its hosts' memory of what is stored.
@@ -173,7 +180,7 @@ impl Rounds {
 
     /// A host that has just said goodbye will answer no look, so the traces that one would have found are judged again.
     pub(crate) fn doubt_overlooked(&mut self, host: &Host) {
-        let is_owed_looks = host.watching.oldest_round().is_some();
+        let is_owed_looks = host.watching.oldest_round().is_some() || host.may_owe_notes();
         let goodbye = host.departure.as_ref().and_then(|departure| departure.farewell.as_deref());
         let Some(goodbye) = goodbye.filter(|goodbye| is_owed_looks || !goodbye.has_kept_watches) else { return };
         let from = host.watching.oldest_round().unwrap_or(u64::MAX).min(self.watched_from);
@@ -184,7 +191,11 @@ impl Rounds {
 
     /// Ends the watch of a host that is out of the roster. Unless its goodbye tells of no new drop, late work may have gone with it.
     pub(super) fn end_watch_of(&mut self, host: &mut Host) {
-        let Watching { looks_unsent, answered_at, dropped_at_ms, .. } = std::mem::take(&mut host.watching);
+        if let Some(unheard) = host.departure.as_ref().filter(|it| it.is_orderly && it.farewell.is_none()) {
+            self.doubt_narrowed(host, Lost::Host, unheard.at);
+        }
+        let Watching { mut looks_unsent, answered_at, dropped_at_ms, proxy, .. } = std::mem::take(&mut host.watching);
+        looks_unsent.extend(proxy.rounds());
         let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
         let dropped_at_ms = farewell.and_then(|it| it.losses.dropped_at_ms).filter(|&it| Some(it) != dropped_at_ms);
         let dropped =
@@ -199,7 +210,7 @@ impl Rounds {
     }
 
     /// Gives the traces of these rounds the doubt of a loss that came during their watch.
-    fn doubt(&mut self, numbers: impl IntoIterator<Item = u64>, host: HostId, loss: &Loss) {
+    pub(super) fn doubt(&mut self, numbers: impl IntoIterator<Item = u64>, host: HostId, loss: &Loss) {
         for number in numbers {
             let Some(round) = number.checked_sub(self.first).and_then(|place| self.log.get(place as usize)) else {
                 continue;

@@ -9,6 +9,7 @@ mod inherited;
 mod links;
 mod looks;
 mod lost_entries;
+mod narrowing;
 mod outboxes;
 mod roster;
 mod rounds;

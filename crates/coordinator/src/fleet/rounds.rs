@@ -14,10 +14,12 @@ use backtrail_proof::{Answer, RollCall as Tally};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 
-use super::closing::{Note, Standing};
+use super::closing::{Alert, Standing};
 use super::host::SentRound;
+use super::narrowing::Scope;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
+use crate::notes::{Candidate, Notebook};
 use crate::rulings::{Batch, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
@@ -46,6 +48,20 @@ pub(crate) struct Entrant {
     pub watched: Option<TraceId>,
     /// The earlier round that named it, where this one only [closes](super::closing) that.
     pub standing: Option<u64>,
+    /// No host can have had a record of it before then. With this, [notes](crate::notes) can tell which hosts to ask.
+    pub unborn_at: Option<Instant>,
+}
+
+impl Entrant {
+    /// `None` unless the round names the trace.
+    fn candidate(&self) -> Option<Candidate> {
+        let (class, dated) = (self.rank.class(), self.watched.zip(self.unborn_at));
+        (self.ticket.is_some() && self.standing.is_none()).then_some(Candidate {
+            fingerprint: self.fingerprint,
+            class,
+            dated,
+        })
+    }
 }
 
 /// A pool's word that it holds a trace of a round.
@@ -98,15 +114,15 @@ impl Round {
         self.call.standing.iter().map(Fingerprints::size).sum()
     }
 
-    /// The places of the standing traces for which a note is a hit.
-    fn noted(&self, note: Note) -> impl Iterator<Item = u32> {
+    /// The places of the standing traces for which an alert is a hit.
+    fn alerted(&self, alert: Alert) -> impl Iterator<Item = u32> {
         let (asked, mut before) = (self.call.asked.iter().map(Fingerprints::len).sum::<usize>(), 0);
         let places = self.call.standing.iter().flat_map(move |batch| {
-            let (found, first) = (batch.places_of(note.fingerprint), before);
+            let (found, first) = (batch.places_of(alert.fingerprint), before);
             before += batch.len();
             first + found.start..first + found.end
         });
-        let is_news = move |&place: &usize| self.named_in.get(place).is_none_or(|&named| named <= note.after_round);
+        let is_news = move |&place: &usize| self.named_in.get(place).is_none_or(|&named| named <= alert.after_round);
         places.filter(is_news).map(move |place| (asked + place) as u32)
     }
 
@@ -146,6 +162,7 @@ pub(crate) struct Rounds {
     pub(super) watched_from: u64,
     pub(super) next_look_at: Instant,
     pub rulings: Private<Rulings>,
+    pub notebook: Private<Notebook>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
     next_at: Instant,
@@ -216,7 +233,8 @@ impl Rounds {
         let (mut asked, mut held): ([Vec<_>; Class::ALL.len()], [Vec<_>; Rank::ALL.len()]) = Default::default();
         let (mut standing, mut named_in): ([Vec<_>; Class::ALL.len()], Vec<u64>) = Default::default();
         self.filling.sort_unstable_by_key(|it| (it.standing.is_some(), it.rank.class(), it.fingerprint));
-        for Entrant { fingerprint, rank, ticket, watched, standing: named } in self.filling.drain(..) {
+        self.notebook.narrow(number, &Vec::from_iter(self.filling.iter().filter_map(Entrant::candidate)), now);
+        for Entrant { fingerprint, rank, ticket, watched, standing: named, .. } in self.filling.drain(..) {
             let batch = match (ticket, named) {
                 (Some(_), None) => &mut asked[rank.class() as usize],
                 (Some(_), Some(_)) => &mut standing[rank.class() as usize],
@@ -235,7 +253,7 @@ impl Rounds {
         let call = RollCall {
             round: number,
             asked: asked.map(|batch| Fingerprints::packed(&batch)),
-            // These are seldom sent, and are searched for each note.
+            // These are seldom sent, and are searched for each alert.
             standing: standing.map(Fingerprints::from_iter),
             held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
@@ -329,7 +347,8 @@ impl Rounds {
     /// that is still watched, and every round for which the last pool was owed a look.
     pub(super) fn rewind(&self, host: &mut Host) {
         let watched = self.watched_from.max(self.first)..self.next_number();
-        host.rounds_unsent.extend(std::mem::take(&mut host.watching).looks_unsent.into_iter().chain(watched));
+        let former = std::mem::take(&mut host.watching);
+        host.rounds_unsent.extend(former.proxy.rounds().chain(former.looks_unsent).chain(watched));
     }
 
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
@@ -341,6 +360,8 @@ impl Rounds {
             }
             return;
         }
+        self.follow(fleet, index, now);
+        self.look_at_matches(fleet, index, now);
         let Some(link) = &fleet[index].link else { return };
         let mut unanswered: usize = link.rounds.iter().map(|sent| sent.bytes).sum();
         while unanswered < MOST_BYTES_UNANSWERED {
@@ -355,7 +376,6 @@ impl Rounds {
             let next = host.rounds_unsent.first().copied().unwrap_or(self.next_number());
             let look_since = first_call.is_none().then(|| host.watching.look_since(number, round));
             let mut call = Box::new(RollCall {
-                cursor: Some(Cursor { sealer: self.sealer, next }),
                 is_last_look: number < self.watched_from,
                 since_ms: look_since.map_or(0, |since| host.clock.remote_us(since, now) / 1000),
                 ..round.call.clone()
@@ -368,12 +388,15 @@ impl Rounds {
                 call.asked[0] = [&round.unasked, &call.asked[0]].into_iter().flat_map(Fingerprints::to_vec).collect();
             }
             let standing = look_since.map_or_else(|| self.standing_for(host, number, now), |_| Standing::LeftOut);
+            let scope = if look_since.is_none() { self.narrow((index, host), &mut call, now) } else { Scope::Whole };
+            let noted_until_ms = host.noted_until().map(|until| host.clock.remote_us(until, now) / 1000);
+            call.cursor = Some(Cursor { sealer: self.sealer, next, noted_until_ms });
             let mut bytes = ROUND_BYTES + round.fingerprint_bytes();
             match standing {
                 Standing::Sent => bytes += round.standing_bytes(),
                 Standing::Covered | Standing::LeftOut => call.standing = Default::default(),
             }
-            let sent = SentRound { number, bytes, at: now, look_since, standing };
+            let sent = SentRound { number, bytes, at: now, look_since, standing, scope };
             unanswered += sent.bytes;
             host.link.iter_mut().for_each(|link| link.rounds.push_back(sent));
             fleet.send(index, ToAgent::RollCall(call));
@@ -399,15 +422,21 @@ impl Rounds {
         }
     }
 
-    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &RollAnswer, now: Instant) {
+    pub(crate) fn take_answer(&mut self, fleet: &mut Fleet, index: HostIndex, answer: &mut RollAnswer, now: Instant) {
         let host = &mut fleet[index];
         let Some(link) = &mut host.link else { return };
         let Some(sent) = link.rounds.pop_front_if(|sent| sent.number == answer.round) else { return };
-        link.notes.take(answer, sent, now);
+        link.alerts.take(answer, sent, now);
+        self.notebook.count_visits(answer.visits);
+        if !self.widen((index, host), sent, answer) {
+            host.rounds_unsent.extend(self.get(sent.number).and(Some(sent.number)));
+            return self.catch_up(fleet, index, now);
+        }
         let mut hits = answer.hits.clone();
         if let Some(round) = self.get(sent.number).filter(|_| sent.standing == Standing::Covered) {
-            let notes = round.stands_on.iter().flat_map(|named| link.notes.after(*named.start()));
-            hits.extend(notes.flat_map(|note| round.noted(note)).collect::<BTreeSet<_>>());
+            let alerts =
+                round.stands_on.iter().zip(&host.link).flat_map(|(named, link)| link.alerts.after(*named.start()));
+            hits.extend(alerts.flat_map(|alert| round.alerted(alert)).collect::<BTreeSet<_>>());
         }
         self.note_watch(host, sent, answer, now);
         if let Some(round) = answer.round.checked_sub(self.first).and_then(|place| self.log.get_mut(place as usize)) {
@@ -422,7 +451,9 @@ impl Rounds {
                 round.watch = round.watch.min(millis(answer.watch_ms));
             }
             if let Some(tally) = &mut round.tally {
-                let has_nothing_new = sent.standing == Standing::Covered && hits.len() == answer.hits.len();
+                let has_told_all =
+                    sent.standing == Standing::Covered && host.watching.proxy.failed_at < sent.at - DELIVERY;
+                let has_nothing_new = has_told_all && hits.len() == answer.hits.len();
                 tally.hear(host.id, Answer { has_nothing_new, ..host.answer(answer.losses, now) });
             }
             if !is_look && self.rulings.awaits(host.id, answer.round) {

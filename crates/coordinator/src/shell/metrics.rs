@@ -11,12 +11,16 @@ use crate::stats::{Reopening, Skip, Stats};
 
 type Reading = fn(&Stats) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 13] = [
+const COUNTERS: [(&str, &str, Reading); 15] = [
     ("offers_total", "Offers from agents, repeats included.", |stats| stats.offers),
     ("pieces_total", "Pieces received.", |stats| stats.pieces),
     ("record_bytes_total", "Record bytes received, after decompression.", |stats| stats.record_bytes),
     ("roll_calls_total", "Times that a trace was put on a roll call.", |stats| stats.rolled),
     ("holds_total", "Times that hosts were told to keep a waiting trace pinned.", |stats| stats.held),
+    ("notes_total", "Notes received: the fingerprints of traces that hosts have recorded.", |stats| stats.notes),
+    ("narrowed_total", "Times that a roll call named a trace only to the hosts that had noted it.", |stats| {
+        stats.narrowed
+    }),
     ("verdicts_total", "Times that a trace was judged.", |stats| stats.verdicts),
     ("later_revisions_total", "Seals committed after a trace's first.", |stats| stats.later_revisions),
     ("first_export_gaps_total", "Seals committed with the gap for a first export.", |stats| stats.first_export_gaps),
@@ -26,11 +30,12 @@ const COUNTERS: [(&str, &str, Reading); 13] = [
     ("conflicts_total", "Seals that lost to another revision.", |stats| stats.conflicts),
     ("chunks_total", "Chunks of spans sent ahead of their seal.", |stats| stats.chunks),
 ];
-const GAUGES: [(&str, &str, Reading); 12] = [
+const GAUGES: [(&str, &str, Reading); 13] = [
     ("traces", "Traces being collected, or waiting their turn.", |stats| stats.traces),
     ("backlog", "Traces that wait their turn, pinned on their hosts.", |stats| stats.backlog),
     ("settling", "Finished traces that wait only for a stock SDK's export.", |stats| stats.settling),
     ("held_bytes", "Memory of the spans that the store has not acknowledged.", |stats| stats.held_bytes),
+    ("notes_bytes", "Memory of the notes, and of the watches that are kept by them.", |stats| stats.notes_bytes),
     ("agents", "Agents with a link.", |stats| stats.links),
     ("round_trip_microseconds", "The median time from asking a host to reading its answer.", |stats| {
         stats.round_trip_us

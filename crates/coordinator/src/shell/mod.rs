@@ -28,7 +28,7 @@ use self::lanes::Lanes;
 use self::strain::Strain;
 use self::workers::Workers;
 use crate::ids::MOST_PARTS;
-use crate::{Coordinator, LinkId, Route, Settings};
+use crate::{Coordinator, Following, LinkId, Route, Settings};
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "coordinator")]
@@ -67,6 +67,9 @@ pub struct Config {
     /// replies then skips the roll call, and no other host watches it. If that is untrue, a partial trace can look complete.
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
     pub all_calls_direct: bool,
+    /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts.
+    #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t)]
+    pub notes: Following,
     #[command(flatten)]
     pub merger: MergerConfig,
 }
@@ -146,6 +149,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         export_delay: config.export_delay,
         routes: config.routes.clone(),
         all_calls_direct: config.all_calls_direct,
+        notes: config.notes,
         merger: config.merger,
         parts,
         lends_parts,

@@ -1,6 +1,6 @@
 //! Taking in a host's piece: its facts, its dates and its spans.
 
-use backtrail_model::Crumb;
+use backtrail_model::{Crumb, HostId};
 use backtrail_proof::{Call, Facts, Visit, VisitId};
 use backtrail_wire::facts::{self, Crumbs};
 use backtrail_wire::uplink::Label;
@@ -31,6 +31,11 @@ impl Leads {
         let unanswered = calls.iter().filter(|call| call.reply.is_none_or(|reply| reply.replier.is_none()));
         unanswered.filter_map(|call| fleet.dialled_by(call.sent.as_ref()?)).collect()
     }
+}
+
+fn root_host(visits: &[Visit]) -> Option<HostId> {
+    let is_root = |visit: &&Visit| visit.begin.is_some_and(|begin| begin.parent_span == 0 && !begin.is_receipt);
+    visits.iter().find(is_root).map(|root| root.id.host)
 }
 
 impl Evidence {
@@ -117,6 +122,7 @@ impl Collection {
         if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
             return None;
         }
+        evidence.root_host = evidence.root_host.or_else(|| root_host(&facts.visits));
         evidence.unread.push(from, bytes, digest);
         self.phase.end_rest_if(|_| true);
         Some(Leads { crumbs, dialled: Leads::dialled(&facts.calls, fleet) })
@@ -144,6 +150,7 @@ impl Collection {
         }
         let (first_visit, first_call) = (evidence.facts.visits.len(), evidence.facts.calls.len());
         let crumbs = facts::read(bytes, pool, stream, &mut evidence.facts);
+        evidence.root_host = evidence.root_host.or_else(|| root_host(&evidence.facts.visits[first_visit..]));
         let has_ended = |id| {
             let is_its_end = |visit: &Visit| visit.id == id && (visit.end.is_some() || visit.has_crashed);
             evidence.facts.visits[first_visit..].iter().any(is_its_end)

@@ -1,6 +1,7 @@
 //! The rounds that one trace has been put to the fleet in, and which of their tallies its verdict rests on.
 
 use backtrail_model::Rank;
+use backtrail_model::trail::began_inside;
 use backtrail_proof::RollCall;
 
 use super::collection::Collection;
@@ -8,10 +9,12 @@ use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
-use crate::time::{DEADLINE, Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis};
+use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis};
 
 /// The most that a new link can hold a seal past its deadline: a prompt answer's 250 ms, and a tick to read it.
 const OVERTIME: Micros = millis(270);
+/// A root whose own stamps are useless is dated by its arrival at the agent. This covers its wait in a ring or a spool.
+const DATING_SLACK: Micros = millis(1000);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rolls {
@@ -103,8 +106,18 @@ impl Collection {
             ticket: Some(self.attempt.ticket),
             watched: self.rolls.is_watched.then_some(self.trace),
             standing,
+            unborn_at: self.unborn_at(shared.common()),
         }));
         shared.stats.rolled += u64::from(standing.is_none());
+    }
+
+    /// A time before which no host can have had a record of the trace. Only an ID that was made inside the fleet has one root,
+    /// and only a sound clock dates that. A stock SDK's spans may be of any age.
+    fn unborn_at(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
+        let host = fleet.get(self.evidence.root_host?).filter(|host| !host.info.uncounted)?;
+        let is_dated = began_inside(self.trace) && self.base.is_none() && self.evidence.facts.loose().next().is_none();
+        host.clock.wall_us(*now - HORIZON, *now).filter(|_| is_dated)?;
+        Some(self.dates.born_at.instant() - DATING_SLACK)
     }
 
     /// The round that named the trace, if the next one need only close it: nothing has been recorded since, so its watch

@@ -102,7 +102,14 @@ impl<'a> Shared<'a> {
     /// request that is still running.
     pub(crate) fn hold(&mut self, trace: TraceId, rank: Rank, fired_at: Instant) -> Instant {
         let fingerprint = self.settings.cluster_key.fingerprint(trace);
-        self.defer(Effect::Roll(Entrant { fingerprint, rank, ticket: None, watched: None, standing: None }));
+        self.defer(Effect::Roll(Entrant {
+            fingerprint,
+            rank,
+            ticket: None,
+            watched: None,
+            standing: None,
+            unborn_at: None,
+        }));
         self.stats.held += 1;
         next_beat(self.now + (8 * (self.now - fired_at)).min(RENEW_HOLDS_EVERY), LONGEST_ROUND_INTERVAL)
     }

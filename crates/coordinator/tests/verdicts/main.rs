@@ -15,6 +15,7 @@ mod lending;
 mod limits;
 mod losses;
 mod lost_entries;
+mod notes;
 mod pools;
 mod races;
 mod ranks;

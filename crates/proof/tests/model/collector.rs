@@ -33,6 +33,8 @@ pub enum Input {
         is_hit: bool,
         has_nothing_new: bool,
     },
+    /// A host has forgotten a trace that it noted, and whose last record was of this time.
+    Forgot(usize, u8),
     /// Stores a revision, and starts a new collection that has yet to read it.
     Seal,
     ReadStore,
@@ -94,6 +96,11 @@ impl Collector {
         }
     }
 
+    /// When its oldest record was written, and whether the request's root is among its records.
+    pub fn birth(&self) -> (Instant, bool) {
+        (self.born_at, self.facts.visits.iter().any(|visit| visit.begin.is_some_and(|begin| begin.parent_span == 0)))
+    }
+
     pub fn judge(&self, request: &Request, bug: Option<Bug>) -> Verdict {
         let is_off_route = |_: HostId, calls: &[&Sent]| {
             let reaches = |&visit: &usize| calls.iter().any(|call| call.span == span_of(visit));
@@ -145,6 +152,10 @@ impl Collector {
                     has_stock_sdk: request.stock_host == Some(host) && bug != Some(Bug::AnswerHidesStockSdk),
                 };
                 self.roll.as_mut().expect("it was asked").hear(host_id(host), answer);
+            }
+            Input::Forgot(host, at) => {
+                let tallies = self.roll.iter_mut().chain(&mut self.named);
+                tallies.for_each(|tally| tally.hear_of_forgetting(host_id(host), Instant(at.into())));
             }
             Input::Seal => self.seal(request, bug),
             Input::ReadStore => self.read_store(),

@@ -3,6 +3,7 @@
 use backtrail_proof::Instant;
 
 use crate::Bug;
+use crate::notes::Note;
 use crate::request::{Op, Records, Request, moment};
 
 /// The part of a host's state that its answer to a roll call reports.
@@ -42,14 +43,15 @@ pub struct Host {
     /// It has answered the roll call that named the trace, on its present link.
     pub is_covered: bool,
     /// A record has come since then.
-    pub has_note: bool,
+    pub has_alert: bool,
+    pub note: Note,
 }
 
 impl Host {
     pub fn write(&mut self, records: Records) {
         self.held |= records;
         self.is_stored &= records == 0;
-        self.has_note |= self.is_covered && records != 0;
+        self.has_alert |= self.is_covered && records != 0;
     }
 
     /// The applications go on, and write to the new pool.
@@ -67,7 +69,10 @@ impl Host {
         self.evicted |= if self.is_stored { 0 } else { records };
     }
 
-    pub fn forget(&mut self, request: &Request) {
+    pub fn forget(&mut self, request: &Request, bug: Option<Bug>) {
+        if self.held == 0 && std::mem::take(&mut self.note.is_owed) {
+            self.note.has_failed = bug != Some(Bug::ForgottenNoteIsUntold);
+        }
         let newest = request.list(std::mem::take(&mut self.evicted)).last();
         self.losses.forgot_at = newest.map(|record| moment(record.step).0 as u8);
     }
@@ -75,7 +80,9 @@ impl Host {
     /// The next piece starts again from the first record.
     pub fn reconnect(&mut self, bug: Option<Bug>) {
         (self.sent, self.has_told_eviction) = (0, false);
-        (self.is_covered, self.has_note) = (self.is_covered && bug == Some(Bug::NewLinkStaysCovered), false);
+        (self.is_covered, self.has_alert) = (self.is_covered && bug == Some(Bug::NewLinkStaysCovered), false);
+        self.note.is_owed &= bug != Some(Bug::NewLinkReplaysNothing);
+        self.note.is_left_out = false;
         self.stream += u8::from(bug != Some(Bug::RepeatKeepsItsStream));
     }
 

@@ -8,6 +8,7 @@
 
 mod collector;
 mod hosts;
+mod notes;
 mod properties;
 mod request;
 mod world;
@@ -29,6 +30,8 @@ struct Scope {
     revisions: u8,
     /// A revision's second roll call only closes its first.
     closes: bool,
+    /// The coordinator may begin to follow the trace's slot at any moment.
+    follows: bool,
 }
 
 /// A false witness, which the check must notice.
@@ -54,19 +57,31 @@ enum Bug {
     RouteIsFalse,
     RevisionDropsLeads,
     RevisionDropsDoubts,
-    NoteIsLost,
+    AlertIsLost,
     NewLinkStaysCovered,
-    NotedHostMayForget,
+    AlertingHostMayForget,
+    UnfollowedSlotIsNarrowed,
+    OlderTraceIsNarrowed,
+    UndatedTraceIsNarrowed,
+    IndexHidesItsDrop,
+    LateNoteIsNoHit,
+    NoteCountsAsPin,
+    NewLinkReplaysNothing,
+    ForgottenNoteIsUntold,
 }
 
 /// No limit, and so no count that would tell equal states apart.
 const ANY: u8 = 9;
 const ONE_REVISION: Scope =
-    Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1, closes: false };
-const TWO_REVISIONS: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2, closes: false };
+    Scope { faults: 1, silences: ANY, overlaps: ANY, roll_calls: 1, revisions: 1, closes: false, follows: false };
+const TWO_REVISIONS: Scope =
+    Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 1, revisions: 2, closes: false, follows: false };
 /// No answer is late, and the request moves only between collections.
 const IN_TURN: Scope = Scope { silences: 0, overlaps: 0, ..TWO_REVISIONS };
-const CLOSING: Scope = Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 2, revisions: 1, closes: true };
+const CLOSING: Scope =
+    Scope { faults: 1, silences: 1, overlaps: 1, roll_calls: 2, revisions: 1, closes: true, follows: false };
+const NOTES: Scope = Scope { follows: true, roll_calls: 1, closes: false, ..CLOSING };
+const CLOSING_NOTES: Scope = Scope { follows: true, silences: 0, ..CLOSING };
 
 fn check(requests: Vec<Request>, scope: Scope) {
     let mut violations = Vec::new();
@@ -90,7 +105,7 @@ fn every_request_gets_true_verdicts_in_any_order() {
         let Some(&[faults, silences, overlaps, roll_calls @ 1..=2, revisions @ 1..=3]) = numbers.as_deref() else {
             panic!("the scope is faults, silences, overlaps, roll calls (1 or 2) and revisions (1 to 3): 1,1,1,1,2");
         };
-        Scope { faults, silences, overlaps, roll_calls, revisions, closes: false }
+        Scope { faults, silences, overlaps, roll_calls, revisions, closes: false, follows: false }
     });
     check(Request::all(), scope);
 }
@@ -130,6 +145,12 @@ fn a_closing_roll_call_gives_true_verdicts() {
 }
 
 #[test]
+fn a_narrowed_roll_call_gives_true_verdicts() {
+    check(["retry", "client's retry", "late mirror that calls on"].map(Request::named).into(), NOTES);
+    check(vec![Request::named("redelivery")], CLOSING_NOTES);
+}
+
+#[test]
 fn each_false_witness_is_caught() {
     let planted = [
         (Bug::OutsideParentIsIgnored, "client's retry", ONE_REVISION),
@@ -152,9 +173,17 @@ fn each_false_witness_is_caught() {
         (Bug::RouteIsFalse, "stock replica", ONE_REVISION),
         (Bug::RevisionDropsLeads, "retry", TWO_REVISIONS),
         (Bug::RevisionDropsDoubts, "retry", TWO_REVISIONS),
-        (Bug::NoteIsLost, "redelivery", CLOSING),
+        (Bug::AlertIsLost, "redelivery", CLOSING),
         (Bug::NewLinkStaysCovered, "redelivery", CLOSING),
-        (Bug::NotedHostMayForget, "redelivery", CLOSING),
+        (Bug::AlertingHostMayForget, "redelivery", CLOSING),
+        (Bug::UnfollowedSlotIsNarrowed, "retry", NOTES),
+        (Bug::OlderTraceIsNarrowed, "retry", NOTES),
+        (Bug::UndatedTraceIsNarrowed, "client's retry", NOTES),
+        (Bug::IndexHidesItsDrop, "retry", NOTES),
+        (Bug::LateNoteIsNoHit, "retry", NOTES),
+        (Bug::NoteCountsAsPin, "retry", NOTES),
+        (Bug::NewLinkReplaysNothing, "retry", NOTES),
+        (Bug::ForgottenNoteIsUntold, "redelivery", CLOSING_NOTES),
     ];
     let is_missed = |&(bug, name, scope): &(Bug, &str, Scope)| {
         let found = explore(World::new(Request::named(name), scope, Some(bug))).violation;

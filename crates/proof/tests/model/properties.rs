@@ -117,12 +117,12 @@ fn check_progress(world: &mut World, mut state: State) -> Option<Violation> {
     {
         return None;
     }
-    let closes = world.scope.closes;
+    let closes = world.scope.closes || world.scope.follows;
     for host in 0..HOSTS {
         state = world.after(state, Move::Send(host, state.hosts[host].unsent()));
     }
     state = world.after(state, Move::Ask(0));
-    // A note may be for a record that has been sent since, which the next piece shows.
+    // An alert or a note may be for a record that has been sent since, which the next piece shows.
     for host in (0..HOSTS).filter(|_| closes) {
         state = world.after(state, Move::Send(host, 0));
     }

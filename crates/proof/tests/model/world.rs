@@ -29,6 +29,8 @@ pub struct State {
     is_collecting: bool,
     /// The hosts that have lost anything since the request began.
     pub is_harmed: [bool; HOSTS],
+    /// The index has or will get the note of every record after this time.
+    pub noted_after: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +53,11 @@ pub enum Move {
     Reconnect(usize),
     /// The host sends a piece that is already stored.
     Repeat(usize),
+    /// The coordinator begins to follow the trace's slot.
+    Follow,
+    Note(usize),
+    /// The index runs short of memory.
+    DropNotes,
 }
 
 pub struct World {
@@ -120,7 +127,13 @@ impl World {
         let may_revise = may_seal && may_fail;
         moves.extend(may_seal.then_some(Move::Seal));
         moves.extend(may_revise.then_some(Move::SealUnheard));
+        moves.extend(
+            (self.scope.follows && state.noted_after.is_none() && state.roll_calls == 0).then_some(Move::Follow),
+        );
+        let has_notes = state.hosts.iter().any(|host| host.note.is_indexed);
+        moves.extend((may_fail && has_notes && state.roll_calls == 0).then_some(Move::DropNotes));
         for (index, host) in state.hosts.iter().enumerate() {
+            moves.extend(host.note.is_owed.then_some(Move::Note(index)));
             let is_awaited = collector.roll.as_ref().is_some_and(|roll| roll.awaits(host_id(index)));
             moves.extend(is_awaited.then_some(Move::Answer(index)));
             if host.losses.vanished_at.is_some() {
@@ -137,7 +150,7 @@ impl World {
             moves.extend((unsent != 0 && !host.has_news()).then_some(Move::Repeat(index)));
             moves.extend(prefixes(unsent).map(|part| Move::Send(index, part)));
             moves.extend((may_revise && host.held | host.evicted != 0).then_some(Move::SealThenSend(index)));
-            moves.extend((host.sent != 0 || host.is_covered).then_some(Move::Reconnect(index)));
+            moves.extend((host.sent != 0 || host.is_covered || host.note.is_owed).then_some(Move::Reconnect(index)));
             moves.extend((state.pool_losses[index] >> state.steps == 0).then_some(Move::LosePool(index)));
             // A host outside the roster is beyond the proof, so one that has left it serves no more.
             moves.extend((host.held != 0 && to_come.iter().all(|step| step.0 != index)).then_some(Move::Vanish(index)));
@@ -155,6 +168,7 @@ impl World {
                 let (index, records) = self.steps[usize::from(state.steps)];
                 (state.now, state.steps) = (moment(state.steps).0 as u8, state.steps + 1);
                 state.hosts[index].write(records & !dropped);
+                state.hosts[index].note.is_owed |= state.noted_after.is_some() && records != dropped;
                 if dropped != 0 {
                     (state.hosts[index].losses.dropped_at, harm) = (Some(state.now), Some(index));
                 }
@@ -173,18 +187,13 @@ impl World {
                 let asked_at = backtrail_proof::Instant((state.now - 1).into());
                 let is_closing = self.scope.closes && state.roll_calls == 2;
                 self.tell(&mut state, if is_closing { Input::Close(asked_at) } else { Input::Ask(asked_at) });
+                if !is_closing {
+                    self.narrow(&mut state);
+                }
                 let prompt = (0..HOSTS).filter(|index| late >> index & 1 == 0);
                 return prompt.fold(state, |state, index| self.after(state, Move::Answer(index)));
             }
-            Move::Answer(index) => {
-                let host = &mut state.hosts[index];
-                let is_covered = std::mem::replace(&mut host.is_covered, self.scope.closes && state.roll_calls == 1);
-                let has_note = std::mem::take(&mut host.has_note) && self.bug != Some(Bug::NoteIsLost);
-                let (losses, is_hit) = (host.losses, if is_covered { has_note } else { host.has_news() });
-                host.is_pinned |= is_hit;
-                let has_nothing_new = is_covered && (!has_note || self.bug == Some(Bug::NotedHostMayForget));
-                self.tell(&mut state, Input::Answer { host: index, losses, is_hit, has_nothing_new });
-            }
+            Move::Answer(index) => self.answer(&mut state, index),
             Move::Seal | Move::SealUnheard | Move::SealThenSend(_) => {
                 self.tell(&mut state, Input::Seal);
                 state.hosts.iter_mut().for_each(|host| host.release(matches!(next, Move::Seal)));
@@ -210,7 +219,15 @@ impl World {
                 state.hosts[index].evict(records);
                 harm = Some(index);
             }
-            Move::Forget(index) => state.hosts[index].forget(&self.request),
+            Move::Forget(index) => state.hosts[index].forget(&self.request, self.bug),
+            Move::Follow => state.noted_after = Some(state.now),
+            Move::Note(index) => state.hosts[index].note.deliver(),
+            Move::DropNotes => {
+                state.hosts.iter_mut().for_each(|host| host.note.is_indexed = false);
+                state.noted_after =
+                    state.noted_after.filter(|_| self.bug == Some(Bug::IndexHidesItsDrop)).or(Some(state.now));
+                state.faults += 1;
+            }
             Move::Reconnect(index) => {
                 state.hosts[index].reconnect(self.bug);
                 state.faults += 1;
@@ -223,7 +240,31 @@ impl World {
         state
     }
 
+    fn answer(&mut self, state: &mut State, index: usize) {
+        let host = &mut state.hosts[index];
+        host.note.deliver();
+        let is_covered = std::mem::replace(&mut host.is_covered, self.scope.closes && state.roll_calls == 1);
+        let mut has_alert = std::mem::take(&mut host.has_alert) && self.bug != Some(Bug::AlertIsLost);
+        // A closing round names the trace to a host that has not answered the first.
+        let is_left_out = host.note.is_left_out && (is_covered || !self.scope.closes || state.roll_calls != 2);
+        if is_left_out {
+            has_alert = std::mem::take(&mut host.note.has_matched) && self.bug != Some(Bug::LateNoteIsNoHit);
+            host.note.was_hit |= has_alert;
+        }
+        let (losses, is_hit) = (host.losses, if is_covered || is_left_out { has_alert } else { host.has_news() });
+        host.is_pinned |= is_hit && !is_left_out;
+        let has_nothing_new =
+            is_covered && !host.note.has_failed && (!has_alert || self.bug == Some(Bug::AlertingHostMayForget));
+        self.tell(state, Input::Answer { host: index, losses, is_hit, has_nothing_new });
+    }
+
     fn send(&mut self, state: &mut State, index: usize, records: Records) {
+        let Host { note, losses, is_pinned, .. } = state.hosts[index];
+        if let Some(at) =
+            losses.forgot_at.filter(|_| note.was_hit && !is_pinned && self.bug != Some(Bug::NoteCountsAsPin))
+        {
+            self.tell(state, Input::Forgot(index, at));
+        }
         let piece = state.hosts[index].send(records, &self.request);
         let input = Input::Piece(index, piece, state.pool_losses);
         self.tell(state, input);

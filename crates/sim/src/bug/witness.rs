@@ -45,7 +45,7 @@ impl Witness {
             (Self::LastPiece, ToCoordinator::Piece(piece)) => piece.left = 0,
             (Self::NoEviction, ToCoordinator::Piece(piece)) => piece.evicted = false,
             (Self::Birth, ToCoordinator::Piece(piece)) => piece.began_at_ms.iter_mut().for_each(|at| *at += 60_000),
-            (Self::NoHits, ToCoordinator::RollAnswer(answer)) => (answer.hits, answer.notes) = Default::default(),
+            (Self::NoHits, ToCoordinator::RollAnswer(answer)) => (answer.hits, answer.alerts) = Default::default(),
             (Self::NoDrops, ToCoordinator::RollAnswer(answer)) => answer.losses.dropped_at_ms = None,
             (Self::NothingForgotten, ToCoordinator::RollAnswer(answer)) => answer.losses.forgot_at_ms = None,
             (Self::OldPool, ToCoordinator::Hello(hello)) => hello.pool_made_at_ms = 0,

@@ -4,6 +4,7 @@ mod clocks;
 mod history;
 mod kills;
 mod lost_entries;
+mod notes;
 mod offers;
 mod overload;
 mod pods;

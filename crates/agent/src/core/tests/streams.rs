@@ -124,7 +124,9 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
     assert_eq!(
         rig.call_roll(0, &[9, 1, 2, 3]),
         RollAnswer {
-            notes: Default::default(),
+            alerts: Default::default(),
+            recalled: Default::default(),
+            visits: 0,
             round: 5,
             hits: vec![1, 2],
             losses: Losses::default(),
@@ -327,7 +329,7 @@ fn an_inherited_round_is_answered_with_the_latest_cursor_in_each_log() {
         };
         rig.take(pick).concat()
     };
-    let cursors = [(7, 1), (8, 5), (7, 2)].map(|(sealer, next)| Cursor { sealer, next });
+    let cursors = [(7, 1), (8, 5), (7, 2)].map(|(sealer, next)| Cursor { sealer, next, noted_until_ms: None });
     cursors.into_iter().for_each(|cursor| assert_eq!(answer_to(cursor.next - 1, Some(cursor)), []));
     assert_eq!(answer_to(RollCall::INHERITED, None), cursors[1..]);
 }

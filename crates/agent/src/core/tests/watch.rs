@@ -26,22 +26,22 @@ fn a_round_that_comes_after_its_watch_finds_all_that_the_host_has_never_answered
 }
 
 #[test]
-fn a_record_of_a_watched_trace_is_noted_once_to_each_caller_that_has_no_subscription() {
+fn a_record_of_a_watched_trace_alerts_once_each_caller_that_has_no_subscription() {
     let mut rig = Rig::new(1 << 20);
     [0, 1].into_iter().for_each(|link| _ = rig.call_roll(link, &[1, 2]));
     rig.ask(1, 1, Class::Error);
     rig.record(&[span(1, 0, 50), span(3, 0, 50)]);
-    let notes = [0, 0, 1].map(|link| rig.call_roll(link, &[]).notes.to_vec());
-    assert_eq!(notes, [vec![KEY.fingerprint(id(1))], vec![], vec![]]);
+    let alerts = [0, 0, 1].map(|link| rig.call_roll(link, &[]).alerts.to_vec());
+    assert_eq!(alerts, [vec![KEY.fingerprint(id(1))], vec![], vec![]]);
 }
 
 #[test]
-fn a_record_that_finds_no_room_for_its_pin_is_noted_too() {
+fn a_record_that_finds_no_room_for_its_pin_alerts_too() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.call_roll(0, &[1]);
     crowd_out(&mut rig);
     rig.record(&[span(1, 0, 50)]);
-    assert_eq!(rig.call_roll(0, &[]).notes.to_vec(), [KEY.fingerprint(id(1))]);
+    assert_eq!(rig.call_roll(0, &[]).alerts.to_vec(), [KEY.fingerprint(id(1))]);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub struct Host {
     pub(super) unread: VecDeque<(u64, ToAgent)>,
     /// It sends new records only when it is asked.
     pub is_slow_to_send: bool,
+    /// The time from which it was last asked for notes. A test sends those itself.
+    pub followed_since_ms: Option<u64>,
     /// It says that it has more, and never sends it.
     pub has_more: bool,
     /// It says that it has this many bytes left, as a large piece does.
@@ -83,7 +85,7 @@ pub struct Host {
     pub allowed: u64,
     pub(super) cursors: Vec<Cursor>,
     /// A record has come since its last answer, while it had no stream.
-    pub(super) has_note: bool,
+    pub(super) has_alert: bool,
 }
 
 impl Rig {
@@ -176,6 +178,7 @@ impl Rig {
             ToAgent::HeardOf { transaction } => host.heard_of.push(transaction),
             ToAgent::Reported { sequence } => host.reported.push(sequence),
             ToAgent::LostEntries(lost) => host.lost_entries.push(lost),
+            ToAgent::Follow(wanted) => host.followed_since_ms = Some(wanted.since_ms),
             ToAgent::Busy(is_busy) => host.is_told_busy = is_busy,
             ToAgent::Rejected(_) => host.is_rejected = true,
             _ => {}
@@ -184,7 +187,7 @@ impl Rig {
 
     fn answer_roll_call(&mut self, index: usize, call: &RollCall) {
         let host = &mut self.hosts[index];
-        let mut asked = call.asked.iter().chain(&call.standing).flat_map(|batch| batch.to_vec());
+        let mut asked = call.asked.iter().chain(&call.noted).chain(&call.standing).flat_map(|batch| batch.to_vec());
         let ours = asked.position(|one| one == ClusterKey::default().fingerprint(self.trace));
         host.rolls_heard += usize::from(ours.is_some());
         host.since_heard_ms = ours.map(|_| call.since_ms).or(host.since_heard_ms);
@@ -205,15 +208,19 @@ impl Rig {
         host.cursors.extend(call.cursor);
         let (cursors, is_full) = (host.cursors.clone(), host.has_full_watch_table);
         let (is_short_of_pins, has_kept_watches) = (host.is_short_of_pins, !is_full && !host.has_forgotten_endings);
-        let is_noted = call.round < RollCall::INHERITED && std::mem::take(&mut host.has_note) && !is_full;
-        let notes = is_noted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
+        let is_alerted = call.round < RollCall::INHERITED && std::mem::take(&mut host.has_alert) && !is_full;
+        let alerts = is_alerted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
+        let recall = call.recall.iter().filter(|wanted| host.newest_ms >= Some(wanted.since_ms));
+        let recalled = recall.map(|_| ClusterKey::default().fingerprint(self.trace)).collect();
         let dropped_links_at_ms = host.dropped_links_ms;
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
         self.send(
             index,
             ToCoordinator::RollAnswer(RollAnswer {
                 round: call.round,
-                notes,
+                alerts,
+                recalled,
+                visits: 0,
                 hits,
                 losses,
                 watch_ms: if is_full && call.asked.iter().any(|batch| !batch.is_empty()) { 0 } else { 60_000 },

@@ -29,7 +29,7 @@ impl Rig {
         let (link, _) = self.hosts[host].link.take().unwrap();
         self.hosts[host].stream = None;
         self.hosts[host].unread.clear();
-        self.hosts[host].has_note = false;
+        self.hosts[host].has_alert = false;
         self.core.handle_link_closed(self.now(), link);
     }
 
@@ -37,8 +37,15 @@ impl Rig {
         let (fingerprints, has_kept_watches) = (fingerprints.into(), !self.hosts[host].has_full_watch_table);
         let sent_at_ms = self.now_ms - self.hosts[host].pong_age_ms;
         let is_powering_off = self.hosts[host].is_powering_off;
-        let goodbye =
-            Goodbye { fingerprints, losses, has_kept_watches, sent_at_ms, status_sequence: 0, is_powering_off };
+        let goodbye = Goodbye {
+            fingerprints,
+            losses,
+            has_kept_watches,
+            sent_at_ms,
+            status_sequence: 0,
+            is_powering_off,
+            was_followed: self.hosts[host].followed_since_ms.is_some(),
+        };
         self.send(host, ToCoordinator::Goodbye(Box::new(goodbye)));
     }
 

@@ -149,7 +149,7 @@ impl Rig {
         self.hosts[host].records.extend_from_slice(records);
         self.hosts[host].oldest_ms.get_or_insert(self.now_ms);
         self.hosts[host].newest_ms = Some(self.now_ms);
-        self.hosts[host].has_note |= self.hosts[host].stream.is_none() && self.hosts[host].rolls_heard > 0;
+        self.hosts[host].has_alert |= self.hosts[host].stream.is_none() && self.hosts[host].rolls_heard > 0;
     }
 
     /// Takes the chosen records of a visit out of its host's pool, and returns them.

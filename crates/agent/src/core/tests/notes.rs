@@ -1,0 +1,67 @@
+//! Notes of the traces that a coordinator follows.
+
+use std::collections::BTreeSet;
+
+use backtrail_model::Slot;
+use backtrail_wire::notes::Wanted;
+
+use super::*;
+
+fn follow(rig: &mut Rig, traces: &[u64], since_ms: u64) {
+    let slots = traces.iter().map(|&trace| Slot::of(id(trace))).collect();
+    rig.receive(0, ToAgent::Follow(Box::new(Wanted { slots, since_ms })));
+}
+
+/// Which of the first traces have been noted since the last call, and whether the host has said that it may have missed some.
+fn noted(rig: &mut Rig) -> (Vec<u64>, bool) {
+    let all = rig.take(|_, message| if let ToCoordinator::Notes(notes) = message { Some(notes.clone()) } else { None });
+    let fingerprints = BTreeSet::from_iter(all.iter().flat_map(|notes| notes.fingerprints.to_vec()));
+    let traces = (1..10).filter(|&trace| fingerprints.contains(&KEY.fingerprint(id(trace))));
+    (traces.collect(), all.iter().any(|notes| notes.may_lack_some))
+}
+
+#[test]
+fn only_followed_slots_are_noted_from_the_time_given_until_the_link_is_told_to_stop() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50)]);
+    rig.wait(2000);
+    rig.record(&[span(2, 0, 50), span(3, 0, 50)]);
+    rig.wait(2000);
+    assert_eq!(noted(&mut rig), (vec![], false));
+    let since_ms = rig.now.ms - 2000;
+    follow(&mut rig, &[1, 2, 4, 6], since_ms);
+    assert_eq!(noted(&mut rig), (vec![2], false));
+    rig.record(&[span(4, 0, 50), span(5, 0, 50)]);
+    rig.wait(250);
+    assert_eq!(noted(&mut rig), (vec![4], false));
+    follow(&mut rig, &[], 0);
+    rig.record(&[span(6, 0, 50)]);
+    rig.call_roll(0, &[]);
+    assert_eq!(noted(&mut rig), (vec![], false));
+}
+
+#[test]
+fn a_note_goes_ahead_of_the_next_answer_even_for_a_record_that_the_pool_could_not_take() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    follow(&mut rig, &[1, 2], 0);
+    rig.record(&[span(1, 0, 50), span(2, 0, MIN_POOL_BYTES)]);
+    rig.receive(0, roll_call(&[], &[]));
+    let answer = rig.sent.iter().position(|(_, message)| matches!(message, ToCoordinator::RollAnswer(_)));
+    rig.sent.truncate(answer.unwrap());
+    assert_eq!(noted(&mut rig), (vec![1, 2], false));
+}
+
+#[test]
+fn an_evicted_trace_is_noted_and_a_forgotten_one_is_owned_up_to() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[span(1, 0, 50)]);
+    let is_remembered = |rig: &Rig| rig.agent.pool.evicted.contains(&rig.agent.pool.memory, KEY.hash(id(1)));
+    for (is_wanted, expected) in [(true, (vec![1], false)), (false, (vec![], true))] {
+        while is_remembered(&rig) != is_wanted {
+            rig.fill(4_000);
+        }
+        follow(&mut rig, &[1], 0);
+        follow(&mut rig, &[], 0);
+        assert_eq!(noted(&mut rig), expected);
+    }
+}

@@ -1,0 +1,162 @@
+//! The index of notes: which hosts have lately recorded each fingerprint.
+//!
+//! It gets 240 notes for each look-up, so adding is the cheap side: one touch of a table that fits in the cache, and eight bytes
+//! in sequence. Each second's notes are a *generation*, which leaves whole.
+
+use std::collections::VecDeque;
+
+use backtrail_model::Fingerprint;
+use backtrail_model::fetch::fetch;
+
+use crate::ids::HostIndex;
+use crate::time::{Instant, LONG_AGO, Micros, millis};
+
+const GENERATION: Micros = millis(1000);
+/// An entry has a host, the number of the entry before it in its bucket, and in what is left the fingerprint's top bits.
+const FIELD_BITS: u32 = 22;
+const FIELD: u64 = (1 << FIELD_BITS) - 1;
+/// A trace has about this many notes, which share a bucket in any case.
+const NOTES_A_BUCKET: usize = 12;
+const FEWEST_BUCKETS: usize = 64;
+
+#[derive(Debug)]
+struct Generation {
+    began_at: Instant,
+    last_at: Instant,
+    /// The number of each bucket's newest entry, from one.
+    heads: Vec<u32>,
+    entries: Vec<u64>,
+}
+
+fn tag(fingerprint: Fingerprint) -> u64 {
+    fingerprint.0 >> 20
+}
+
+impl Generation {
+    fn bucket(&self, fingerprint: Fingerprint) -> usize {
+        fingerprint.0 as usize & (self.heads.len() - 1)
+    }
+
+    fn room(&self) -> usize {
+        (4 * NOTES_A_BUCKET * self.heads.len()).min(FIELD as usize) - self.entries.len()
+    }
+
+    fn extend(&mut self, host: HostIndex, notes: &[Fingerprint]) {
+        notes.iter().for_each(|&note| fetch(&self.heads[self.bucket(note)]));
+        for &note in notes {
+            let bucket = self.bucket(note);
+            let before = std::mem::replace(&mut self.heads[bucket], self.entries.len() as u32 + 1);
+            self.entries.push((tag(note) << FIELD_BITS | u64::from(host)) << FIELD_BITS | u64::from(before));
+        }
+    }
+
+    /// Walks all the chains a step at a time, so that their cache misses overlap.
+    fn find(&self, sought: &[Sought], found: &mut impl FnMut(HostIndex, u32)) {
+        let recent = sought.iter().filter(|it| it.since <= self.last_at);
+        let mut walks = Vec::from_iter(recent.map(|it| (it, self.heads[self.bucket(it.fingerprint)] as usize)));
+        walks.retain(|&(_, number)| number > 0);
+        while !walks.is_empty() {
+            walks.iter().for_each(|&(_, number)| fetch(&self.entries[number - 1]));
+            walks.retain_mut(|(it, number)| {
+                let entry = self.entries[*number - 1];
+                if entry >> (2 * FIELD_BITS) == tag(it.fingerprint) {
+                    found((entry >> FIELD_BITS & FIELD) as HostIndex, it.place);
+                }
+                *number = (entry & FIELD) as usize;
+                *number > 0
+            });
+        }
+    }
+}
+
+/// A trace of a round, and a time before which no note of it can have come.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sought {
+    pub fingerprint: Fingerprint,
+    pub since: Instant,
+    pub place: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Index {
+    /// Oldest first.
+    generations: VecDeque<Generation>,
+    /// It has every note that came after this.
+    whole_after: Instant,
+    /// The memory of the last generation that left, whose pages are already mapped.
+    spare: Vec<u64>,
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self { generations: VecDeque::new(), whole_after: LONG_AGO, spare: Vec::new() }
+    }
+}
+
+impl Index {
+    pub(super) fn add(&mut self, host: HostIndex, mut notes: &[Fingerprint], now: Instant) {
+        assert!(u64::from(host) <= FIELD, "an entry has room for its host");
+        while !notes.is_empty() {
+            match self.generations.back_mut() {
+                Some(last) if now - last.began_at < GENERATION && last.room() > 0 => {
+                    let (taken, rest) = notes.split_at(notes.len().min(last.room()).min(256));
+                    last.extend(host, taken);
+                    (last.last_at, notes) = (now, rest);
+                }
+                last => {
+                    let buckets = last.map_or(0, |it| it.entries.len() / NOTES_A_BUCKET).max(FEWEST_BUCKETS);
+                    let (heads, entries) = (vec![0; buckets.next_power_of_two()], std::mem::take(&mut self.spare));
+                    self.generations.push_back(Generation { began_at: now, last_at: now, heads, entries });
+                }
+            }
+        }
+    }
+
+    pub(super) fn has_all_since(&self, time: Instant) -> bool {
+        self.whole_after < time
+    }
+
+    /// Gives each host that has noted one of these, with that one's place. A pair may come twice, and rarely a needless one comes.
+    pub(super) fn find(&self, sought: &[Sought], mut found: impl FnMut(HostIndex, u32)) {
+        for generation in &self.generations {
+            sought.chunks(128).for_each(|some| generation.find(some, &mut found));
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.generations.iter().map(|it| size_of_val(&it.entries[..]) + size_of_val(&it.heads[..])).sum()
+    }
+
+    /// Drops the notes from before that time, and further old ones while it has over `most_bytes`.
+    pub(super) fn trim(&mut self, before: Instant, most_bytes: usize) {
+        while let Some(oldest) = self.generations.front()
+            && (oldest.last_at < before || self.bytes() > most_bytes)
+            && let Some(oldest) = self.generations.pop_front()
+        {
+            (self.whole_after, self.spare) = (oldest.last_at, oldest.entries);
+            self.spare.clear();
+        }
+        if self.generations.is_empty() {
+            self.spare = Vec::new();
+        }
+    }
+}
+
+#[test]
+fn every_host_of_a_trace_is_found_until_the_index_says_that_it_has_dropped_some() {
+    use std::collections::BTreeSet;
+    let (mut index, at) = (Index::default(), |trace: u32| Instant::START + millis(trace.into()));
+    let fingerprint = |trace: u32| backtrail_model::ClusterKey(7).fingerprint(u128::from(trace).into());
+    for step in 0..5_000 {
+        index.add(step % 2_000, &Vec::from_iter((step.saturating_sub(11)..=step).map(fingerprint)), at(step));
+    }
+    for (most_bytes, kept) in [(usize::MAX, 4_900..=4_900), (300_000, 1_000..=3_200), (0, 0..=0)] {
+        index.trim(LONG_AGO, most_bytes);
+        let traces = (0..4_900).filter(|&trace| index.has_all_since(at(trace)));
+        let sought = traces.clone().map(|place| Sought { fingerprint: fingerprint(place), since: at(place), place });
+        let (sought, mut found) = (Vec::from_iter(sought), BTreeSet::new());
+        index.find(&sought, |host, place| _ = found.insert((host, place)));
+        assert!(found == traces.flat_map(|trace| (trace..trace + 12).map(move |step| (step % 2_000, trace))).collect());
+        assert!(kept.contains(&sought.len()) && index.bytes() <= most_bytes, "{}", sought.len());
+    }
+}
