@@ -25,6 +25,7 @@ const HEARTBEAT_MS: u32 = 200;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Script {
     pub seed: u64,
+    pub marked_ids: bool,
     pub streams: Vec<Stream>,
     pub absences: Vec<Absence>,
     /// For each host, the process that plays it.
@@ -38,7 +39,9 @@ pub struct Script {
 
 impl Script {
     pub fn schedule(&self) -> Schedule {
-        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone()).with_absences(&self.absences)
+        Schedule::new(self.placement.len() as u32, self.seed, self.streams.clone())
+            .with_absences(&self.absences)
+            .with_marked_ids(self.marked_ids)
     }
 
     pub fn hosts_of(&self, machine: u32) -> Vec<u32> {

@@ -65,6 +65,10 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     upgrade_to: Option<PathBuf>,
 
+    /// Give every request a marked ID, as an SDK does at a root. Only such traces can be found by notes
+    #[arg(long)]
+    marked_ids: bool,
+
     /// Decides the traffic [default: a fresh one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -129,6 +133,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let scenario = &args.scenario.with_export_wait(args.checking.export_wait);
     let size = scenario.size(args.hosts, args.rps, args.seconds, args.flagged)?;
     let mut setting = Setting {
+        marked_ids: args.marked_ids,
         scenario: scenario.name.into(),
         seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         seconds: size.seconds,
@@ -223,6 +228,7 @@ impl Run<'_> {
         let peak_rps = Stream::peak_per_s(&streams);
         let script = Script {
             seed: self.setting.seed,
+            marked_ids: self.setting.marked_ids,
             streams,
             absences: self.scenario.changes_at(&self.size).absences,
             placement: (0..self.size.hosts).map(place).collect(),
