@@ -81,10 +81,13 @@ fn a_deaf_owner_is_replaced_though_it_goes_on_pinging_and_calling_the_roll() {
 
 #[test]
 fn a_host_that_was_only_asked_pings_after_a_second_and_an_origin_sooner() {
-    let ([first, second, _], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    // The link that takes the host's statuses expects answers of its own.
+    let status_link = owners(Rig::new(MIN_POOL_BYTES).agent.host.0)[0];
+    let trace = (1..).find(|&trace| owners(trace)[0] != status_link).unwrap();
+    let ([first, second, _], mut rig) = (owners(trace), Rig::new(MIN_POOL_BYTES));
     let pings = |rig: &mut Rig| rig.take(|link, message| (*message == ToCoordinator::Ping).then_some(link));
     rig.wait(2_000);
-    rig.ask(first, 1, Class::Slow);
+    rig.ask(first, trace, Class::Slow);
     rig.paused[first] = true;
     rig.wait(999);
     assert!(!pings(&mut rig).contains(&first));
@@ -93,8 +96,8 @@ fn a_host_that_was_only_asked_pings_after_a_second_and_an_origin_sooner() {
     rig.wait(2_450);
     assert_eq!(rig.offered_to(), [second]);
 
-    let mut rig = flagged(1, Class::Error);
-    rig.ask(first, 1, Class::Error);
+    let mut rig = flagged(trace, Class::Error);
+    rig.ask(first, trace, Class::Error);
     rig.paused[first] = true;
     rig.wait(700);
     assert_eq!(rig.offered_to(), [first, second]);
