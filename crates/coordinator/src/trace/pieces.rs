@@ -39,6 +39,10 @@ fn root_host(visits: &[Visit]) -> Option<HostId> {
 }
 
 impl Evidence {
+    pub(super) fn root_host(&self) -> Option<HostId> {
+        self.unread_root.or_else(|| root_host(&self.facts.visits))
+    }
+
     pub(super) fn read_pieces(&mut self) {
         if !self.unread.is_empty() {
             self.facts.visits.reserve(USUAL);
@@ -122,7 +126,7 @@ impl Collection {
         if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
             return None;
         }
-        evidence.root_host = evidence.root_host.or_else(|| root_host(&facts.visits));
+        evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits));
         evidence.unread.push(from, bytes, digest);
         self.phase.end_rest_if(|_| true);
         Some(Leads { crumbs, dialled: Leads::dialled(&facts.calls, fleet) })
@@ -150,7 +154,6 @@ impl Collection {
         }
         let (first_visit, first_call) = (evidence.facts.visits.len(), evidence.facts.calls.len());
         let crumbs = facts::read(bytes, pool, stream, &mut evidence.facts);
-        evidence.root_host = evidence.root_host.or_else(|| root_host(&evidence.facts.visits[first_visit..]));
         let has_ended = |id| {
             let is_its_end = |visit: &Visit| visit.id == id && (visit.end.is_some() || visit.has_crashed);
             evidence.facts.visits[first_visit..].iter().any(is_its_end)

@@ -114,7 +114,7 @@ impl Collection {
     /// A time before which no host can have had a record of the trace. Only an ID that was made inside the fleet has one root,
     /// and only a sound clock dates that. A stock SDK's spans may be of any age.
     fn unborn_at(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
-        let host = fleet.get(self.evidence.root_host?).filter(|host| !host.info.uncounted)?;
+        let host = fleet.get(self.evidence.root_host()?).filter(|host| !host.info.uncounted)?;
         let is_dated = began_inside(self.trace) && self.base.is_none() && self.evidence.facts.loose().next().is_none();
         host.clock.wall_us(*now - HORIZON, *now).filter(|_| is_dated)?;
         Some(self.dates.born_at.instant() - DATING_SLACK)
