@@ -125,3 +125,11 @@ In the seconds that we sampled no wait was skipped for want of room, so the firs
 | A fifth of the settling traces are reopened. | 12,000 to 24,000 a second, against about 6% of extra verdicts on one machine. The lab's slow machines may cause much of that: 2.7% of the requests ran on for over 5 s, and its player was up to 10 s behind. |
 | The store costs 250 µs for each flagged trace. | That is nearly three times its cost on one machine, and includes the lab's polls. The mean commit rose from 0.3 s to 1 s after 80 s of storm. |
 | The disks are barely large enough. | Each had 24 GB free, and 13,906 slow triggers were refused as `store_full` although a quarter of the traces were never stored. A whole storm needs smaller traces or more room. |
+
+## The third run's question
+
+One machine is full at 50,000 traces/s, and has neither stolen CPU time nor a storm long enough to fill a disk. So: **do stable ownership, smaller traces, cheaper lookups and notes hold 75,000 traces/s for 150 s, and if not, what gives way first?**
+The store nodes' machines now have 8 cores, since their tunnels took one of 4.
+
+The lab changed too, since it had made its own load harder than planned. It batched every call for up to 8 ms, which stretched a request of 300 visits over 4 s; requests of 64 visits or more are no longer batched.
+And its flagged requests shared threads with the unflagged ones, so a machine that fell behind lost its peers' calls. They now have threads of their own.
