@@ -317,6 +317,8 @@ pub struct RollAnswer {
     pub has_kept_watches: bool,
     /// Most of its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
     pub is_short_of_pins: bool,
+    /// It would soon be short of pins if queues grew further.
+    pub is_crowded: bool,
     /// When a consumer's span last came without some of its links, whose messages then got no receipt.
     pub dropped_links_at_ms: Option<u64>,
     /// Given only for a round that is [inherited](RollCall::INHERITED).

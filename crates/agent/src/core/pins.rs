@@ -190,6 +190,11 @@ impl Pins {
         self.charged <= self.budget / 4 * 3 && self.carried.iter().sum::<usize>() <= self.most_carried / 2
     }
 
+    /// Holds a little before [`Self::has_room_to_wait`] ceases to.
+    pub fn is_crowded(&self) -> bool {
+        self.charged > self.budget / 8 * 5
+    }
+
     /// Makes room for `charge` by giving up pins of a lower rank than `rank`, other than `spared`.
     pub fn make_room(&mut self, rank: Rank, charge: usize, spared: u64) -> bool {
         if rank == Rank::Related && charge > 0 && !self.has_spare_room() {

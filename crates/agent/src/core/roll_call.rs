@@ -48,7 +48,8 @@ impl Agent {
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
         let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
-        let answer = RollAnswer { dropped_links_at_ms: self.dropped_links_ms, ..answer };
+        let answer =
+            RollAnswer { dropped_links_at_ms: self.dropped_links_ms, is_crowded: self.pins.is_crowded(), ..answer };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES
     }

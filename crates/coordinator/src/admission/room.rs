@@ -18,6 +18,8 @@ pub(crate) struct Room {
     traces: usize,
     stored_per_s: f64,
     committed_at: Instant,
+    /// When a host last said that it has little room for more pins.
+    crowded_at: Instant,
 }
 
 /// What one period showed of the queue.
@@ -31,13 +33,17 @@ pub(crate) struct Drain {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { traces: LEAST_TRACES, stored_per_s: 0.0, committed_at: LONG_AGO }
+        Self { traces: LEAST_TRACES, stored_per_s: 0.0, committed_at: LONG_AGO, crowded_at: LONG_AGO }
     }
 }
 
 impl Room {
     pub(crate) fn traces(&self) -> usize {
         self.traces
+    }
+
+    pub(crate) fn note_crowded_host(&mut self, now: Instant) {
+        self.crowded_at = now;
     }
 
     /// The queue may hold what is stored in [`DELIVERY`]. It grows past that only while the store is out and the hosts
@@ -54,7 +60,9 @@ impl Room {
             self.stored_per_s += GAIN * (f64::from(drain.stored_per_s) - self.stored_per_s);
         }
         let stored_in_time = self.stored_per_s.round() as usize * (DELIVERY.0 / 1_000_000) as usize;
-        self.traces = LEAST_TRACES.max(stored_in_time).max(for_backlog);
+        // A host that is short of pins ends the wait of all its traces, which must then each be collected twice.
+        let for_pins = if now - self.crowded_at < SILENCE / 2 && !is_store_out { drain.backlog } else { usize::MAX };
+        self.traces = stored_in_time.max(for_backlog).min(for_pins).max(LEAST_TRACES);
     }
 }
 
@@ -69,6 +77,8 @@ mod tests {
         room: Room,
         backlog: usize,
         now: Instant,
+        /// A longer queue crowds some host's pins.
+        crowds_from: Option<usize>,
     }
 
     impl Rig {
@@ -82,6 +92,9 @@ mod tests {
                 self.now += PERIOD;
                 let (backlog, has_committed) = (self.backlog, stored_per_s > 0);
                 let drain = Drain { backlog, stored_per_s: stored_per_s as u32, has_committed, are_hosts_delayed };
+                if self.crowds_from.is_some_and(|most| backlog > most) {
+                    self.room.note_crowded_host(self.now);
+                }
                 self.room.end_period(drain, self.now);
             }
             refused
@@ -93,6 +106,13 @@ mod tests {
         let mut rig = Rig::default();
         assert!(rig.run(600, 30_000, 10_000, true) > 0);
         assert!((80_000..=100_000).contains(&rig.backlog), "{}", rig.backlog);
+    }
+
+    #[test]
+    fn the_queue_stops_growing_before_a_host_is_short_of_pins() {
+        let mut rig = Rig { crowds_from: Some(40_000), ..Rig::default() };
+        rig.run(60, 30_000, 10_000, false);
+        assert!((35_000..=43_000).contains(&rig.backlog), "{}", rig.backlog);
     }
 
     #[test]

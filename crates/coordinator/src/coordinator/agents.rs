@@ -102,6 +102,9 @@ impl Coordinator {
             ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
             ToCoordinator::RollAnswer(mut answer) => {
                 fleet[host].note_answer(&answer, *now);
+                if answer.is_crowded {
+                    self.room.note_crowded_host(*now);
+                }
                 match answer.round >= RollCall::INHERITED {
                     true => self.inherited.take_answer(fleet, &mut rounds.rulings, host, &answer, *now),
                     false => rounds.take_answer(fleet, host, &mut answer, *now),

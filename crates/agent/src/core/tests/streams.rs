@@ -133,6 +133,7 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
             watch_ms: HORIZON_MS,
             has_kept_watches: true,
             is_short_of_pins: false,
+            is_crowded: false,
             dropped_links_at_ms: None,
             evicted: vec![1],
             stored: Vec::new(),

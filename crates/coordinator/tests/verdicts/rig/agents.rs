@@ -226,6 +226,7 @@ impl Rig {
                 watch_ms: if is_full && call.asked.iter().any(|batch| !batch.is_empty()) { 0 } else { 60_000 },
                 has_kept_watches,
                 is_short_of_pins,
+                is_crowded: is_short_of_pins,
                 dropped_links_at_ms,
                 cursors,
                 evicted,
