@@ -64,6 +64,13 @@ pub struct SpanBuffer {
 }
 
 impl SpanBuffer {
+    /// The [memory](Self::memory) that a group takes besides its bytes.
+    pub const GROUP_BYTES: usize = size_of::<(GroupHead, usize)>();
+
+    pub fn with_capacity(groups: usize, bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), groups: Vec::with_capacity(groups), size: 0 }
+    }
+
     #[inline]
     pub fn push(&mut self, head: GroupHead, bytes: &[u8]) {
         if self.groups.capacity() == 0 {
@@ -100,7 +107,7 @@ impl SpanBuffer {
 
     /// The bytes that the buffer has allocated. Origins are shared between traces, and do not count.
     pub fn memory(&self) -> usize {
-        self.bytes.capacity() + self.groups.capacity() * size_of::<(GroupHead, usize)>()
+        self.bytes.capacity() + self.groups.capacity() * Self::GROUP_BYTES
     }
 
     /// Frees the spare room. It copies, since an allocator may keep a block that is only asked to shrink.

@@ -64,10 +64,9 @@ impl Share {
         self
     }
 
-    /// Another core has written it.
+    /// Another core has written it. Most of its bytes are not read yet.
     pub(crate) fn fetch(&self) {
         fetch(&self.items[..]);
-        fetch(&self.contents.bytes[..]);
         fetch(&self.contents.spans[..]);
     }
 }

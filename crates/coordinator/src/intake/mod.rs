@@ -12,8 +12,7 @@ use backtrail_wire::link::ToCoordinator;
 use backtrail_wire::uplink::{self, Group, MOST_TEMPLATE_BYTES, Parcel, Received, Sender, Shared};
 use foldhash::HashMap;
 
-use self::inbound::Places;
-pub(crate) use self::inbound::{Arrival, Contents, Inbound, Item, Read, Share};
+pub(crate) use self::inbound::{Arrival, Contents, Inbound, Item, Places, Read, Share};
 use crate::ids::{LinkId, part_of_ticket, part_of_trace};
 
 /// A link that defines more sources than this is closed, and starts afresh.

@@ -10,7 +10,7 @@ use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::intake::{Item, Share};
 use crate::time::{Instant, millis};
-use crate::trace::{Collection, Effect, Phase, Shared};
+use crate::trace::{Collection, Delivered, Effect, Phase, Shared};
 
 impl Claim {
     pub(super) fn apply(self, collection: &mut Collection, shared: &mut Shared) {
@@ -52,18 +52,22 @@ impl Claim {
 }
 
 impl Turn<'_> {
-    pub(super) fn handle_share(&mut self, Share { mut items, mut contents }: Share, senders: &Senders) {
+    pub(super) fn handle_share(&mut self, Share { mut items, contents }: Share, senders: &Senders) {
+        let mut delivered = Delivered::from(contents);
+        let bytes = std::sync::Arc::clone(delivered.bytes());
         let ticket = |(_, item): &(u32, Item)| match item {
             Item::Piece(piece) => Some(piece.label.ticket),
             _ => None,
         };
-        let fetch = |collection: &Collection, &(read, _): &(u32, Item)| {
-            senders[read as usize].inspect(|sender| collection.fetch_for_piece(sender.host));
+        let fetch = |collection: &Collection, (read, item): &(u32, Item)| {
+            if let (Some(sender), Item::Piece(piece)) = (senders[*read as usize], item) {
+                collection.fetch_for_piece(sender.host, &bytes[piece.facts.range()]);
+            }
         };
         self.each_fetched(items.drain(..), ticket, fetch, |turn, (read, item)| {
             let Some(sender @ Sender { host, .. }) = senders[read as usize] else { return };
             match item {
-                Item::Piece(piece) => turn.handle_piece(sender, piece, &mut contents),
+                Item::Piece(piece) => turn.handle_piece(sender, piece, &mut delivered),
                 _ if sender.is_replaced(&turn.shared.fleet) => {}
                 Item::Offer(offer) => turn.read_or_queue(sender, offer),
                 Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),

@@ -2,11 +2,12 @@
 
 use super::{Sender, Turn};
 use crate::fleet::Hit;
-use crate::intake::{Arrival, Contents};
+use crate::intake::Arrival;
 use crate::stats::Reopening;
+use crate::trace::Delivered;
 
 impl Turn<'_> {
-    pub(super) fn handle_piece(&mut self, sender: Sender, piece: Arrival, contents: &mut Contents) {
+    pub(super) fn handle_piece(&mut self, sender: Sender, piece: Arrival, delivered: &mut Delivered) {
         let (ticket, Sender { host, generation, epoch_tag }) = (piece.label.ticket, sender);
         if let Some((trace, _)) = self.table.finished_mut(ticket) {
             if trace.take_empty_piece((host, generation), &piece.label) {
@@ -19,7 +20,7 @@ impl Turn<'_> {
         if sender.is_replaced(&self.shared.fleet) {
             return self.handle_hit(Hit { host, epoch_tag, ticket, is_stored: false });
         }
-        if self.table.live(ticket).is_some_and(|found| found.add_piece(host, piece, contents, &mut self.shared)) {
+        if self.table.live(ticket).is_some_and(|found| found.add_piece(host, piece, delivered, &mut self.shared)) {
             self.table.touch_live(ticket);
         }
     }

@@ -11,7 +11,7 @@
 //! ```
 
 use backtrail_digest::Merger;
-use backtrail_model::fetch::{fetch, fetch_end};
+use backtrail_model::fetch::fetch;
 use backtrail_model::{Attempt, HostId, Rank, TraceId};
 use backtrail_proof::{Facts, VisitId};
 use backtrail_wire::store::{AwaitedHosts, StoreRequest};
@@ -91,7 +91,7 @@ pub(crate) struct LastCall {
 /// What the pieces have shown, apart from the spans' bytes.
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
-    /// While it has any piece, `facts` is empty and `digest` lacks that piece.
+    /// While it has any piece, `facts` is empty, and `digest` and the spool lack that piece.
     pub(super) unread: Unread,
     pub(super) facts: Facts,
     /// The host of the request's root, if a piece that was left unread had that.
@@ -238,6 +238,7 @@ impl Collection {
 
     pub(crate) fn read_store(&mut self, shared: &mut Shared) {
         assert!(self.spool.lent_to.is_none(), "a seal that has lost gives its spans back first");
+        self.read_pieces();
         self.phase = Phase::Reading { interrupted: self.phase.last_call() };
         self.history.read_at = Some(shared.now);
         shared.stats.prior_reads += 1;
@@ -307,14 +308,16 @@ impl Collection {
     pub(crate) fn spill(&mut self, shared: &mut Shared) {
         if self.phase.is_collecting() && self.spool.buffered > 0 {
             self.history.written_as.get_or_insert(self.triggers.rank());
+            self.read_pieces();
             self.spool.spill(self.trace, self.attempt, self.triggers.class, shared);
         }
     }
 
-    pub(crate) fn fetch_for_piece(&self, host: HostIndex) {
+    pub(crate) fn fetch_for_piece(&self, host: HostIndex, facts: &[u8]) {
+        fetch(facts);
         self.walk.get(host).inspect(|&stream| fetch(stream));
         self.walk.fetch_end();
-        fetch_end(&self.evidence.unread.bytes);
+        self.evidence.unread.fetch_end();
         self.spool.fetch_ends();
     }
 
@@ -322,7 +325,10 @@ impl Collection {
         fetch(self.walk.iter().as_slice());
         fetch(&self.evidence.facts.visits[..]);
         fetch(&self.evidence.facts.calls[..]);
-        fetch(&self.triggers.notes[..]);
+        if self.rolls.last.is_some() {
+            self.evidence.unread.fetch();
+            fetch(&self.triggers.notes[..]);
+        }
     }
 
     pub(crate) fn fetch_for_end(&self) {

@@ -30,6 +30,7 @@ use super::finished::Terms;
 use super::seal::Sealed;
 use super::skeleton::Base;
 use super::timer::{Alarm, Timer};
+use super::unread::LONGEST_UNREAD;
 use super::verdict::Judged;
 use super::walk::Stream;
 use super::{Common, Effect, Shared};
@@ -70,6 +71,9 @@ impl Collection {
         self.assert_invariants();
         self.schedule.is_pulling = false;
         self.spool.count_former_draft(shared);
+        if shared.now >= self.dates.started_at + LONGEST_UNREAD {
+            self.read_pieces();
+        }
         self.place_triggers(shared);
         let crumbs = std::mem::take(&mut self.walk.unplaced_crumbs);
         self.follow(&crumbs, shared);

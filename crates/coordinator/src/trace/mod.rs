@@ -53,6 +53,7 @@ pub(crate) use spool::CHUNK_BYTES;
 pub(crate) use timer::Alarm;
 pub use timer::Timer;
 pub(crate) use triggers::Triggers;
+pub(crate) use unread::Delivered;
 
 /// A trace usually has at most this many hosts, visits or calls.
 const USUAL: usize = 16;

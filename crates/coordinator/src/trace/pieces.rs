@@ -9,10 +9,11 @@ use smallvec::SmallVec;
 use super::collection::{Collection, Evidence};
 use super::skeleton::Base;
 use super::spool::CHUNK_BYTES;
-use super::{Common, Shared, USUAL};
+use super::walk::is_plain;
+use super::{Common, Delivered, Shared};
 use crate::fleet::{Fleet, Host};
 use crate::ids::HostIndex;
-use crate::intake::{Arrival, Contents};
+use crate::intake::Arrival;
 use crate::time::{LONG_AGO, Latest};
 
 /// The limits of one trace, over all its revisions.
@@ -42,14 +43,6 @@ impl Evidence {
     pub(super) fn root_host(&self) -> Option<HostId> {
         self.unread_root.or_else(|| root_host(&self.facts.visits))
     }
-
-    pub(super) fn read_pieces(&mut self) {
-        if !self.unread.is_empty() {
-            self.facts.visits.reserve(USUAL);
-            self.facts.calls.reserve(USUAL);
-            self.unread.read_into(&mut self.facts, &mut self.digest);
-        }
-    }
 }
 
 impl Collection {
@@ -58,7 +51,7 @@ impl Collection {
         &mut self,
         index: HostIndex,
         mut arrival: Arrival,
-        contents: &mut Contents,
+        delivered: &mut Delivered,
         shared: &mut Shared,
     ) -> bool {
         let common = shared.common();
@@ -83,11 +76,10 @@ impl Collection {
         }
         let (is_stored, generation) = (stream.is_stored, stream.generation);
         let resumes = stream.ends_repeats(&arrival.label) && arrival.label.evicted;
-        let (facts, digest) = (&contents.bytes[arrival.facts.range()], &contents.bytes[arrival.digest.range()]);
         let from = (Crumb::new(host.id, host.info.epoch), generation);
-        let may_wait = self.base.is_none() && super::walk::is_plain(&arrival.label);
-        let leads = may_wait.then(|| self.leave_unread(from, facts, digest, shared)).flatten();
-        let leads = leads.or_else(|| self.read_piece(from, facts, digest, resumes, &common.fleet));
+        let leads = self.leave_unread(from, &arrival, delivered, shared);
+        let is_unread = leads.is_some();
+        let leads = leads.or_else(|| self.read_piece(from, &arrival, delivered.bytes(), resumes, &common.fleet));
         // Facts that cannot be read are as lost as evicted ones, and the verdict must say so.
         arrival.label.evicted |= leads.is_none();
         let piece = &arrival.label;
@@ -97,7 +89,9 @@ impl Collection {
         if piece.record_bytes > 0 {
             self.date_newest_record(index, piece, common);
         }
-        self.take_spans(host, &arrival, contents, shared);
+        if !is_unread {
+            self.take_spans(host, &arrival, delivered, shared);
+        }
         if let Some(Leads { crumbs, dialled }) = &leads {
             self.follow(crumbs, shared);
             dialled.iter().for_each(|&host| self.visit(host, shared));
@@ -110,10 +104,18 @@ impl Collection {
         !awaits_others || piece.left > 0 || piece.is_stored || self.evidence.is_over_limit
     }
 
-    /// Keeps a piece's facts and digest for the verdict, if all of the trace's visits so far are whole.
-    fn leave_unread(&mut self, from: (Crumb, u32), bytes: &[u8], digest: &[u8], shared: &mut Shared) -> Option<Leads> {
-        let (evidence, fleet) = (&mut self.evidence, &shared.common().fleet);
-        if !evidence.facts.is_empty() || evidence.has_stale_whole || !evidence.unread.has_room(bytes, digest) {
+    /// Keeps a piece for the verdict, if all of the trace's visits so far are whole.
+    fn leave_unread(
+        &mut self,
+        from: (Crumb, u32),
+        piece: &Arrival,
+        delivered: &mut Delivered,
+        shared: &mut Shared,
+    ) -> Option<Leads> {
+        let (evidence, fleet) = (&self.evidence, &shared.common().fleet);
+        let is_first_walk = self.base.is_none() && self.phase.is_collecting() && !evidence.has_stale_whole;
+        let has_read_none = evidence.facts.is_empty() && self.spool.may_promise();
+        if !(is_first_walk && has_read_none && is_plain(&piece.label) && evidence.unread.may_keep(delivered)) {
             return None;
         }
         let Facts { visits, calls, marks } = &mut shared.output.scratch;
@@ -121,15 +123,16 @@ impl Collection {
         calls.clear();
         marks.clear();
         let facts = &mut shared.output.scratch;
-        let crumbs = facts::read(bytes, from.0, from.1, facts).ok()?;
+        let crumbs = facts::read(&delivered.bytes()[piece.facts.range()], from.0, from.1, facts).ok()?;
         let has_work = facts.has_work() || !evidence.unread.is_empty();
         if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
             return None;
         }
-        evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits));
-        evidence.unread.push(from, bytes, digest);
+        self.evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits));
+        let dialled = Leads::dialled(&facts.calls, fleet);
+        self.keep_unread(from, piece, delivered, shared);
         self.phase.end_rest_if(|_| true);
-        Some(Leads { crumbs, dialled: Leads::dialled(&facts.calls, fleet) })
+        Some(Leads { crumbs, dialled })
     }
 
     /// Returns `None` if the facts cannot be read. A stream `resumes` where it has repeated what its host has not evicted of
@@ -137,14 +140,14 @@ impl Collection {
     fn read_piece(
         &mut self,
         (pool, stream): (Crumb, u32),
+        piece: &Arrival,
         bytes: &[u8],
-        digest: &[u8],
         resumes: bool,
         fleet: &Fleet,
     ) -> Option<Leads> {
+        self.read_pieces();
         let evidence = &mut self.evidence;
-        evidence.read_pieces();
-        evidence.digest.add(digest);
+        evidence.digest.add(&bytes[piece.digest.range()]);
         if std::mem::take(&mut evidence.has_stale_whole) {
             evidence.facts.tidy();
             evidence.whole = evidence.facts.whole_visits();
@@ -153,7 +156,7 @@ impl Collection {
             evidence.facts.resume(pool, stream);
         }
         let (first_visit, first_call) = (evidence.facts.visits.len(), evidence.facts.calls.len());
-        let crumbs = facts::read(bytes, pool, stream, &mut evidence.facts);
+        let crumbs = facts::read(&bytes[piece.facts.range()], pool, stream, &mut evidence.facts);
         let has_ended = |id| {
             let is_its_end = |visit: &Visit| visit.id == id && (visit.end.is_some() || visit.has_crashed);
             evidence.facts.visits[first_visit..].iter().any(is_its_end)
@@ -175,16 +178,16 @@ impl Collection {
         dates.last_records = dates.last_records.filter(|&(last, _)| last > at).or(Some((at, index)));
     }
 
-    fn take_spans(&mut self, host: &Host, arrival: &Arrival, contents: &mut Contents, shared: &mut Shared) {
+    fn take_spans(&mut self, host: &Host, arrival: &Arrival, delivered: &mut Delivered, shared: &mut Shared) {
         let (piece, epoch_tag) = (&arrival.label, host.info.epoch.tag());
         let newest_at = || piece.newest_at_ms.map(|at_ms| host.clock.earliest(at_ms, shared.now).instant());
         let is_uncounted = piece.evicted && self.base.as_ref().is_some_and(|base| newest_at() > Some(base.as_of));
-        for (id, group, places) in contents.spans[arrival.spans.range()].iter_mut().filter_map(Option::take) {
+        for (id, group, bytes) in delivered.take_groups(arrival) {
             let visit = VisitId { host: host.id, id };
             if self.base.as_mut().is_some_and(|base| base.reaches(visit, epoch_tag, group.count)) && piece.is_repeat {
                 continue;
             }
-            let group = (group, &contents.bytes[places.range()]);
+            let group = (group, bytes);
             if let Some((group, bytes)) = Base::unstored(self.base.as_deref(), &self.evidence.whole, visit, group) {
                 self.evidence.has_uncounted_spans |= is_uncounted;
                 self.spool.push(visit, group, &bytes, shared);

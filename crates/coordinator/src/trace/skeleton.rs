@@ -179,7 +179,7 @@ impl Collection {
 
     /// Builds on a stored revision. Returns false if no later one can be made.
     pub(crate) fn build_on(&mut self, prior: Prior, shared: &mut Shared) -> bool {
-        self.evidence.read_pieces();
+        self.read_pieces();
         let (mut stored, mut head, mut is_too_large) = (Facts::default(), None, false);
         // A later skeleton can take the unreadable one's place in the chain, so only the gap remembers it.
         let mut lacks_facts = prior.gaps.iter().any(|gap| gap.detail == super::seal::UNREAD_PROOF);

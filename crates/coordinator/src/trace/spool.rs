@@ -25,6 +25,8 @@ pub(crate) struct Spool {
     former_draft: Option<Arc<Seal>>,
     /// The memory of its spans, once that is counted.
     former_memory: u32,
+    /// The memory that the spans which are [promised](Self::promise) will take.
+    promised: u32,
     /// The memory of the spans that are lent.
     lent_memory: u64,
     /// The length as OTLP of `spans` and of the spans that are lent.
@@ -47,7 +49,7 @@ struct SentChunk {
 impl Spool {
     /// The memory of the spans that have not left in chunks.
     pub(crate) fn memory(&self) -> u64 {
-        self.lent_memory + self.spans.memory() as u64 + u64::from(self.former_memory)
+        self.lent_memory + self.spans.memory() as u64 + u64::from(self.former_memory + self.promised)
     }
 
     /// The length as OTLP of the chunks that the store has not acknowledged.
@@ -91,6 +93,29 @@ impl Spool {
         self.counted(shared, |spool| spool.spans.push(head, bytes));
         self.visits.reserve(USUAL.saturating_sub(self.visits.len()));
         self.visits.push(visit);
+    }
+
+    /// Counts a group that is to come by [`Self::fill`], before any is pushed.
+    pub(crate) fn promise(&mut self, head: &GroupHead, len: usize, shared: &mut Shared) {
+        (self.buffered, self.total) = (self.buffered + u64::from(head.size), self.total + u64::from(head.size));
+        self.counted(shared, |spool| spool.promised += (len + SpanBuffer::GROUP_BYTES) as u32);
+    }
+
+    /// Whether no group has been pushed.
+    pub(crate) fn may_promise(&self) -> bool {
+        self.visits.is_empty() && self.chunks == 0
+    }
+
+    /// Takes all the groups that were promised.
+    pub(crate) fn fill<'a>(&mut self, count: usize, groups: impl Iterator<Item = (VisitId, GroupHead, &'a [u8])>) {
+        let promised = std::mem::take(&mut self.promised) as usize;
+        self.spans = SpanBuffer::with_capacity(count, promised - count * SpanBuffer::GROUP_BYTES);
+        self.visits.reserve_exact(count);
+        for (visit, head, bytes) in groups {
+            self.spans.push(head, bytes);
+            self.visits.push(visit);
+        }
+        assert_eq!(self.spans.memory(), promised, "the spans take what was counted for them");
     }
 
     /// Keeps of each buffered group what `unstored` leaves of it. No spans may be lent.

@@ -1,53 +1,127 @@
-//! The facts and digests of a usual trace's pieces, as they came. They are read at its verdict.
+//! A usual trace's pieces, left in the buffers in which they came until its verdict.
 //!
-//! Pieces arrive far apart, so whatever a trace holds has left the cache each time. Appending a piece here touches two or
-//! three cache lines in one place.
+//! Pieces arrive far apart, so whatever a trace holds has left the cache each time. Noting a piece here touches two cache
+//! lines. Its spans are then copied once, into a buffer of the right size.
 
-use backtrail_digest::Merger;
-use backtrail_model::{Crumb, HostId};
-use backtrail_proof::Facts;
+use std::sync::Arc;
+
+use backtrail_model::fetch::{fetch, fetch_end};
+use backtrail_model::{Crumb, GroupHead};
+use backtrail_proof::VisitId;
 use backtrail_wire::facts;
-use bytes::{Buf, BufMut};
+use smallvec::SmallVec;
 
-const USUAL_BYTES: usize = 2 << 10;
-/// A larger trace's pieces are read as they come, so that no turn has to read them all.
-const MOST_BYTES: usize = 16 << 10;
+use super::collection::Collection;
+use super::{Shared, USUAL};
+use crate::intake::{Arrival, Contents, Places};
+use crate::time::{Micros, millis};
+
+/// A piece keeps other traces' bytes alive, and those are not counted. So it waits no longer than this after its trace
+/// began, and in no larger buffer than this.
+pub(super) const LONGEST_UNREAD: Micros = millis(1500);
+const LARGEST_BUFFER: usize = 256 << 10;
+/// A larger trace's pieces are read as they come.
+const MOST_PIECES: usize = 128;
+
+/// The [`Contents`] of a batch of pieces, whose bytes their traces can keep.
+#[derive(Debug)]
+pub(crate) struct Delivered {
+    bytes: Arc<Vec<u8>>,
+    spans: Vec<Option<(u64, GroupHead, Places)>>,
+}
+
+impl From<Contents> for Delivered {
+    fn from(Contents { bytes, spans }: Contents) -> Self {
+        // A small batch has come in a buffer for a usual one.
+        let bytes = if bytes.len() < bytes.capacity() / 2 { bytes.to_vec() } else { bytes };
+        Self { bytes: Arc::new(bytes), spans }
+    }
+}
+
+impl Delivered {
+    pub(crate) fn bytes(&self) -> &Arc<Vec<u8>> {
+        &self.bytes
+    }
+
+    /// Takes the visit, head and bytes of each of the piece's groups.
+    pub(super) fn take_groups(&mut self, piece: &Arrival) -> impl Iterator<Item = (u64, GroupHead, &[u8])> {
+        let groups = self.spans[piece.spans.range()].iter_mut().filter_map(Option::take);
+        groups.map(|(visit, head, places)| (visit, head, &self.bytes[places.range()]))
+    }
+}
+
+#[derive(Debug)]
+struct Piece {
+    bytes: Arc<Vec<u8>>,
+    pool: Crumb,
+    stream: u32,
+    facts: Places,
+    digest: Places,
+    groups: SmallVec<[(u64, GroupHead, Places); 1]>,
+}
 
 #[derive(Debug, Default)]
-pub(super) struct Unread {
-    /// For each piece: its pool, its stream, the lengths of its facts and its digest, and those.
-    pub bytes: Vec<u8>,
-}
+pub(super) struct Unread(Vec<Piece>);
 
 impl Unread {
     pub(super) fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.0.is_empty()
     }
 
-    pub(super) fn has_room(&self, facts: &[u8], digest: &[u8]) -> bool {
-        self.bytes.len() + facts.len() + digest.len() <= MOST_BYTES
+    pub(super) fn may_keep(&self, delivered: &Delivered) -> bool {
+        self.0.len() < MOST_PIECES && delivered.bytes.capacity() <= LARGEST_BUFFER
     }
 
-    /// The facts must be well formed.
-    pub(super) fn push(&mut self, (pool, stream): (Crumb, u32), facts: &[u8], digest: &[u8]) {
-        let bytes = &mut self.bytes;
-        bytes.reserve(USUAL_BYTES.saturating_sub(bytes.len()));
-        bytes.put_u64_le(pool.host.0);
-        [pool.epoch_tag, stream].into_iter().for_each(|number| bytes.put_u32_le(number));
-        [facts, digest].iter().for_each(|part| bytes.put_u16_le(part.len() as u16));
-        [facts, digest].iter().for_each(|part| bytes.put_slice(part));
+    pub(super) fn fetch(&self) {
+        fetch(&self.0[..]);
     }
 
-    pub(super) fn read_into(&mut self, all_facts: &mut Facts, digests: &mut Merger) {
-        let bytes = std::mem::take(&mut self.bytes);
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let pool = Crumb { host: HostId(rest.get_u64_le()), epoch_tag: rest.get_u32_le() };
-            let stream = rest.get_u32_le();
-            let lengths = [rest.get_u16_le(), rest.get_u16_le()].map(usize::from);
-            let [facts, digest] = lengths.map(|len| rest.split_off(..len).expect("it was pushed whole"));
-            facts::read(facts, pool, stream, all_facts).expect("they were checked as they came");
-            digests.add(digest);
+    pub(super) fn fetch_end(&self) {
+        fetch_end(&self.0);
+    }
+}
+
+impl Collection {
+    /// The piece's facts must be well formed.
+    pub(super) fn keep_unread(
+        &mut self,
+        (pool, stream): (Crumb, u32),
+        &Arrival { facts, digest, spans, .. }: &Arrival,
+        delivered: &mut Delivered,
+        shared: &mut Shared,
+    ) {
+        let bytes = Arc::clone(&delivered.bytes);
+        let mut groups = SmallVec::new();
+        for (visit, head, places) in delivered.spans[spans.range()].iter_mut().filter_map(Option::take) {
+            self.spool.promise(&head, places.range().len(), shared);
+            groups.push((visit, head, places));
         }
+        let pieces = &mut self.evidence.unread.0;
+        pieces.reserve(USUAL.saturating_sub(pieces.len()));
+        pieces.push(Piece { bytes, pool, stream, facts, digest, groups });
+    }
+
+    /// Call it before using the facts, the digest or the spans.
+    pub(super) fn read_pieces(&mut self) {
+        let (mut pieces, evidence) = (std::mem::take(&mut self.evidence.unread.0), &mut self.evidence);
+        if pieces.is_empty() {
+            return;
+        }
+        for Piece { bytes, facts, digest, groups, .. } in &pieces {
+            let end = groups.last().map_or(*digest, |&(.., places)| places).range().end;
+            fetch(&bytes[facts.range().start..end]);
+        }
+        evidence.facts.visits.reserve(pieces.len());
+        evidence.facts.calls.reserve(pieces.len());
+        for &Piece { ref bytes, pool, stream, facts, digest, .. } in &pieces {
+            facts::read(&bytes[facts.range()], pool, stream, &mut evidence.facts).expect("they were read as they came");
+            evidence.digest.add(&bytes[digest.range()]);
+        }
+        let count = pieces.iter().map(|piece| piece.groups.len()).sum();
+        let groups = pieces.iter_mut().flat_map(|Piece { bytes, pool, groups, .. }| {
+            let (bytes, host) = (&bytes[..], pool.host);
+            groups.drain(..).map(move |(id, head, places)| (VisitId { host, id }, head, &bytes[places.range()]))
+        });
+        self.spool.fill(count, groups);
     }
 }

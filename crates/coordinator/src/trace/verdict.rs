@@ -49,7 +49,7 @@ impl Collection {
     }
 
     pub(super) fn weigh(&mut self) {
-        self.evidence.read_pieces();
+        self.read_pieces();
         let Self { evidence, dates, walk, .. } = self;
         evidence.facts.tidy();
         let weight = evidence.facts.weight() + u64::from(evidence.has_uncounted_spans);
