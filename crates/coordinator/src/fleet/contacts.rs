@@ -1,9 +1,10 @@
-//! What a walk needs of each host that has a link, in a table that stays in the cache. A [`Host`](super::Host) is many
+//! What a walk needs of each host that has a link, in a table that stays in the cache. A [`Host`] is many
 //! cache lines, and another core has just written it.
 
 use backtrail_model::HostId;
+use backtrail_model::fetch::fetch;
 
-use super::Fleet;
+use super::{Fleet, Host};
 use crate::ids::HostIndex;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -11,6 +12,14 @@ pub(super) struct Contact {
     id: HostId,
     /// Zero while the host has no link.
     generation: u32,
+}
+
+impl Host {
+    pub(crate) fn fetch_for_piece(&self) {
+        fetch(&self.clock);
+        fetch(&self.id);
+        fetch(&self.info.epoch);
+    }
 }
 
 impl Fleet {

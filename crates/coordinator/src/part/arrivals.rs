@@ -59,8 +59,10 @@ impl Turn<'_> {
             Item::Piece(piece) => Some(piece.label.ticket),
             _ => None,
         };
+        let fleet = &self.shared.common().fleet;
         let fetch = |collection: &Collection, (read, item): &(u32, Item)| {
             if let (Some(sender), Item::Piece(piece)) = (senders[*read as usize], item) {
+                fleet[sender.host].fetch_for_piece();
                 collection.fetch_for_piece(sender.host, &bytes[piece.facts.range()]);
             }
         };

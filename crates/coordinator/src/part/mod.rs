@@ -21,7 +21,7 @@ pub(crate) use self::admit::Quota;
 use self::backlog::Backlog;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
-use self::table::{FETCHED_AT_ONCE, Table};
+use self::table::{FETCHED_AHEAD, Table};
 use crate::admission::{Holds, Offers};
 use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::HostIndex;
@@ -237,7 +237,7 @@ impl Part {
 }
 
 impl Turn<'_> {
-    /// Handles the items in order, having fetched the collections of a few at a time.
+    /// Handles the items in order, while the traces of the next few are being fetched.
     fn each_fetched<T>(
         &mut self,
         mut items: std::vec::Drain<'_, T>,
@@ -245,9 +245,17 @@ impl Turn<'_> {
         fetch: impl Fn(&Collection, &T),
         mut handle: impl FnMut(&mut Self, T),
     ) {
-        while items.len() > 0 {
-            self.table.fetch(&items.as_slice()[..items.len().min(FETCHED_AT_ONCE)], &ticket, &fetch);
-            items.by_ref().take(FETCHED_AT_ONCE).for_each(|item| handle(self, item));
+        let fetch_step = |table: &Table, step, item: &T| {
+            ticket(item).inspect(|&ticket| table.fetch(step, ticket, |collection| fetch(collection, item)));
+        };
+        for (step, ahead) in FETCHED_AHEAD.into_iter().enumerate() {
+            items.as_slice().iter().take(ahead).for_each(|item| fetch_step(self.table, step, item));
+        }
+        while let Some(item) = items.next() {
+            for (step, ahead) in FETCHED_AHEAD.into_iter().enumerate() {
+                items.as_slice().get(ahead - 1).inspect(|later| fetch_step(self.table, step, later));
+            }
+            handle(self, item);
         }
     }
 

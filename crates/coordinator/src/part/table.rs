@@ -17,8 +17,8 @@ use crate::trace::{Alarm, Collection, Finished, Terms};
 /// A ticket is its part's number, then a slot's number in these bits, and above them the count of the slot's uses.
 const SLOT_BITS: u32 = 20;
 pub(crate) const MAX_SLOTS: usize = 1 << SLOT_BITS;
-/// This many collections fit in the nearest cache.
-pub(crate) const FETCHED_AT_ONCE: usize = 8;
+/// How many items ahead of the one in hand the slot is fetched, the trace in it, and what that points to.
+pub(crate) const FETCHED_AHEAD: [usize; 3] = [6, 4, 2];
 
 #[derive(Debug, Default)]
 pub(crate) struct Table {
@@ -188,17 +188,16 @@ impl Table {
         live.chain(slots().filter_map(Slot::finished).flat_map(Finished::hosts))
     }
 
-    /// Fetches the collections of the items' tickets, and then through `parts` what they point to.
-    pub(crate) fn fetch<T>(&self, items: &[T], ticket: impl Fn(&T) -> Option<Ticket>, parts: impl Fn(&Collection, &T)) {
-        let slot_of = |item| self.slots.get(place(ticket(item)?));
-        items.iter().filter_map(slot_of).for_each(fetch);
-        for (_, slot) in items.iter().filter_map(slot_of) {
-            slot.live().into_iter().for_each(fetch);
-            slot.finished().into_iter().for_each(fetch);
-        }
-        for (item, (_, slot)) in items.iter().filter_map(|item| Some((item, slot_of(item)?))) {
-            slot.live().into_iter().for_each(|collection| parts(collection, item));
-            slot.finished().into_iter().for_each(Finished::fetch_parts);
+    /// Takes one step of fetching a ticket's trace: the step is a place in [`FETCHED_AHEAD`].
+    #[inline]
+    pub(crate) fn fetch(&self, step: usize, ticket: Ticket, parts: impl Fn(&Collection)) {
+        match (step, self.slots.get(place(ticket))) {
+            (0, Some(slot)) => fetch(slot),
+            (1, Some((_, Slot::Live(collection)))) => fetch(&**collection),
+            (1, Some((_, Slot::Settling(finished)))) => fetch(&**finished),
+            (_, Some((_, Slot::Live(collection)))) => parts(collection),
+            (_, Some((_, Slot::Settling(finished)))) => finished.fetch_parts(),
+            (_, Some((_, Slot::Free)) | None) => {}
         }
     }
 
