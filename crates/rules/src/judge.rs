@@ -141,6 +141,22 @@ impl Judge {
         self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes())
     }
 
+    /// Does what [`Judge::span`] would, if the span's name is enough for that, and returns whether it was. `name` must give `None`
+    /// for a span that may have a hidden attribute.
+    pub fn span_by_name<'a>(
+        &mut self,
+        flags: u8,
+        source: &Source,
+        name: impl FnOnce(&Redactor) -> Option<&'a [u8]>,
+    ) -> bool {
+        if self.may_fire[usize::from(flags)] {
+            return false;
+        }
+        let redactor =
+            Some(self.source_redactors.get(&self.rules.redact, source)).filter(|it| it.changes_only_by_key());
+        redactor.and_then(name).inspect(|name| self.plain_names.note(name, true)).is_some()
+    }
+
     /// Looks at one span record, and returns the trigger of the highest class that it fires.
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         let head = LazyCell::new(|| SpanHead::scan(span));

@@ -36,6 +36,11 @@ impl Pattern {
         self.matches_by(text, <[u8]>::eq_ignore_ascii_case)
     }
 
+    /// It has the [`ending_bit`] of every text that the pattern matches, in any case.
+    pub fn ending_bits(&self) -> u128 {
+        self.parts.last().map_or(u128::MAX, |last| ending_bit(last.as_bytes()))
+    }
+
     fn matches_by(&self, text: &[u8], same: impl Fn(&[u8], &[u8]) -> bool) -> bool {
         let [first, middle @ .., last] = &self.parts[..] else { return same(text, self.parts[0].as_bytes()) };
         let Some(middle_len) = text.len().checked_sub(first.len() + last.len()) else { return false };
@@ -48,6 +53,13 @@ impl Pattern {
                 place.inspect(|place| rest = &rest[place + part.len()..]).is_some()
             })
     }
+}
+
+/// A bit that stands for the text's last two bytes, or every bit if it is shorter.
+#[inline]
+pub fn ending_bit(text: &[u8]) -> u128 {
+    let [.., before, last] = text else { return u128::MAX };
+    1 << (before.to_ascii_lowercase().wrapping_mul(29).wrapping_add(last.to_ascii_lowercase()) % 128)
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::failure::{failure_label, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
 use crate::names::{self, Secrets};
 use crate::outcome::{STATUS_ERROR, STATUS_OK, has_failed};
-use crate::pattern::Pattern;
+use crate::pattern::{Pattern, ending_bit};
 use crate::routine::KIND_INTERNAL;
 use crate::spelling::{self, Spelt};
 
@@ -46,6 +46,10 @@ pub(crate) const ASGI_ENDINGS: [&str; 4] = [" http send", " http receive", " web
 pub struct Redactor {
     /// Their case is folded.
     keys: Arc<[Pattern]>,
+    /// The keys' [`Pattern::ending_bits`], which rule out most attributes at once.
+    endings: u128,
+    /// The rules hide status messages or the paths in names, whatever attributes a span has.
+    hides_without_attribute: bool,
     /// Makes the aliases of hidden names.
     pub(crate) cluster_key: ClusterKey,
     pub(crate) hides_service: bool,
@@ -56,10 +60,14 @@ pub struct Redactor {
 
 impl From<Vec<String>> for Redactor {
     fn from(keys: Vec<String>) -> Self {
-        let redactor = Self { keys: keys.iter().map(|key| fold_case(key).into()).collect(), ..Self::default() };
+        let keys: Arc<[Pattern]> = keys.iter().map(|key| fold_case(key).into()).collect();
+        let endings = keys.iter().fold(0, |bits, key| bits | key.ending_bits());
+        let redactor = Self { keys, endings, ..Self::default() };
+        let hides_without_attribute =
+            redactor.hides_messages() || redactor.hides_any(&PATH_KEYS) || redactor.hides_any(&URL_KEYS);
         let [hides_service, hides_namespace] =
             [service::NAME_KEY, service::NAMESPACE_KEY].map(|key| redactor.hides_any(&[key]));
-        Self { hides_service, hides_namespace, ..redactor }
+        Self { hides_service, hides_namespace, hides_without_attribute, ..redactor }
     }
 }
 
@@ -102,9 +110,15 @@ impl Redactor {
         self.keys.is_empty()
     }
 
-    pub(crate) fn hides(&self, key: &[u8]) -> bool {
+    pub fn hides(&self, key: &[u8]) -> bool {
         let folded = (!key.is_ascii()).then(|| fold_case(&String::from_utf8_lossy(key)));
-        self.keys.iter().any(|pattern| pattern.matches_any_case(folded.as_ref().map_or(key, String::as_bytes)))
+        let key = folded.as_ref().map_or(key, String::as_bytes);
+        self.endings & ending_bit(key) != 0 && self.keys.iter().any(|pattern| pattern.matches_any_case(key))
+    }
+
+    /// Whether it leaves a span as it is unless it [hides](Self::hides) one of that span's attributes.
+    pub fn changes_only_by_key(&self) -> bool {
+        self.others.is_none() && !self.hides_without_attribute
     }
 
     fn hides_any(&self, keys: &[&str]) -> bool {

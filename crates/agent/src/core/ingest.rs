@@ -175,7 +175,10 @@ impl Agent {
                     let span = match body {
                         Body::Templated { template: number, values } => {
                             template = templates.adopt(&mut self.templates, number, values);
-                            if template.is_some() && header.flags & flag::LINKS == 0 && !self.judge.wants(header.flags)
+                            if let Some(number) = template
+                                && header.flags & flag::LINKS == 0
+                                && (!self.judge.wants(header.flags)
+                                    || self.judge_by_name(header.flags, source, number, values))
                             {
                                 break 'span;
                             }

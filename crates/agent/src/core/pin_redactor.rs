@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use backtrail_model::record::Body;
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::Learner;
 
 use super::pin::Pin;
 use super::sources::{Held, Sources};
-use super::templates::span_of;
+use super::templates::{name_if_nothing_is_hidden, span_of};
 use crate::pool::Pool;
 
 /// Of the records that have come since the last reading, about this many bytes are read, so that a giant trace is not held up.
 /// They are the newest, since a span ends after its children.
 pub const MOST_READ_BYTES: usize = 512 << 10;
+const MOST_READ_AGAIN: u64 = 16 << 10;
 
 #[derive(Debug)]
 pub struct PinRedactor {
@@ -35,6 +37,11 @@ impl PinRedactor {
 }
 
 impl Pin {
+    /// A small piece that has been sent need not keep a redactor that has learnt nothing.
+    pub fn drop_idle_redactor(&mut self) {
+        self.redactor.take_if(|own| self.records.bytes <= MOST_READ_AGAIN && own.redactor.changes_only_by_key());
+    }
+
     /// Brings the pin's redactor up to date, if anything is redacted. Returns the bytes that it read.
     pub fn learn_hidden_values(
         &mut self,
@@ -65,6 +72,13 @@ impl Pin {
                 let number = record.header.source;
                 if let Some(held) = sources.get(number).filter(|_| record.body.has_source()) {
                     own.learn_source(number, held);
+                }
+                if let Body::Templated { template, values } = record.body
+                    && templates
+                        .get(template)
+                        .is_some_and(|it| name_if_nothing_is_hidden(it, values, &own.redactor).is_some())
+                {
+                    continue;
                 }
                 span_of(templates, record.body).into_iter().for_each(|span| own.redactor.learn(&span));
             }

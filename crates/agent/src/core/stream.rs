@@ -228,6 +228,8 @@ impl Agent {
         age_ms.into_iter().for_each(|age_ms| pin.raise_age(age_ms, self.now.ms));
         if more {
             pin.read_up(&mut self.pool, self.now);
+        } else {
+            pin.drop_idle_redactor();
         }
         let came_ms = pin.records.parts.first().and_then(|part| Some(self.pool.log.extent_ms(part.extent?)));
         if let Some(ended_ms) = came_ms.and_then(|ms| self.now.ended_in_ring_by(&piece.records, ms)) {

@@ -9,10 +9,11 @@
 use std::borrow::Cow;
 
 use backtrail_model::Source;
+use backtrail_model::attribute::field;
 use backtrail_model::record::{Body, HEADER_LEN, Header, LOOSE_VISIT, Record, flag, kind};
 use backtrail_model::trail::began_inside;
 use backtrail_rules::{Judge, Redactor};
-use backtrail_span::{FIXED_LEN, Learner, Template};
+use backtrail_span::{FIXED_LEN, Learner, Role, SlotRef, Template, tag};
 use backtrail_wire::link::Piece;
 
 use super::Agent;
@@ -74,6 +75,22 @@ pub fn span_of<'a>(templates: &Learner, body: Body<'a>) -> Option<Cow<'a, [u8]>>
     }
 }
 
+/// The name of a well-formed span whose template shows that the redactor hides none of its attributes. That takes no decoding.
+/// Links, lists and maps have keys that are not in the template.
+pub fn name_if_nothing_is_hidden<'a>(
+    template: &'a Template,
+    values: &'a [u8],
+    redactor: &Redactor,
+) -> Option<&'a [u8]> {
+    let is_shown = |slot: SlotRef<'_>| match slot.role {
+        Role::Attribute => ![field::ARRAY, field::MAP].contains(&u32::from(slot.tag >> 3)) && !redactor.hides(slot.key),
+        Role::Plain if slot.in_event => slot.tag != tag::EVENT_ATTRIBUTE,
+        Role::Plain => ![tag::ATTRIBUTE, tag::EVENT, tag::LINK].contains(&slot.tag),
+        Role::Head | Role::EventStart | Role::EventTime | Role::EventEnd => true,
+    };
+    template.slots().all(is_shown).then(|| template.head(values).ok().map(|head| head.name)).flatten()
+}
+
 /// Adds a record of the pool to a piece, as it may leave the host, and returns its [size](Piece::size). A span that
 /// redaction changes goes as OTLP, since its template may hold the secret. Returns `None` if the record cannot be read.
 #[inline]
@@ -94,7 +111,9 @@ pub fn append_outbound(
         return Some(piece.records.len() - start);
     };
     let template = templates.get(template).filter(|_| values.len() >= FIXED_LEN)?;
-    if !redactor.is_empty() {
+    let is_unchanged = redactor.is_empty()
+        || redactor.changes_only_by_key() && name_if_nothing_is_hidden(template, values, redactor).is_some();
+    if !is_unchanged {
         let mut unredacted = vec![0; HEADER_LEN];
         template.decode(values, &mut unredacted).ok()?;
         let header = record.header.to_bytes(kind::SPAN, unredacted.len());
@@ -131,6 +150,14 @@ fn append_redacted(redactor: &Redactor, record: &[u8], piece: &mut Piece) -> boo
 }
 
 impl Agent {
+    /// Returns whether the judge can do without the decoded span.
+    pub(super) fn judge_by_name(&mut self, flags: u8, source: u32, template: u16, values: &[u8]) -> bool {
+        self.sources.get(source).zip(self.templates.get(template)).is_some_and(|(held, template)| {
+            self.judge
+                .span_by_name(flags, &held.source, |redactor| name_if_nothing_is_hidden(template, values, redactor))
+        })
+    }
+
     /// A pin carries old records round the log, and their age must not keep a crowded table from retiring other templates. So
     /// once in a lap their own templates count as used. Returns the time before which the log then has no other records.
     fn touch_carried_templates(&mut self) -> Option<u64> {

@@ -456,3 +456,37 @@ fn a_span_is_the_same_one_after_its_name_has_gained_a_second_alias() {
     });
     assert_eq!(is_new, [true, false]);
 }
+
+#[test]
+fn a_span_is_spared_its_search_only_if_that_would_change_nothing() {
+    let text = wrap(&[1], MARKER);
+    let attributes = [
+        Vec::new(),
+        pair(&[9], "user.email", &text),
+        pair(&[9], "User.EMAIL", &text),
+        pair(&[11, 3], "user.email", &text),
+        pair(&[13, 4], "user.email", &text),
+        pair(&[9], "user", &pair(&[6, 1], "email", &text)),
+        pair(&[11, 3], "all", &pair(&[5, 1, 6, 1], "user.email", &text)),
+        wrap(&[9], &[wrap(&[2], &text), wrap(&[1], b"user.email")].concat()),
+        wrap(&[11, 3], &[wrap(&[2], &text), wrap(&[1], b"user.email")].concat()),
+        [wrap(&[5], b"GET /users/7 http://rates/7"), vec![6 << 3, 1]].concat(),
+    ];
+    let mut spared = 0;
+    for span in attributes.map(|attributes| failed_span(&attributes, MARKER)) {
+        let (mut learner, mut values) = (Learner::new(1 << 20), Vec::new());
+        let number = (0..100).find_map(|_| learner.encode(&span, &mut values)).unwrap();
+        for rule in ["other", "user.email", "*email", "user.*", "*l", "exception.*", "url.path", "url.full"] {
+            let (redactor, mut out) = (backtrail_rules::Redactor::from(vec![rule.to_owned()]), Vec::new());
+            let name =
+                crate::core::templates::name_if_nothing_is_hidden(learner.get(number).unwrap(), &values, &redactor);
+            if name.is_some() && redactor.changes_only_by_key() {
+                let original = record(1, 1, 0, Body::Span(&span));
+                redactor.records(&original, &mut out);
+                assert_eq!(out, original, "{rule}");
+                spared += 1;
+            }
+        }
+    }
+    assert!(spared >= 10, "{spared}");
+}
