@@ -62,6 +62,8 @@ pub struct Member {
     is_unconfirmed: bool,
     /// A coordinator has polled this process. Its other calls can come before its first poll.
     was_called: bool,
+    /// A coordinator has vouched for this process.
+    has_voucher: bool,
     /// The nodes that the folder calls abandoned, and that may have joined again since it was written.
     doubted: BTreeSet<String>,
     /// The version and the members of a caller's newer layout. A layout itself is taken only from store nodes.
@@ -126,6 +128,10 @@ impl Member {
 
     pub fn is_copy(&self) -> bool {
         self.is_copy
+    }
+
+    pub fn has_voucher(&self) -> bool {
+        self.has_voucher
     }
 
     pub fn note_ready(&mut self) {
@@ -194,6 +200,7 @@ impl Member {
     pub fn take_hearsay(&mut self, layout: &Layout, hearsay: Hearsay) {
         self.was_called |= hearsay.is_coordinator;
         let vouches = hearsay.is_coordinator && hearsay.has_seen_leader && hearsay.layout_version <= layout.version;
+        self.has_voucher |= vouches;
         if vouches && !self.was_copy {
             self.is_unconfirmed = false;
             self.doubted.clear();

@@ -400,6 +400,18 @@ impl Context {
         Ok(())
     }
 
+    /// The survivor of an abandon needs a coordinator to vouch for it at its next start. None does until the abandon is in
+    /// the layout, and it has seen a leader.
+    async fn await_voucher(&self) {
+        while self.fleet_replica().is_ok_and(|fleet| fleet.is_running() && fleet.is_sole_voter())
+            && !self.abandoned().is_empty()
+            && !self.members.member.lock().has_voucher()
+        {
+            self.follow_members(false).await.ok();
+            sleep(BEAT / 4).await;
+        }
+    }
+
     /// Before this node stops. It will have to hear from every voter when it is back, so the groups' leaders take the
     /// vote from any that is silent while they still can.
     pub(super) async fn shed_silent_voters(&self) {
@@ -412,6 +424,7 @@ impl Context {
             is_sheddable && self.view.leader(replica.group).is_some()
         };
         let shed = async {
+            self.await_voucher().await;
             while self.replicas().iter().any(has_silent_voter) {
                 sleep(BEAT / 4).await;
             }

@@ -226,7 +226,7 @@ impl Replica {
         self.context.places(self.group).iter().all(|node| *node == self.context.address)
     }
 
-    pub(super) fn is_sole_voter(&self) -> bool {
+    pub fn is_sole_voter(&self) -> bool {
         self.log.membership_at(u64::MAX).voter_ids().eq([self.context.id])
     }
 
