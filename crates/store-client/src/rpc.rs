@@ -12,6 +12,7 @@
 //! the result. These are [`tagged`].
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::addressee::Addressee;
 use crate::cluster_id::ClusterId;
+use crate::low_water::LowWater;
 use crate::unavailable;
 
 pub const MAX_FRAME: usize = 256 << 20;
@@ -88,7 +90,12 @@ pub fn outcome<T: DeserializeOwned>(
 /// Makes the buffer for a part of this length, which is read in after what the buffer holds.
 pub type Allocator = fn(usize) -> Vec<u8>;
 
-async fn read_frame(input: &mut (impl AsyncRead + Unpin), allocate: Allocator) -> io::Result<(u64, Message)> {
+/// It keeps `awaited` at no more than the bytes that it still needs.
+async fn read_frame(
+    input: &mut (impl AsyncRead + Unpin),
+    allocate: Allocator,
+    awaited: &AtomicUsize,
+) -> io::Result<(u64, Message)> {
     let too_large = || io::Error::new(ErrorKind::InvalidData, "a frame is over the limit");
     let (call, count) = (input.read_u64_le().await?, input.read_u32_le().await? as usize);
     let mut lens = (1..=MAX_PARTS).contains(&count).then(|| vec![0; count]).ok_or_else(too_large)?;
@@ -103,12 +110,14 @@ async fn read_frame(input: &mut (impl AsyncRead + Unpin), allocate: Allocator) -
         let buffer = allocate(len);
         let (start, mut part) = (buffer.len(), buffer.limit(len));
         while part.has_remaining_mut() {
+            awaited.store(part.remaining_mut(), Relaxed);
             if input.read_buf(&mut part).await? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
         }
         parts.push(Bytes::from(part.into_inner()).slice(start..));
     }
+    awaited.store(0, Relaxed);
     Ok((call, Message(parts)))
 }
 
@@ -193,13 +202,14 @@ async fn answer_calls<F>(
 where
     F: Future<Output = Result<Message, Unavailable>> + Send + 'static,
 {
-    let (input, output) = tokio::io::split(stream);
+    let awaited = AtomicUsize::new(0);
+    let (input, output) = tokio::io::split(LowWater::new(stream, &awaited));
     let (answers, frames) = mpsc::channel(MAX_CALLS);
     let read = async {
         let (mut input, places) = (BufReader::with_capacity(BUFFER, input), Arc::new(Semaphore::new(MAX_CALLS)));
         loop {
             let place = places.clone().acquire_owned().await;
-            let (call, request) = read_frame(&mut input, allocate).await?;
+            let (call, request) = read_frame(&mut input, allocate, &awaited).await?;
             let opened = request.open().and_then(|(cluster, parts)| Ok((Message::from_parts(parts)?, cluster)));
             let (request, cluster) = opened.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
             let (answering, answers) = (answer(request, cluster), answers.clone());
@@ -370,7 +380,7 @@ impl Connection {
         let (input, output) = tokio::io::split(stream);
         let read = async {
             let mut input = BufReader::with_capacity(BUFFER, input);
-            while let Ok((call, message)) = read_frame(&mut input, Vec::with_capacity).await {
+            while let Ok((call, message)) = read_frame(&mut input, Vec::with_capacity, &0.into()).await {
                 if let Some(caller) = self.calls.lock().1.remove(&call) {
                     caller.send(message).ok();
                 }
@@ -434,14 +444,14 @@ mod tests {
         drop(frames);
         let mut stream = Vec::new();
         write_frames(&mut stream, queue, |_| true).await.unwrap();
-        let (call, got) = read_frame(&mut &stream[..], Vec::with_capacity).await.unwrap();
+        let (call, got) = read_frame(&mut &stream[..], Vec::with_capacity, &0.into()).await.unwrap();
         assert_eq!((call, got.0), (9, sent.0));
 
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..20_000 {
             let mut bytes = stream.clone();
             (0..3).for_each(|_| bytes[random.random_range(0..stream.len())] = random.random_range(0..24));
-            if let Ok((_, message)) = read_frame(&mut &bytes[..], Vec::with_capacity).await {
+            if let Ok((_, message)) = read_frame(&mut &bytes[..], Vec::with_capacity, &0.into()).await {
                 message.open::<Request>().ok();
             }
         }
