@@ -282,6 +282,14 @@ impl Reader {
         }
     }
 
+    /// A seal's evidence as it was stored, without the cost of its block's spans.
+    pub async fn evidence(&self, trace: TraceId, Stored { position, location }: Stored) -> Option<Evidence> {
+        let _permit =
+            if location.block.len <= SHARED_BLOCK_BYTES { None } else { self.large_loads.acquire().await.ok() };
+        let bytes = self.store.read(trace.shard(self.store.shards()), position, location.block).await.ok()?;
+        offload(bytes.len(), move || backtrail_pack::Entries::open(&bytes)?.evidence(location.slot)).await.ok()?
+    }
+
     pub async fn content(&self, trace: TraceId, Stored { position, location }: Stored) -> Result<Content, Unavailable> {
         let shard = trace.shard(self.store.shards());
         let is_shared = location.block.len <= SHARED_BLOCK_BYTES;

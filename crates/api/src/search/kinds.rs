@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
+use backtrail_model::Category;
 use backtrail_pack::Outline;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -15,11 +16,11 @@ use super::shard::{self, Question};
 use super::tally::{Tallies, Tally};
 use super::timeline::Timeline;
 use super::{READING_TIME, READS_AT_ONCE, Unreachable, limit};
-use crate::Api;
 use crate::error::Failure;
 use crate::json::time_ns;
 use crate::params::Params;
 use crate::reader::Reader;
+use crate::{Api, Stored};
 
 pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Value>, Failure> {
     let (bounds, terms, limit) = (take_bounds(&mut params)?, take_terms(&mut params)?, limit(&mut params)?);
@@ -53,8 +54,12 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     largest.sort_unstable_by_key(|(kind, tally)| (Reverse(tally.count), *kind));
     largest.truncate(limit);
     let reader = api.reader();
+    let examples: Vec<_> = largest.iter().map(|(_, tally)| tally.newest.key.trace).collect();
     let described =
-        stream::iter(largest).map(|(kind, tally)| api.scheduler.read(describe(&reader, &timeline, kind, tally)));
+        stream::iter(largest.into_iter().zip(reader.revisions(&examples).await)).map(|((kind, tally), all)| {
+            let seal = all.ok().and_then(|all| Some(all.get(tally.newest.revision as usize - 1)?.seal));
+            api.scheduler.read(describe(&reader, &timeline, kind, tally, seal))
+        });
     let mut kinds = Vec::new();
     for (tally, described) in described.buffered(READS_AT_ONCE).collect::<Vec<_>>().await {
         let shard = tally.newest.key.trace.shard(shards);
@@ -77,17 +82,28 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
 }
 
 /// The index has only a kind's hash, so its words come from its newest trace.
-async fn describe(reader: &Reader, timeline: &Timeline, kind: u64, tally: Tally) -> (Tally, Result<Value, Failure>) {
-    let example = reader.find_seal(tally.newest.key.trace, tally.newest.revision as usize).await;
+async fn describe(
+    reader: &Reader,
+    timeline: &Timeline,
+    kind: u64,
+    tally: Tally,
+    seal: Option<Stored>,
+) -> (Tally, Result<Value, Failure>) {
+    let trace = tally.newest.key.trace;
+    let example = match async { reader.evidence(trace, seal?).await }.await {
+        Some(evidence) => Ok(evidence),
+        // A whole read says why.
+        None => reader.find_seal(trace, tally.newest.revision as usize).await.map(|opened| opened.evidence),
+    };
     let described = example.map(|example| {
-        let cause = Outline::cause(&example.evidence.headline, &example.evidence.triggers);
+        let cause = Outline::cause(&example.headline, &example.triggers);
         json!({
-            "kind": format!("{kind:016x}"), "class": example.outline.class, "basis": cause.basis,
+            "kind": format!("{kind:016x}"), "class": Category::of(&example.triggers), "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
             "timed_out": cause.is_timeout(),
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
             "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.unix_ns),
-            "example": example.trace.to_string(), "counts": timeline.counts(&tally.buckets),
+            "example": trace.to_string(), "counts": timeline.counts(&tally.buckets),
         })
     });
     (tally, described)
