@@ -2,6 +2,7 @@
 
 mod bulk;
 mod compat;
+pub mod direct;
 pub mod docket;
 mod doubt;
 mod drafts;

@@ -11,6 +11,7 @@ use backtrail_model::{HostId, HostStatus, Ledger, Refusal, RosterEntry, Text, Th
 use backtrail_pack::{Extent, Location};
 use backtrail_wire::inquiry::{Keep, SliceQuestion};
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
@@ -255,6 +256,11 @@ pub trait Store: Send + Sync + 'static {
     /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;
 
+    /// As [`Self::read`], for many parts that are not worth caching. They are quickest in order.
+    async fn read_once(&self, shard: u32, parts: &[(u64, Extent)]) -> Vec<Result<Bytes, Unavailable>> {
+        join_all(parts.iter().map(|&(position, extent)| self.read(shard, position, extent))).await
+    }
+
     /// The bytes that this node has on its disk, and the most that it may have.
     fn disk_bytes(&self) -> (u64, u64);
 
@@ -271,8 +277,8 @@ pub trait Store: Send + Sync + 'static {
     /// ones. Fewer than `limit` only at the end of what the replica has applied.
     async fn commits(&self, shard: u32, after: u64, limit: usize) -> Result<Vec<Commit>, Unavailable>;
 
-    /// Passes the question to [`crate::Api::answer`] on a node whose replica of the shard is current: this node if
-    /// it can, and the next if one fails.
+    /// Passes the question to [`crate::Api::answer`] on a node whose replica of the shard is current: the leader, whose
+    /// index is in its page cache, and the next if one fails.
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable>;
 
     /// Puts an encoded [`backtrail_query::drafts::DraftQuestion`] to each coordinator that is in touch, and gives the answers as they come.

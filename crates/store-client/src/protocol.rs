@@ -160,6 +160,7 @@ pub struct Status {
     pub past: Past,
     pub is_stopping: bool,
     pub disk: Disk,
+    #[serde(with = "backtrail_wire::positional")]
     pub delays: Vec<Delay>,
     /// How many are in touch.
     pub coordinators: usize,
@@ -170,6 +171,7 @@ pub struct Status {
     /// Given if the caller's is older, or another cluster's.
     pub layout: Option<Layout>,
     /// For each group; `None` while its log is being opened.
+    #[serde(with = "backtrail_wire::positional")]
     pub replicas: Vec<Option<ReplicaStatus>>,
     /// For each group, whether this node reaches its leader.
     pub sees_leaders: Vec<bool>,

@@ -7,11 +7,13 @@ use backtrail_model::{PendingTrigger, Refusal, RefusedTriggers, StoredBy, Thresh
 use backtrail_pack::{Entry, Evidence, Outline};
 use backtrail_wire::store::{Prior, SealResult, Synced, Watched};
 
+use crate::delays::Delay;
 use crate::disk::log::Base;
 use crate::fleet::{Answer, Filed};
 use crate::handshake::Testimony;
+use crate::node::glance::Glances;
 use crate::node::{Owner, TimeMemory};
-use crate::protocol::{Appended, Request, Status, Unread};
+use crate::protocol::{Appended, ReplicaStatus, Request, Status, Unread};
 use crate::raft::Note;
 use crate::shard::{History, Horizon, Placed};
 
@@ -20,10 +22,12 @@ fn calls() {
     call::<Request>("store-request");
     fixed::<(PendingTrigger, RefusedTriggers, Refusal)>("store-request-lists");
     call::<Result<Status, Unavailable>>("store-status");
+    fixed::<(Delay, ReplicaStatus)>("store-status-lists");
     call::<Synced>("synced");
     call::<(Prior, Unread)>("prior");
     call::<(SealResult, Watched, Appended)>("write-answers");
-    call::<(History, Glance, Absence, BlindSpots)>("read-answers");
+    call::<(History, Glances, Absence, BlindSpots)>("read-answers");
+    fixed::<Glance>("glance");
     call::<(Fleet, ThresholdSummary, Answer)>("fleet-answers");
 }
 

@@ -31,8 +31,8 @@ pub enum Inner {
         traces: Vec<TraceId>,
         current: bool,
     },
-    /// For each trace, a `Glance` if this node holds its shard.
-    Glance(Vec<TraceId>),
+    /// `Glances`.
+    Glance(#[serde(with = "backtrail_wire::positional")] Vec<TraceId>),
     /// For each of a shard's traces, the `Absence` that this node knows of: from its replica, which must be the leader if
     /// `current`, and from the refusals that it was told of.
     Absences {
@@ -121,6 +121,8 @@ pub enum Inner {
     Keep(Box<backtrail_wire::inquiry::Keep>),
     /// The API's answer, as a part.
     Rates(backtrail_wire::inquiry::SliceQuestion),
+    /// `Votes`.
+    Votes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use backtrail_pack::{Entry, Part};
 pub use backtrail_store_client::protocol::Horizon;
 pub use backtrail_wire::store::MAX_REVISIONS;
 use backtrail_wire::store::{Prior, SealResult, Watched};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +59,11 @@ pub trait Catalog {
     type Error;
 
     fn get(&self, key: Key) -> Result<Option<Placed>, Self::Error>;
+
+    /// The same, but it may leave out what was written before this position.
+    fn get_since(&self, key: Key, _position: u64) -> Result<Option<Placed>, Self::Error> {
+        self.get(key)
+    }
 }
 
 pub type MemoryCatalog = BTreeMap<Key, Placed>;
@@ -76,8 +82,13 @@ impl Placed {
     }
 
     pub fn is_forgotten(&self, horizon: Horizon) -> bool {
-        !self.is_kept(horizon) && self.unix_us < horizon.forget_before_us
+        is_forgotten(self.unix_us, self.stored.position, horizon)
     }
+}
+
+/// Whether the index may drop the key of an entry with this date and position.
+pub fn is_forgotten(unix_us: u64, position: u64, horizon: Horizon) -> bool {
+    position <= horizon.position && unix_us < horizon.forget_before_us
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,10 +142,10 @@ pub fn watched(docket: &Docket, entry: &Entry, mut watch: Watch, position: u64) 
 
 /// The trace's seals alone.
 pub fn history<C: Catalog>(catalog: &C, trace: TraceId, horizon: Horizon) -> Result<History, C::Error> {
-    let mut revisions = Vec::<Revision>::new();
-    while let Some(seal) = catalog.get(Key::Revision(trace, revisions.len() as u32 + 1))? {
+    let (mut revisions, mut last_position) = (Vec::<Revision>::new(), 0);
+    while let Some(seal) = catalog.get_since(Key::Revision(trace, revisions.len() as u32 + 1), last_position)? {
         // An ID that is stored again after it expired may still have later revisions from its former life.
-        if revisions.last().is_some_and(|last| last.seal.position > seal.stored.position) {
+        if std::mem::replace(&mut last_position, seal.stored.position) > seal.stored.position {
             break;
         }
         match chunks(catalog, trace, seal.attempt, seal.chunks, horizon)? {
@@ -191,7 +202,7 @@ pub fn decide<C: Catalog>(
     horizon: Horizon,
     admits: Option<Class>,
 ) -> Result<Decision, C::Error> {
-    let mut ahead = Ahead { catalog, written: MemoryCatalog::new() };
+    let mut ahead = Ahead { catalog, written: HashMap::with_capacity_and_hasher(entries.len(), <_>::default()) };
     let mut decision = Decision::default();
     for (entry, place) in entries.iter().zip(0..) {
         decision.results.push(match settled(&ahead, entry, horizon)? {
@@ -228,14 +239,18 @@ fn settled<C: Catalog>(catalog: &C, entry: &Entry, horizon: Horizon) -> Result<O
 /// A catalog as it will be once the entries decided so far are written.
 struct Ahead<'a, C> {
     catalog: &'a C,
-    written: MemoryCatalog,
+    written: HashMap<Key, Placed>,
 }
 
 impl<C: Catalog> Catalog for Ahead<'_, C> {
     type Error = C::Error;
 
     fn get(&self, key: Key) -> Result<Option<Placed>, C::Error> {
-        BTreeMap::get(&self.written, &key).map_or_else(|| self.catalog.get(key), |placed| Ok(Some(*placed)))
+        self.get_since(key, 0)
+    }
+
+    fn get_since(&self, key: Key, position: u64) -> Result<Option<Placed>, C::Error> {
+        self.written.get(&key).map_or_else(|| self.catalog.get_since(key, position), |placed| Ok(Some(*placed)))
     }
 }
 

@@ -184,7 +184,7 @@ impl ShardIndex {
                 segments
             }
         };
-        let result = self.extend(store, &mut segments, oldest_position).await;
+        let result = self.extend(store, &mut segments, replica).await;
         let drafted = self.draft.file_size() as u64;
         self.bytes.drafted.fetch_add(drafted, Relaxed);
         self.bytes.drafted.fetch_sub(std::mem::replace(&mut self.counted, drafted), Relaxed);
@@ -198,7 +198,7 @@ impl ShardIndex {
         &mut self,
         store: &dyn Store,
         segments: &mut BTreeMap<u64, Arc<Segment>>,
-        oldest_position: u64,
+        Replica { oldest_position, leads, .. }: Replica,
     ) -> Result<(), Unavailable> {
         while let Some(oldest) = segments.first_entry().filter(|oldest| oldest.get().table.through < oldest_position) {
             match tokio::fs::remove_file(&oldest.remove().path).await {
@@ -216,18 +216,18 @@ impl ShardIndex {
             if !fill(store, self.shard, &mut draft, through).await? {
                 return Err(Unavailable("the replica is behind its search index".into()));
             }
-            segments.insert(after, self.write(draft).await.map_err(failed)?);
+            segments.insert(after, self.write(draft, leads).await.map_err(failed)?);
         }
         while fill(store, self.shard, &mut self.draft, u64::MAX).await? {
-            segments.insert(self.draft.after, self.write(self.draft.clone()).await.map_err(failed)?);
+            segments.insert(self.draft.after, self.write(self.draft.clone(), leads).await.map_err(failed)?);
             self.draft = Draft::after(self.draft.through).into();
         }
         Ok(())
     }
 
-    async fn write(&self, draft: Arc<Draft>) -> io::Result<Arc<Segment>> {
+    async fn write(&self, draft: Arc<Draft>, is_searched: bool) -> io::Result<Arc<Segment>> {
         let (dir, size) = (self.dir.clone(), draft.file_size() as u64);
-        let segment = blocking(move || draft.write(&dir)).await?;
+        let segment = blocking(move || draft.write(&dir, is_searched)).await?;
         self.bytes.written.fetch_add(size, Relaxed);
         Ok(segment.into())
     }

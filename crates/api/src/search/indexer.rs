@@ -4,13 +4,14 @@
 //! finds. An indexer is one task on the searches' threads, and so takes at most one core, at the node's lowest priority.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
-use backtrail_pack::{Block, Part};
+use backtrail_pack::{Block, Extent, Part};
 use backtrail_query::outline_hashes;
 use foldhash::{HashMap, HashSet};
 
@@ -21,7 +22,7 @@ use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
 use super::skip::ANY_TERM;
-use crate::reader::{blocking, offload};
+use crate::reader::blocking;
 use crate::{Api, Commit, Revision, Stored, Unavailable};
 
 /// A segment is indexed once its last commit is this old, so that a storm is stored first and indexed afterwards.
@@ -30,8 +31,8 @@ const DELAY_US: u64 = 120_000_000;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A segment that could not be indexed waits this long, so that it does not hold up the later ones.
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// Finding a block's terms takes about this many times less than reading its spans as OTLP.
-const TERMS_ARE_QUICKER_BY: usize = 8;
+/// About this many bytes of blocks are read together and then opened together, which spares most changes of thread.
+const BYTES_AT_ONCE: usize = 2 << 20;
 const RUNS_PER_MERGE: usize = 8;
 /// A merge's result is at least this many times its largest input, so that a posting is rewritten only a few times. The
 /// shard is at least this many times the result, which bounds the expired postings that a run keeps on the disk.
@@ -46,6 +47,9 @@ const MOST_INHERITED_BYTES: u64 = 3 << 20;
 const MOST_DISK_PERCENT: u64 = 85;
 /// The time within which the store's measure of its disk takes in a new file.
 const MEASURED_WITHIN: Duration = Duration::from_secs(30);
+
+/// The slots to index, by their block's position, offset and length.
+type Blocks = BTreeMap<(u64, u32, u32), Vec<u32>>;
 
 pub(crate) struct Indexer {
     api: Api,
@@ -176,13 +180,12 @@ impl Indexer {
     /// The hashes of the terms and outlines of a segment's rows.
     async fn terms(&self, shard: u32, (start, through): Commits) -> Result<Distinct, Unavailable> {
         let (mut after, mut inherited_bytes) = (start, 0);
-        let (mut hashes, mut read) = (Distinct::new(), HashSet::default());
+        let (mut hashes, mut read, mut blocks) = (Distinct::new(), HashSet::default(), Blocks::new());
         while after < through {
             let commits = self.api.store.commits(shard, after, COMMITS_AT_ONCE).await?;
             after =
                 commits.last().ok_or_else(|| Unavailable("the replica is behind its search index".into()))?.position;
             for commit in commits.iter().filter(|commit| commit.position <= through) {
-                let mut blocks = HashMap::<_, Vec<u32>>::default();
                 for (entry, is_earlier) in self.entries(shard, commit, &mut hashes).await? {
                     if !read.insert((entry.position, entry.location.note)) {
                         continue;
@@ -192,17 +195,36 @@ impl Indexer {
                     if is_inherited && inherited_bytes > MOST_INHERITED_BYTES {
                         hashes.insert(ANY_TERM);
                     } else {
-                        blocks.entry((entry.position, entry.location.block)).or_default().push(entry.location.slot);
+                        let Extent { offset, len } = entry.location.block;
+                        blocks.entry((entry.position, offset, len)).or_default().push(entry.location.slot);
                     }
                 }
-                for ((position, extent), slots) in blocks {
-                    let bytes = self.api.store.read(shard, position, extent).await?;
-                    let block = offload(bytes.len(), move || Block::open(&bytes)).await?;
-                    let size = block.size() / TERMS_ARE_QUICKER_BY;
-                    let add = move || block.terms(slots, &mut |hash| hashes.insert(hash)).map(|()| hashes);
-                    hashes = offload(size, add).await?;
+                if blocks.keys().map(|&(.., len)| len as usize).sum::<usize>() >= BYTES_AT_ONCE {
+                    hashes = self.add_terms(shard, std::mem::take(&mut blocks), hashes).await?;
                 }
             }
+        }
+        self.add_terms(shard, blocks, hashes).await
+    }
+
+    async fn add_terms(&self, shard: u32, mut blocks: Blocks, mut hashes: Distinct) -> Result<Distinct, Unavailable> {
+        while !blocks.is_empty() {
+            let (mut parts, mut slots, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < 2 * BYTES_AT_ONCE
+                && let Some(((position, offset, len), wanted)) = blocks.pop_first()
+            {
+                parts.push((position, Extent { offset, len }));
+                slots.push(wanted);
+                bytes += len as usize;
+            }
+            let read = self.api.store.read_once(shard, &parts).await;
+            let add = move || {
+                for (block, slots) in read.into_iter().zip(slots) {
+                    Block::open(&block?)?.terms(slots, &mut |hash| hashes.insert(hash))?;
+                }
+                Ok::<_, Unavailable>(hashes)
+            };
+            hashes = blocking(add).await?;
         }
         Ok(hashes)
     }

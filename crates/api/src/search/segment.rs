@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::timeline::covering;
+use crate::direct;
 
 const MAGIC: [u8; 4] = *b"BTS\x06";
 const PREFIX_LEN: u64 = 8;
@@ -204,7 +205,9 @@ impl Draft {
     }
 
     /// The file is not synced: what a crash damages fails its checksum, and is made again.
-    pub fn write(&self, dir: &Path) -> io::Result<Segment> {
+    ///
+    /// It goes past the page cache unless it `is_searched`, since fresh pages cost more than the rest of a segment.
+    pub fn write(&self, dir: &Path, is_searched: bool) -> io::Result<Segment> {
         let table = Table {
             after: self.after,
             through: self.through,
@@ -215,11 +218,12 @@ impl Draft {
             sizes: self.filters.iter().map(|(&blocks, filters)| (blocks, filters.owners.len())).collect(),
         };
         let encoded = postcard::to_stdvec(&table).map_err(io::Error::other)?;
-        let mut out = Vec::with_capacity(self.file_size());
+        let mut out = direct::buffer(self.file_len(encoded.len()) + direct::PAGE, 0);
+        let start = out.len();
         out.extend_from_slice(&MAGIC);
         out.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
         append_part(&mut out, [&encoded]);
-        let rows_offset = out.len() as u64;
+        let rows_offset = (out.len() - start) as u64;
         append_part(&mut out, [&self.rows]);
         append_part(&mut out, self.filters.values().flat_map(|filters| &filters.owners).map(|row| row.to_le_bytes()));
         for (&blocks, filters) in &self.filters {
@@ -227,8 +231,21 @@ impl Draft {
         }
         let path = dir.join(format!("{:020}.{EXTENSION}", self.after));
         std::fs::create_dir_all(dir)?;
-        File::create(&path)?.write_all(&out)?;
+        if is_searched {
+            File::create(&path)?.write_all(&out[start..])?;
+        } else {
+            let (mut file, len) = (direct::open(File::options().write(true).create(true), &path)?, out.len() - start);
+            out.resize(start + len.next_multiple_of(direct::PAGE), 0);
+            file.write_all(&out[start..])?;
+            file.set_len(len as u64)?;
+        }
         Ok(Segment { path, table, rows_offset })
+    }
+
+    fn file_len(&self, table_len: usize) -> usize {
+        let extras =
+            self.filters.iter().map(|(blocks, filters)| blocks * CHECKSUM_LEN + size_of_val(&filters.owners[..]));
+        PREFIX_LEN as usize + table_len + 3 * CHECKSUM_LEN + self.size + extras.sum::<usize>()
     }
 }
 

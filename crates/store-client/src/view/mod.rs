@@ -79,7 +79,6 @@ pub struct View {
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
     led_generation: Mutex<Option<Generation>>,
-    hurry: Arc<Notify>,
     judge: Mutex<Judge>,
     found_slow: Notify,
     /// Ends the polls at once. Each holds the view while it waits, so overlapping ones outlast its last owner.
@@ -109,7 +108,6 @@ impl View {
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             led_generation: Mutex::default(),
-            hurry: Arc::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
             stop: CancellationToken::new(),
@@ -134,7 +132,7 @@ impl View {
         let may_be_alias = self.seeds.iter().any(|seed| seed == address) && self.own.as_deref() != Some(address);
         let peer =
             Arc::new(Peer::new(Addressee::new(address, may_be_alias).into(), &self.dialer, &self.readers_dialer));
-        let polling = poll(self.this.clone(), peer.clone(), self.hurry.clone());
+        let polling = poll(self.this.clone(), peer.clone());
         self.dialer.runtime.spawn(self.stop.clone().run_until_cancelled_owned(polling));
         peers.insert(peer.address.clone(), peer.clone());
         peer
@@ -186,8 +184,11 @@ impl View {
     /// The live nodes, but for those whose replica of the group is in an older generation than another's. Such a
     /// replica may hold entries that the group went on without.
     pub fn live_in_latest_generation(&self, group: Group) -> Vec<(Arc<Peer>, Arc<Status>)> {
+        Self::in_latest_generation(self.live(), group)
+    }
+
+    pub fn in_latest_generation(mut live: Vec<Live>, group: Group) -> Vec<Live> {
         let generation_of = |status: &Status| Some(Generation::of(status.replica(group)?.last_term?));
-        let mut live = self.live();
         let latest = live.iter().filter_map(|(_, status)| generation_of(status)).max();
         live.retain(|(_, status)| generation_of(status).is_none_or(|own| Some(own) == latest));
         live
@@ -239,7 +240,15 @@ impl View {
 
     /// Polls every node now.
     pub fn hurry(&self) {
-        self.hurry.notify_waiters();
+        self.peers().iter().for_each(|peer| peer.hurry.notify_waiters());
+    }
+
+    /// Polls now the nodes that should hold the group. While one shard struggled, polls of all would load every node.
+    fn hurry_for(&self, group: Group) {
+        match self.layout().as_ref().and_then(|layout| layout.places.get(group as usize)) {
+            Some(nodes) => nodes.iter().for_each(|node| self.peer(node).hurry.notify_waiters()),
+            None => self.hurry(),
+        }
     }
 
     pub fn leader(&self, group: Group) -> Option<Arc<Peer>> {
@@ -291,9 +300,7 @@ impl View {
         let slow = self.judge.lock().find_slow(&reports, Instant::now());
         for peer in self.peers() {
             let id = node_id(&peer.advertised());
-            peer.lagging.lock().update(slow.get(&id) == Some(&true));
-            if peer.slowness.lock().update(slow.contains_key(&id)) {
-                *peer.slow_since.lock() = Instant::now();
+            if peer.note_verdict(slow.get(&id).copied(), Instant::now()) {
                 self.found_slow.notify_waiters();
             }
         }
@@ -349,12 +356,12 @@ impl View {
                     }
                     // Packs that came straight back would keep a struggling leader from hearing its followers.
                     if is_bulk {
-                        self.hurry();
+                        self.hurry_for(group);
                         timeout(pause, leaders.wait_for(is_replaced)).await.ok();
                         pause = LONGEST_PAUSE.min(pause * 3);
                     }
                 }
-                self.hurry();
+                self.hurry_for(group);
                 sleep(HURRIED_POLL).await;
             }
         };
@@ -481,14 +488,14 @@ impl View {
     }
 }
 
-async fn poll(view: Weak<View>, peer: Arc<Peer>, hurry: Arc<Notify>) {
+async fn poll(view: Weak<View>, peer: Arc<Peer>) {
     while let Some(view) = view.upgrade() {
         let asked = tokio::time::Instant::now();
         if !view.poll_once(&peer).await {
             return;
         }
         drop(view);
-        if let Either::Right(_) = select(pin!(beat::next(BEAT)), pin!(hurry.notified())).await {
+        if let Either::Right(_) = select(pin!(beat::next(BEAT)), pin!(peer.hurry.notified())).await {
             sleep_until(asked + HURRIED_POLL).await;
         }
     }

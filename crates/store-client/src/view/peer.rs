@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use backtrail_model::Unavailable;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::addressee::Addressee;
@@ -26,6 +27,8 @@ const FRESH: Duration = Duration::from_millis(1500);
 const ROUND_TRIPS_KEPT: usize = 5;
 /// A busy node's round trips are long for a second or two now and then, which delays its writes less than a takeover would.
 const PASSING_SLOWNESS: Duration = Duration::from_secs(3);
+/// Likewise a disk that stalls for a moment. Moving its node's leads and packs away and back takes 10 s of extra work.
+const PASSING_LAG: Duration = Duration::from_millis(700);
 
 /// What a process has heard from an address since it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +59,8 @@ pub struct Peer {
     pub questions: Link,
     pub extents: Link,
     pub catch_up: CatchUp,
+    /// Has the node polled now.
+    pub(super) hurry: Notify,
     pub(super) seen: Mutex<Seen>,
     /// When each recent poll began, and how long it took.
     round_trips: Mutex<VecDeque<(Instant, Duration)>>,
@@ -119,6 +124,7 @@ impl Peer {
             questions,
             extents,
             catch_up,
+            hurry: Notify::new(),
             seen,
             round_trips,
             slowness,
@@ -185,6 +191,17 @@ impl Peer {
         self.slowness.lock().is_present()
     }
 
+    /// `lags` is `None` unless the node is slow. Returns whether it has just become slow.
+    pub(super) fn note_verdict(&self, lags: Option<bool>, now: Instant) -> bool {
+        let (has_begun, mut since) = (self.slowness.lock().update(lags.is_some()), self.slow_since.lock());
+        if has_begun {
+            *since = now;
+        }
+        let lagging = &mut *self.lagging.lock();
+        lagging.update(lags == Some(true) && (now - *since > PASSING_LAG || lagging.recovery() < 1.0));
+        has_begun
+    }
+
     /// Whether it is slow in a way that holds up writes, or has been for a while.
     pub fn is_too_slow_to_lead(&self) -> bool {
         let delays_writes = || self.write_share() == 0.0 || self.round_trip() > Kind::Replication.slack();
@@ -241,9 +258,11 @@ async fn a_leader_outlasts_long_round_trips_that_pass_unless_it_lags() {
     // No time has passed since then, however slowly the test runs.
     let just_now = Instant::now() + Duration::from_secs(3600);
     (peer.seen.lock().asked, *peer.slow_since.lock()) = (just_now, just_now);
-    peer.slowness.lock().update(true);
-    assert!(!peer.is_too_slow_to_lead());
-    peer.lagging.lock().update(true);
+    for (lags, after) in [(true, Duration::ZERO), (true, PASSING_LAG), (false, 2 * PASSING_LAG)] {
+        peer.note_verdict(Some(lags), just_now + after);
+        assert!(!peer.is_too_slow_to_lead());
+    }
+    peer.note_verdict(Some(true), just_now + 2 * PASSING_LAG);
     assert!(peer.is_too_slow_to_lead());
     (*peer.lagging.lock(), *peer.slow_since.lock()) = (Trouble::Never, Instant::now() - 2 * PASSING_SLOWNESS);
     assert!(peer.is_too_slow_to_lead());

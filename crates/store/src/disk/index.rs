@@ -5,10 +5,10 @@
 //! built again from the log.
 
 use std::collections::BTreeSet;
-use std::hash::Hash;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use backtrail_api::{Docket, Entered};
 use backtrail_model::TraceId;
@@ -22,9 +22,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::decrees::{self, Decrees};
+use super::recent::{Recent, Unsaved};
 use crate::fleet::Filed;
 use crate::raft::LogId;
-use crate::shard::{Catalog, Horizon, Key, Placed};
+use crate::shard::{Catalog, Horizon, Key, Placed, is_forgotten};
 
 /// Longer than every trace's key, and after them all. Only the keys of decrees follow, which begin with it.
 pub(super) const PROGRESS_KEY: &[u8] = &[0xff; 37];
@@ -59,62 +60,17 @@ pub struct Index {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     forget: Forget,
-    placed: Unsaved<Key, Placed>,
+    placed: Recent,
     /// Each with the position of its entry. The key in the tree is the trace's ID alone.
     refusals: Unsaved<TraceId, (u64, Filed)>,
+    /// No refusal has this position or a later one.
+    refusals_end: AtomicU64,
     decrees: Unsaved<u64, Arc<Entered>>,
     pub docket: Docket,
     /// The docket reads from it for as long as the index is open.
     _archive: Arc<Decrees>,
     /// The positions of the packs that count as never written. They are saved after the [`Progress`].
     void: RwLock<BTreeSet<u64>>,
-}
-
-/// New keys wait in hash maps and enter the tree as whole sorted tables, which costs less than its own skip list.
-struct Unsaved<K, V>(RwLock<Generations<K, V>>);
-
-struct Generations<K, V> {
-    newest: HashMap<K, V>,
-    saving: Arc<HashMap<K, V>>,
-}
-
-impl<K: Clone + Eq + Hash, V: Clone> Unsaved<K, V> {
-    fn new() -> Self {
-        Self(RwLock::new(Generations { newest: <_>::default(), saving: <_>::default() }))
-    }
-
-    fn insert(&self, items: impl IntoIterator<Item = (K, V)>) {
-        self.0.write().newest.extend(items);
-    }
-
-    fn get(&self, key: &K) -> Option<V> {
-        let Generations { newest, saving } = &*self.0.read();
-        newest.get(key).or_else(|| saving.get(key)).cloned()
-    }
-
-    fn len(&self) -> usize {
-        let Generations { newest, saving } = &*self.0.read();
-        newest.len() + saving.len()
-    }
-
-    /// All that there is to save, which can still be read until [`Self::end_save`].
-    fn begin_save(&self) -> Arc<HashMap<K, V>> {
-        let Generations { newest, saving } = &mut *self.0.write();
-        // Keys are left over in `saving` only if the last save failed.
-        let saving_now = Arc::make_mut(saving);
-        if saving_now.is_empty() {
-            // As many will come again, and growing to that would move every key.
-            let next = HashMap::with_capacity_and_hasher(newest.len(), <_>::default());
-            *saving_now = std::mem::replace(newest, next)
-        } else {
-            saving_now.extend(newest.drain())
-        }
-        saving.clone()
-    }
-
-    fn end_save(&self) {
-        self.0.write().saving = Arc::default();
-    }
 }
 
 impl Index {
@@ -130,7 +86,7 @@ impl Index {
         sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         let archive = Arc::new(Decrees(tree.clone()));
         let docket = Docket::on(Arc::<Decrees>::downgrade(&archive), archive.last_position()?);
-        let (progress, void): (_, BTreeSet<u64>) =
+        let (progress, void, refusals_end): (Progress, BTreeSet<u64>, Option<u64>) =
             decode(tree.get(PROGRESS_KEY, SeqNo::MAX).map(|found| found.map(padded)))?.unwrap_or_default();
         Ok((
             Self {
@@ -138,7 +94,8 @@ impl Index {
                 tree,
                 sequence,
                 forget,
-                placed: Unsaved::new(),
+                placed: Recent::from(progress.next),
+                refusals_end: refusals_end.unwrap_or(progress.next).into(),
                 refusals: Unsaved::new(),
                 decrees: Unsaved::new(),
                 docket,
@@ -150,10 +107,11 @@ impl Index {
     }
 
     pub fn insert(&self, placed: impl IntoIterator<Item = (Key, Placed)>) {
-        self.placed.insert(placed);
+        self.placed.unsaved.insert(placed);
     }
 
     pub fn insert_refusals(&self, position: u64, filed: impl IntoIterator<Item = (TraceId, Filed)>) {
+        self.refusals_end.fetch_max(position + 1, Relaxed);
         self.refusals.insert(filed.into_iter().map(|(trace, filed)| (trace, (position, filed))));
     }
 
@@ -180,16 +138,19 @@ impl Index {
         if self.void.read().is_empty() {
             return Ok(false);
         }
-        Ok(self.get_even_if_void(key)?.is_some_and(|it| it.stored.position > after) && self.get(key)?.is_none())
+        Ok(self.get_even_if_void(key, after)?.is_some_and(|it| it.stored.position > after) && self.get(key)?.is_none())
     }
 
-    fn get_even_if_void(&self, key: Key) -> io::Result<Option<Placed>> {
+    fn get_even_if_void(&self, key: Key, since: u64) -> io::Result<Option<Placed>> {
         let saved = || decode(self.tree.get(encode_key(key), SeqNo::MAX).map(|found| found.map(padded)));
-        self.placed.get(&key).map_or_else(saved, |it| Ok(Some(it)))
+        self.placed.get(key, since, saved)
     }
 
     /// Those that have not expired.
     pub fn refusals(&self, trace: TraceId, horizon: Horizon) -> io::Result<Option<Filed>> {
+        if self.refusals_end.load(Relaxed) <= horizon.position {
+            return Ok(None);
+        }
         let saved = || decode(self.tree.get(trace.0, SeqNo::MAX));
         let found = self.refusals.get(&trace).map_or_else(saved, |unsaved| Ok(Some(unsaved)))?;
         Ok(found.filter(|(position, _)| *position > horizon.position).map(|(_, filed)| filed))
@@ -200,10 +161,9 @@ impl Index {
     pub fn first_revisions(&self, from: Option<TraceId>, keys: usize) -> io::Result<(FirstRevisions, Option<TraceId>)> {
         let mut found = Vec::new();
         if from.is_none() {
-            let Generations { newest, saving } = &*self.placed.0.read();
-            for (key, placed) in newest.iter().chain(saving.iter()) {
+            self.placed.unsaved.for_each(|key, placed| {
                 found.extend(if let Key::Revision(trace, 1) = key { Some((*trace, *placed)) } else { None });
-            }
+            });
         }
         for (item, count) in self.tree.range(&from.unwrap_or_default().0[..]..PROGRESS_KEY, SeqNo::MAX, None).zip(0..) {
             let (key, value) = item.into_inner().map_err(damage)?;
@@ -219,13 +179,13 @@ impl Index {
     }
 
     pub fn unsaved_keys(&self) -> usize {
-        self.placed.len() + self.refusals.len() + self.decrees.len()
+        self.placed.unsaved.len() + self.refusals.len() + self.decrees.len()
     }
 
     /// Sets aside the keys that are in memory now. Later ones wait for the next save.
     pub fn begin_save(&self) -> Saving {
         Saving {
-            placed: self.placed.begin_save(),
+            placed: self.placed.unsaved.begin_save(),
             refusals: self.refusals.begin_save(),
             decrees: self.decrees.begin_save(),
             void: self.void.read().clone(),
@@ -253,20 +213,21 @@ impl Index {
     fn write(&self, Saving { placed, refusals, decrees, void }: Saving, progress: Progress) -> io::Result<()> {
         self.forget.advance(progress.horizon);
         let mut value = [0; 144];
-        let placed = placed.iter().map(|(key, placed)| {
+        let keys = placed.iter().map(|(key, placed)| {
             (encode_key(*key), Slice::from(&*postcard::to_slice(placed, &mut value).expect("the longest value fits")))
         });
         let refusals = refusals.iter().map(|(trace, filed)| (trace.0[..].into(), crate::encode(filed).into()));
         let (last_decree, decrees) = (decrees.keys().max(), decrees::items(decrees.values().map(Arc::as_ref)));
-        let last = (PROGRESS_KEY.into(), crate::encode(&(progress, void)).into());
-        let mut sorted: Vec<(Slice, Slice)> = placed.chain(refusals).chain([last]).chain(decrees).collect();
+        let last =
+            (PROGRESS_KEY.into(), crate::encode(&(progress, void, Some(self.refusals_end.load(Relaxed)))).into());
+        let mut sorted: Vec<(Slice, Slice)> = keys.chain(refusals).chain([last]).chain(decrees).collect();
         sorted.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         let mut table = self.tree.ingestion().map_err(damage)?;
         for (key, value) in sorted {
             table.write(key, value).map_err(damage)?;
         }
         table.finish().map_err(damage)?;
-        self.placed.end_save();
+        self.placed.end_save(placed, progress.next);
         self.refusals.end_save();
         self.decrees.end_save();
         last_decree.into_iter().for_each(|&position| self.docket.note_archived(position));
@@ -285,13 +246,17 @@ impl Index {
 impl Catalog for Index {
     type Error = io::Error;
 
-    /// A seal is void with any of its chunks.
     fn get(&self, key: Key) -> io::Result<Option<Placed>> {
-        let found = self.get_even_if_void(key)?;
+        self.get_since(key, 0)
+    }
+
+    /// A seal is void with any of its chunks.
+    fn get_since(&self, key: Key, position: u64) -> io::Result<Option<Placed>> {
+        let found = self.get_even_if_void(key, position)?;
         let Some(placed) = found.filter(|_| !self.void.read().is_empty()) else { return Ok(found) };
         let (Key::Revision(trace, _) | Key::Chunk(trace, ..)) = key;
         for number in 0..placed.chunks {
-            let chunk = self.get_even_if_void(Key::Chunk(trace, placed.attempt, number))?;
+            let chunk = self.get_even_if_void(Key::Chunk(trace, placed.attempt, number), 0)?;
             if chunk.is_some_and(|chunk| self.is_void(chunk.stored.position)) {
                 return Ok(None);
             }
@@ -315,7 +280,7 @@ pub fn is_damage(error: &io::Error) -> bool {
 
 /// Older versions wrote fewer fields. Zeros after their value are the defaults, and are otherwise unread.
 fn padded(value: Slice) -> Slice {
-    [&value[..], &[0; 6]].concat().into()
+    [&value[..], &[0; 8]].concat().into()
 }
 
 pub(super) fn decode<T: serde::de::DeserializeOwned>(found: lsm_tree::Result<Option<Slice>>) -> io::Result<Option<T>> {
@@ -369,28 +334,30 @@ impl Factory for Forget {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
+        Box::new(*self.0.lock().expect("no holder panics"))
     }
 }
 
-impl CompactionFilter for Forget {
+impl CompactionFilter for Horizons {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let (Horizons { latest, former }, value) = (*self.0.lock().expect("no holder panics"), item.value()?);
+        let (Horizons { latest, former }, value) = (*self, item.value()?);
         let is_decree = item.key().len() > PROGRESS_KEY.len();
         let horizon = if is_decree { former } else { latest };
         // The value of a refusal or a decree begins with its position.
         let is_old = if item.key().len() == size_of::<TraceId>() || is_decree {
             postcard::take_from_bytes::<u64>(&value).is_ok_and(|(position, _)| position <= horizon.position)
         } else {
+            // That of a `Placed` begins with its date and its position.
             item.key() != &PROGRESS_KEY
-                && postcard::from_bytes::<Placed>(&padded(value)).is_ok_and(|placed| placed.is_forgotten(horizon))
+                && postcard::from_bytes(&value)
+                    .is_ok_and(|(unix_us, position)| is_forgotten(unix_us, position, horizon))
         };
         Ok(if is_old { Verdict::Destroy } else { Verdict::Keep })
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use backtrail_model::Doubt;
     use backtrail_model::ruling::{Change, Cohort, Decree, Ruling};
     use rand::rngs::StdRng;
@@ -403,7 +370,7 @@ mod tests {
         Index::open(dir, Cache::with_capacity_bytes(1 << 20).into())
     }
 
-    fn placed(unix_us: u64) -> Placed {
+    pub fn placed(unix_us: u64) -> Placed {
         let stored = backtrail_api::Stored { position: unix_us, location: Default::default() };
         Placed { unix_us, stored, attempt: Default::default(), chunks: 0, complete: true, filing: <_>::default() }
     }

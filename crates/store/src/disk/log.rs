@@ -504,12 +504,7 @@ impl Log {
     pub fn read_head(&self, index: u64) -> Option<Entry> {
         let (first, id, start, end) = self.place(index).filter(|(_, _, start, end)| end - start > FIRST_READ as u64)?;
         let file = segment::open(&segment::path(&self.shared.dir, first), false).ok()?;
-        let read = |range: Range<usize>| {
-            let pages = range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE);
-            let place = Some(start + pages.start as u64..start + pages.end as u64).filter(|place| place.end <= end)?;
-            Some(segment::read(&file, place).ok()?.slice(range.start - pages.start..range.end - pages.start))
-        };
-        record::decode_head(read).filter(|entry| entry.log_id == id)
+        record::decode_head(|range| read_in_record(&file, start..end, range)).filter(|entry| entry.log_id == id)
     }
 
     /// A durable entry's segment, its ID, and where it starts and ends.
@@ -536,6 +531,15 @@ impl Log {
         Some(bytes.into())
     }
 
+    /// The same from memory or past the page cache, whose fresh pages cost more than the read.
+    pub fn read_part_once(&self, index: u64, range: Range<usize>) -> Option<Bytes> {
+        self.read_recent_part(index, range.clone()).or_else(|| {
+            let (first, _, start, end) = self.place(index)?;
+            let file = segment::open(&segment::path(&self.shared.dir, first), false).ok()?;
+            read_in_record(&file, start..end, PACK_OFFSET + range.start..PACK_OFFSET + range.end)
+        })
+    }
+
     /// Writes a good copy of an entry over the log's own. False if the log has no record of that ID and length.
     pub fn repair(&self, entry: &Entry) -> io::Result<bool> {
         let (_files, mut record) = (self.shared.files.lock(), Records::default());
@@ -546,4 +550,12 @@ impl Log {
         record.write(&file, start)?;
         file.sync_data().map(|()| true)
     }
+}
+
+/// Some bytes of the record at this place in a segment.
+fn read_in_record(file: &File, record: Range<u64>, range: Range<usize>) -> Option<Bytes> {
+    let pages = range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE);
+    let place =
+        Some(record.start + pages.start as u64..record.start + pages.end as u64).filter(|it| it.end <= record.end)?;
+    Some(segment::read(file, place).ok()?.slice(range.start - pages.start..range.end - pages.start))
 }

@@ -3,11 +3,11 @@
 mod chain;
 mod dates;
 mod decrees;
-mod direct;
 pub mod index;
 pub mod log;
 #[cfg(test)]
 mod log_tests;
+mod recent;
 mod record;
 mod scan;
 mod segment;
@@ -20,6 +20,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
 use std::path::Path;
 
+use backtrail_api::direct;
 pub use record::pack_buffer;
 use rustix::fs::Mode;
 pub use segment::is_device_error;

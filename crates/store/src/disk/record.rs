@@ -222,10 +222,6 @@ impl Pages {
         }
         &mut self.memory[self.start..][..len]
     }
-
-    pub fn into_bytes(self, len: usize) -> Bytes {
-        Bytes::from(self.memory).slice(self.start..self.start + len)
-    }
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use openraft::EntryPayload;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::record::{PAGE, Pages};
+use super::record::PAGE;
 use super::scan::scan;
 use super::small;
 use crate::raft::{Entry, LogId, Membership, membership_of};
@@ -160,9 +160,12 @@ pub fn open(path: &Path, to_write: bool) -> io::Result<File> {
 }
 
 pub fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
-    let (mut pages, len) = (Pages::default(), (range.end - range.start) as usize);
-    file.read_exact_at(pages.first(len), range.start)?;
-    Ok(pages.into_bytes(len))
+    let len = (range.end - range.start) as usize;
+    let mut buffer = direct::buffer(len, 0);
+    let start = buffer.len();
+    buffer.resize(start + len, 0);
+    file.read_exact_at(&mut buffer[start..], range.start)?;
+    Ok(Bytes::from(buffer).slice(start..))
 }
 
 pub fn is_device_error(error: &io::Error) -> bool {

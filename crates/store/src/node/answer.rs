@@ -127,6 +127,7 @@ impl Context {
                 plain(replica.histories(traces).await?)
             }
             Inner::Glance(traces) => plain(self.glance_here(traces).await),
+            Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
             Inner::Extent { shard, position, extent } => {

@@ -81,6 +81,9 @@ pub struct Context {
     pub notes: Notes,
     pub drafts: DraftLines,
     pub reads: Reads,
+    /// The readers' threads, and the turn to save an index on them. A storm fills every index at the same moment, and
+    /// their merges would take most of a small node's cores.
+    pub tidying: tokio::sync::Mutex<Handle>,
     pub api: Mutex<Option<Api>>,
     /// The API's routes, for the requests that slow nodes pass on.
     pub router: Mutex<Option<axum::Router>>,
@@ -124,6 +127,7 @@ impl Context {
             notes: <_>::default(),
             drafts: <_>::default(),
             reads: <_>::default(),
+            tidying: readers.clone().into(),
             api: <_>::default(),
             router: <_>::default(),
         })

@@ -6,6 +6,8 @@ mod clock;
 mod context;
 mod drafts;
 mod folder;
+pub mod glance;
+pub mod mandate;
 mod members;
 mod metrics;
 mod notes;

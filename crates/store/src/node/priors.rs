@@ -4,7 +4,7 @@ use backtrail_api::{Revision, Store, Stored, Unavailable};
 use backtrail_model::TraceId;
 use backtrail_pack::{Entries, Evidence, Extent};
 use backtrail_wire::store::Prior;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use futures::future::join_all;
 
 use super::Context;
@@ -15,6 +15,8 @@ use crate::{blocking, unavailable};
 
 /// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
 const AMPLE_BYTES: usize = 16 << 20;
+/// So many blocks are read one after the other, since waking a thread costs as much as a read.
+const BLOCKS_A_THREAD: usize = 16;
 
 /// By a block's position and extent, its entries.
 type Blocks = HashMap<(u64, Extent), Result<Entries, Unread>>;
@@ -31,12 +33,15 @@ impl Context {
         let ruled_through = replica.docket()?.last_position();
         let histories: Vec<_> = replica.histories(traces).await?.into_iter().map(History::revisions).collect();
         let seals = histories.iter().flat_map(|revisions| chain(revisions));
-        let places: HashSet<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
-        let read = async |place: (u64, Extent)| match self.read(shard, place.0, place.1).await {
+        let mut places: Vec<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
+        places.sort_unstable_by_key(|(position, block)| (*position, block.offset));
+        places.dedup();
+        let reads = join_all(places.chunks(BLOCKS_A_THREAD).map(|places| self.read_once(shard, places))).await;
+        let read = async |(place, block): ((u64, Extent), Result<_, _>)| match block {
             Err(_) if replica.has_lost(place.0, place.1).await => (place, Err(Unread::Lost)),
             block => (place, block.map_err(Unread::Unavailable)),
         };
-        let (blocks, now_us) = (join_all(places.into_iter().map(read)).await, self.now_us());
+        let (blocks, now_us) = (join_all(places.into_iter().zip(reads.concat()).map(read)).await, self.now_us());
         let answer = move || {
             let decode = |block: Result<bytes::Bytes, Unread>| Entries::open(&block?).map_err(|_| Unread::Lost);
             let blocks: Blocks = blocks.into_iter().map(|(place, block)| (place, decode(block))).collect();

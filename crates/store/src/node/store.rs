@@ -9,7 +9,6 @@ use backtrail_model::{Class, HostId, Text, TraceId};
 use backtrail_pack::Extent;
 use backtrail_wire::inquiry::{Keep, SliceQuestion};
 use bytes::Bytes;
-use foldhash::HashMap;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use futures::stream::BoxStream;
@@ -26,13 +25,12 @@ use crate::raft::Group;
 use crate::rpc::Message;
 use crate::shard::History;
 use crate::unavailable;
-use crate::view::Peer;
+use crate::view::{Live, Peer, View};
 
 /// Long enough for an election, and another if a second fault spoils it.
 pub(super) const PATIENCE: Duration = Duration::from_secs(4);
 /// How long a replica is waited for when there is another way to answer.
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(400);
-const SECOND_GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 const ASK_PATIENCE: Duration = Duration::from_secs(10);
 const OVERDUE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -42,8 +40,12 @@ impl Context {
     }
 
     /// The live nodes that hold some of the group: the leader, then the furthest ahead, and last any that are slow.
-    fn holders(&self, group: Group) -> Vec<Arc<Peer>> {
-        let live = self.view.live_in_latest_generation(group).into_iter();
+    pub(super) fn holders(&self, group: Group) -> Vec<Arc<Peer>> {
+        self.holders_among(self.view.live(), group)
+    }
+
+    pub(super) fn holders_among(&self, live: Vec<Live>, group: Group) -> Vec<Arc<Peer>> {
+        let live = View::in_latest_generation(live, group).into_iter();
         let mut holders: Vec<_> = live.filter_map(|(peer, one)| Some((one.replica(group)?.applied?, peer))).collect();
         let leader = self.view.leader(group).map(|leader| leader.address.clone());
         holders.sort_by_cached_key(|(applied, peer)| {
@@ -110,8 +112,8 @@ impl Context {
         mut problem: Unavailable,
     ) -> Result<Bytes, Unavailable> {
         for peer in self.holders(shard).into_iter().filter(|peer| !self.is_own(peer)) {
-            match peer.while_live(peer.extents.call::<()>(request.clone(), patience)).await {
-                Ok(((), mut parts)) => return Ok(parts.pop().unwrap_or_default()),
+            match part_from(&peer, request.clone(), patience).await {
+                Ok(part) => return Ok(part),
                 Err(error) => problem = error,
             }
         }
@@ -143,64 +145,23 @@ impl Context {
         here.or_else(|problem| self.part_elsewhere(body.shard, request, problem)).await
     }
 
-    /// Any replica may give revisions that it has, but only a leader with a quorum may say that there are none.
-    pub(super) async fn glance_here(&self, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        let (shards, mut glances) = (self.shards(), vec![None; traces.len()]);
-        let mut by_shard = HashMap::<Group, Vec<usize>>::default();
-        traces
-            .iter()
-            .enumerate()
-            .for_each(|(place, trace)| by_shard.entry(trace.shard(shards)).or_default().push(place));
-        let traces = &traces;
-        let looking = by_shard.iter().map(|(&shard, places)| async move {
-            let Ok(replica) = self.replica(shard) else { return Vec::new() };
-            let is_current = timeout(SHORT_PATIENCE / 2, replica.barrier()).await.is_ok_and(|barrier| barrier.is_ok());
-            let is_current = is_current && !self.may_have_grown();
-            let found = replica.glances(places.iter().map(|&place| traces[place]).collect()).await;
-            found.into_iter().map(|glance| glance.filter(|glance| glance.revisions > 0 || is_current)).collect()
-        });
-        for (places, found) in by_shard.values().zip(join_all(looking).await) {
-            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
-        }
-        glances
-    }
-
-    /// Fills in the missing glances from one node for each shard, with one call to each node.
-    async fn glance_at(
-        &self,
-        nodes: &[Option<&Arc<Peer>>],
-        traces: &[TraceId],
-        glances: &mut [Option<Glance>],
-        patience: Duration,
-    ) {
-        let mut by_node = HashMap::<&str, (&Peer, Vec<usize>)>::default();
-        for (place, trace) in traces.iter().enumerate().filter(|(place, _)| glances[*place].is_none()) {
-            if let Some(node) = nodes[trace.shard(nodes.len() as u32) as usize] {
-                by_node.entry(&node.address).or_insert((node, Vec::new())).1.push(place);
-            }
-        }
-        let asking = by_node.values().map(|(node, places)| async move {
-            let traces = places.iter().map(|&place| traces[place]).collect();
-            if self.is_own(node) {
-                return self.glance_here(traces).await;
-            }
-            let request = Message::new(&Request::from(Inner::Glance(traces)), []);
-            node.questions.call(request, patience).await.unwrap_or_default().0
-        });
-        for ((_, places), found) in by_node.values().zip(join_all(asking).await) {
-            places.iter().zip(found).for_each(|(&place, glance)| glances[place] = glance);
-        }
-    }
-
     pub(super) async fn ask_here(&self, shard: Group, question: Bytes) -> Result<Bytes, Unavailable> {
         let replica = self.replica(shard)?;
         let api = self.api.lock().clone().filter(|_| replica.is_member());
         let api = api.ok_or_else(|| unavailable(format!("shard {shard} has no replica that answers")))?;
-        let position = self.at_leader(shard, Inner::Barrier(shard)).await?;
+        let position = match timeout(SHORT_PATIENCE, replica.barrier()).await {
+            Ok(Ok(applied)) => applied.index,
+            _ => self.at_leader(shard, Inner::Barrier(shard)).await?,
+        };
         let caught_up = timeout(SHORT_PATIENCE, replica.wait_until_applied(position)).await;
         caught_up.map_err(|_| unavailable(format!("shard {shard} on {} is behind", self.name)))?;
         api.answer(shard, question).await
     }
+}
+
+/// The one part that comes beside the node's answer.
+async fn part_from(peer: &Peer, request: Message, patience: Duration) -> Result<Bytes, Unavailable> {
+    Ok(peer.while_live(peer.extents.call::<()>(request, patience)).await?.1.pop().unwrap_or_default())
 }
 
 #[async_trait]
@@ -238,17 +199,7 @@ impl Store for Context {
     }
 
     async fn glance(&self, traces: &[TraceId]) -> Vec<Option<Glance>> {
-        let holders: Vec<_> = (0..self.shards()).map(|shard| self.holders(shard)).collect();
-        let mut glances = vec![None; traces.len()];
-        for (choice, patience) in [SHORT_PATIENCE, SECOND_GLANCE_PATIENCE].into_iter().enumerate() {
-            let nodes: Vec<_> = holders.iter().map(|holders| holders.get(choice).or(holders.first())).collect();
-            self.glance_at(&nodes, traces, &mut glances, patience).await;
-        }
-        // A node that is too busy to hear its own polls is not among the holders, but may have the shard.
-        let lacking: Vec<_> = glances.iter_mut().zip(traces).filter(|(glance, _)| glance.is_none()).collect();
-        let own = self.glance_here(lacking.iter().map(|(_, trace)| **trace).collect()).await;
-        lacking.into_iter().zip(own).for_each(|((glance, _), own)| *glance = own);
-        glances
+        self.glance_anywhere(traces).await
     }
 
     async fn current_revisions(&self, shard: u32, traces: &[TraceId]) -> Result<Vec<Vec<Revision>>, Unavailable> {
@@ -276,6 +227,15 @@ impl Store for Context {
         };
         let request = Message::new(&Request::from(Inner::Extent { shard, position, extent }), []);
         self.part_elsewhere(shard, request, problem).await
+    }
+
+    async fn read_once(&self, shard: u32, parts: &[(u64, Extent)]) -> Vec<Result<Bytes, Unavailable>> {
+        let mut here = async { self.replica(shard)?.extents_once(parts.into()).await }.await.unwrap_or_default();
+        here.resize(parts.len(), None);
+        let reading = parts.iter().zip(here).map(|(&(position, extent), here)| async move {
+            if let Some(part) = here { Ok(part) } else { self.read(shard, position, extent).await }
+        });
+        join_all(Vec::from_iter(reading)).await
     }
 
     fn disk_bytes(&self) -> (u64, u64) {
@@ -308,9 +268,15 @@ impl Store for Context {
     }
 
     async fn ask(&self, shard: u32, question: Bytes) -> Result<Bytes, Unavailable> {
-        match self.ask_here(shard, question.clone()).await {
+        let request = Message::new(&Request::from(Inner::Ask(shard)), [question.clone()]);
+        let quick_leader = self.view.leader(shard).filter(|it| !it.is_late() && !it.is_slow() && !self.is_own(it));
+        if let Some(leader) = quick_leader
+            && let Ok(answer) = part_from(&leader, request.clone(), ASK_PATIENCE).await
+        {
+            return Ok(answer);
+        }
+        match self.ask_here(shard, question).await {
             Err(problem) if self.view.leader(shard).is_some() => {
-                let request = Message::new(&Request::from(Inner::Ask(shard)), [question]);
                 self.elsewhere(shard, request, ASK_PATIENCE, problem).await
             }
             answer => answer,

@@ -41,6 +41,22 @@ impl Replica {
         }
     }
 
+    /// Those of the parts that this replica has intact, past the page cache. Parts that adjoin share a read.
+    pub async fn extents_once(self: &Arc<Self>, parts: Vec<(u64, Extent)>) -> Result<Vec<Option<Bytes>>, Unavailable> {
+        self.read_disk(move |replica| {
+            let (applied, mut found) = (replica.applied().index(), Vec::with_capacity(parts.len()));
+            for run in parts.chunk_by(|one, next| one.0 == next.0 && one.1.range().end == next.1.range().start) {
+                let (position, range) = (run[0].0, run[0].1.range().start..run[run.len() - 1].1.range().end);
+                let mut bytes =
+                    (Some(position) <= applied).then(|| replica.log.read_part_once(position, range)).flatten();
+                let mut next = |len: u32| Some(bytes.as_mut()?.split_to(len as usize)).filter(|part| is_intact(part));
+                found.extend(run.iter().map(|(_, extent)| next(extent.len)));
+            }
+            found
+        })
+        .await
+    }
+
     /// A restore or an abandon can take a body's shard further back than its head's. Nothing brings that body back.
     pub async fn void_if_lost(&self, position: u64, body: Body) {
         let (context, shard) = (&self.context, self.group);

@@ -15,7 +15,7 @@ use crate::blocking;
 use crate::raft::{Command, Entry, Note};
 
 /// A shard keeps its newest heads in memory, within these bounds.
-const RECENT_BYTES: usize = 6 << 20;
+const RECENT_BYTES: usize = 16 << 20;
 const RECENT_US: u64 = 3_000_000;
 const HEADS_A_READ: usize = 32;
 

@@ -1,6 +1,7 @@
 //! What only a group's leader does: proposing, proving that it is current, and steering the membership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_api::Unavailable;
@@ -8,11 +9,12 @@ use backtrail_model::Class;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
-use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt, ReadPolicy};
+use openraft::{BasicNode, ChangeMembers, Instant as _, LogIdOptionExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Replica;
+use crate::node::mandate::Mandate;
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
 use crate::steering::{Health, Role, Seat, Step, exposure, next_step};
@@ -35,6 +37,8 @@ const STEP_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Leading {
     /// The last barrier, and when it began.
     barrier: tokio::sync::Mutex<Option<(Instant, LogId)>>,
+    /// The last position that a follower has been told is committed. Readers may have seen it there.
+    pub(super) announced: AtomicU64,
     /// What was applied at each recent tick.
     applied: Mutex<VecDeque<(Instant, Option<u64>)>>,
     /// The last tick at which this replica did not lead.
@@ -72,6 +76,13 @@ impl Replica {
             .ok_or_else(|| self.problem("is no longer the leader"))
     }
 
+    /// Returns once this replica, as the leader, has applied all that it has acknowledged or announced.
+    pub async fn mandate(&self) -> Result<Mandate, Unavailable> {
+        let leader = self.leadership()?;
+        self.wait_until_applied(self.leading.announced.load(Relaxed)).await;
+        Ok(Mandate { group: self.group, leader, voters: self.log.membership_at(u64::MAX).get_joint_config().clone() })
+    }
+
     /// Returns once this replica has applied everything committed before the call. A quorum confirms that it still
     /// leads, so no clock is trusted, and callers that arrive together share one confirmation.
     pub async fn barrier(&self) -> Result<LogId, Unavailable> {
@@ -85,9 +96,13 @@ impl Replica {
             tokio::time::sleep(pause).await;
         }
         let began = Instant::now();
-        let confirming = timeout(QUORUM_SILENCE, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex));
-        let confirmed = self.while_open(confirming).await?;
-        let id = *confirmed.ok().and_then(Result::ok).ok_or_else(|| self.problem("has no quorum"))?.log_id();
+        let confirming = async {
+            let mandate = self.mandate().await.ok()?;
+            let id = self.applied().filter(|id| id.leader_id == mandate.leader)?;
+            self.context.confirm(&mandate, &[self.context.votes()], QUORUM_SILENCE).await.then_some(id)
+        };
+        let confirmed = self.while_open(timeout(QUORUM_SILENCE, Box::pin(confirming))).await?;
+        let id = confirmed.ok().flatten().ok_or_else(|| self.problem("has no quorum"))?;
         *last = Some((began, id));
         Ok(id)
     }

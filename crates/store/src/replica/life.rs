@@ -261,11 +261,12 @@ impl Replica {
             if !is_due && !self.log.has_purged_segments() {
                 continue;
             }
-            let replica = self.clone();
-            let work = disk_work.spawn_blocking(move || {
+            let (replica, threads) = (self.clone(), self.context.tidying.lock().await);
+            let work = move || {
                 replica.log.remove_purged_segments().and_then(|()| if is_due { replica.save_index() } else { Ok(()) })
-            });
-            match work.await {
+            };
+            match disk_work.spawn_blocking_on(work, &threads).await {
+                Err(error) if error.is_cancelled() => {}
                 Ok(Ok(())) if is_due => saved = Instant::now(),
                 Ok(Ok(())) => {}
                 Ok(Err(error)) if error.kind() != io::ErrorKind::InvalidData => {

@@ -13,6 +13,90 @@ use super::Replica;
 use crate::disk::index::{self, Index};
 use crate::shard::{self, Catalog, History, Horizon, Key};
 
+/// What a batch of lookups shares.
+struct Lookup<'a> {
+    replica: &'a Replica,
+    index: &'a Index,
+    horizon: Horizon,
+    /// See [`Replica::refoundings`].
+    refoundings: Vec<u64>,
+}
+
+impl Lookup<'_> {
+    /// Whether the revision that follows these may have been acknowledged, and lost in an abandon or with its body.
+    fn may_have_lost_next(&self, trace: TraceId, revisions: &[Revision]) -> io::Result<bool> {
+        let last = revisions.last().map(|last| last.seal.position);
+        let next = Key::Revision(trace, revisions.len() as u32 + 1);
+        Ok(last < self.refoundings.last().copied()
+            || self.index.has_voided(next, last.unwrap_or(self.horizon.position))?)
+    }
+
+    /// A time after which none of the entries was committed that the shard lost before this seal.
+    fn loss_before(&self, seal: &Revision) -> Option<u64> {
+        let (Self { replica, index, horizon, .. }, end) = (self, seal.seal.position);
+        let entries = index.void_after(horizon.position).into_iter().chain([replica.lost.load(Relaxed)]);
+        let earlier = entries.filter(|position| (horizon.position + 1..end).contains(position));
+        let loss = earlier.chain(self.refoundings.iter().copied().filter(|&position| position < end)).max()?;
+        let known = replica.loss_dates.lock().get(&loss).copied();
+        let date = known.or_else(|| replica.log.first_date(loss + 1..end)).unwrap_or(seal.committed_unix_us);
+        replica.loss_dates.lock().insert(loss, date);
+        Some(date)
+    }
+
+    /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
+    /// later revision of any trace from before it.
+    fn history(&self, trace: TraceId) -> io::Result<History> {
+        let &Self { replica, index, horizon, .. } = self;
+        let (mut history, lost) =
+            (shard::ruled_history(index, &index.docket, trace, horizon)??, replica.lost.load(Relaxed));
+        if let History::Revisions(revisions) = &mut history
+            && let Some(place) = revisions.len().checked_sub(1)
+        {
+            revisions[place].is_unconfirmed = revisions[place].seal.position < lost;
+            revisions[place].may_have_lost_next = self.may_have_lost_next(trace, revisions)?;
+            let last = &mut revisions[place];
+            last.earlier_loss_unix_us = self.loss_before(last);
+            if !last.rulings.is_empty()
+                && (last.is_unconfirmed
+                    || index.has_voided(Key::Revision(trace, place as u32 + 2), last.seal.position)?)
+                && let Some(&first) = index.void_after(last.seal.position).first()
+            {
+                last.rulings.iter_mut().for_each(|ruled| ruled.follows_loss = ruled.position > first);
+            }
+            return Ok(history);
+        }
+        if lost <= horizon.position {
+            return Ok(history);
+        }
+        let has_expired = index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= horizon.position);
+        Ok(if has_expired { history } else { History::MaybeLost })
+    }
+
+    /// `None` if the trace may have been lost.
+    fn glance(&self, trace: TraceId) -> io::Result<Option<Glance>> {
+        Ok(match self.history(trace)? {
+            History::MaybeLost => None,
+            History::Revisions(none) if none.is_empty() && self.may_have_lost_next(trace, &[])? => None,
+            history => Some(Glance::of(&history.revisions())),
+        })
+    }
+
+    /// `None` if a lost log entry may have held the trace.
+    fn absence(&self, trace: TraceId) -> io::Result<Option<Absence>> {
+        let otherwise = if self.may_have_lost_next(trace, &[])? { Absence::MaybeLost } else { Absence::Unknown };
+        let (history, filed) = (self.history(trace)?, self.index.refusals(trace, self.horizon)?);
+        Ok(match history {
+            History::Expired => Some(Absence::Expired),
+            History::MaybeLost => None,
+            // It has been stored since the caller looked.
+            History::Revisions(revisions) if !revisions.is_empty() => Some(Absence::Pending),
+            History::Revisions(_) => {
+                Some(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise, Absence::Refused))
+            }
+        })
+    }
+}
+
 impl Replica {
     /// Reads the index off the runtime's threads. Damage has the index rebuilt.
     pub(super) async fn with_index<T: Send + 'static>(
@@ -37,122 +121,59 @@ impl Replica {
         let horizon = self.horizon().position;
         let void = self.index.as_ref().map(|index| index.void_after(horizon)).unwrap_or_default();
         // A refounding's second entry has its date. A lost entry has none, so that of the next stands for it.
-        let undated = self.refounded_at().into_iter().chain(Some(self.lost.load(Relaxed)).filter(|&at| at > horizon));
+        let undated = self.refoundings().into_iter().chain(Some(self.lost.load(Relaxed)).filter(|&at| at > horizon));
         let last = undated.map(|position| position + 1).chain(void.last().copied()).max();
         Losses { until_unix_us: last.map(|position| self.log.date_bound(position)), void }
     }
 
-    /// Whether the revision that follows these may have been acknowledged, and lost in an abandon or with its body.
-    fn may_have_lost_next(&self, index: &Index, trace: TraceId, revisions: &[Revision]) -> io::Result<bool> {
-        let last = revisions.last().map(|last| last.seal.position);
-        let next = Key::Revision(trace, revisions.len() as u32 + 1);
-        Ok(last < self.refounded_at() || index.has_voided(next, last.unwrap_or_else(|| self.horizon().position))?)
-    }
-
-    /// A time after which none of the entries was committed that the shard lost before this seal.
-    fn loss_before(&self, index: &Index, seal: &Revision, horizon: Horizon) -> Option<u64> {
-        let end = seal.seal.position;
-        let entries = index.void_after(horizon.position).into_iter().chain([self.lost.load(Relaxed)]);
-        let earlier = entries.filter(|position| (horizon.position + 1..end).contains(position));
-        let loss = earlier.chain(self.refounded_before(end)).max()?;
-        let known = self.loss_dates.lock().get(&loss).copied();
-        let date = known.or_else(|| self.log.first_date(loss + 1..end)).unwrap_or(seal.committed_unix_us);
-        self.loss_dates.lock().insert(loss, date);
-        Some(date)
-    }
-
-    /// Until a lost pack expires, a trace that the index lacks, or lacks a chunk of, may have been in it. So may a
-    /// later revision of any trace from before it.
-    fn history(&self, index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<History> {
-        let (mut history, lost) =
-            (shard::ruled_history(index, &index.docket, trace, horizon)??, self.lost.load(Relaxed));
-        if let History::Revisions(revisions) = &mut history
-            && let Some(place) = revisions.len().checked_sub(1)
-        {
-            revisions[place].is_unconfirmed = revisions[place].seal.position < lost;
-            revisions[place].may_have_lost_next = self.may_have_lost_next(index, trace, revisions)?;
-            let last = &mut revisions[place];
-            last.earlier_loss_unix_us = self.loss_before(index, last, horizon);
-            if !last.rulings.is_empty()
-                && (last.is_unconfirmed
-                    || index.has_voided(Key::Revision(trace, place as u32 + 2), last.seal.position)?)
-                && let Some(&first) = index.void_after(last.seal.position).first()
-            {
-                last.rulings.iter_mut().for_each(|ruled| ruled.follows_loss = ruled.position > first);
-            }
-            return Ok(history);
-        }
-        if lost <= horizon.position {
-            return Ok(history);
-        }
-        let has_expired = index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= horizon.position);
-        Ok(if has_expired { history } else { History::MaybeLost })
-    }
-
-    /// By what this replica has applied. It gives none if its disk hangs.
-    pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
-        let glance = move |replica: &Replica, trace| {
-            let certain = |index: &Index, horizon| {
-                Ok(match replica.history(index, trace, horizon)? {
-                    History::MaybeLost => None,
-                    History::Revisions(none) if none.is_empty() && replica.may_have_lost_next(index, trace, &[])? => {
-                        None
-                    }
-                    history => Some(Glance::of(&history.revisions())),
-                })
-            };
-            replica.read_index(certain).ok()?
-        };
-        let look_up = move |replica: &Replica| traces.into_iter().map(|trace| glance(replica, trace)).collect();
-        self.read_disk(look_up).await.unwrap_or_default()
-    }
-
-    /// By what this replica has applied, which may not be all that is committed. Every read of a trace begins here.
-    pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
-        if traces.is_empty() {
-            return Ok(Vec::new());
-        }
-        let look_up = move |replica: &Replica| {
+    /// By what this replica has applied, which may not be all that is committed. It fails if the disk hangs.
+    async fn look_up<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(Lookup) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let look_up = |replica: &Replica| {
             replica.read_index(|index, horizon| {
-                let histories = traces.iter().map(|&trace| replica.history(index, trace, horizon));
-                let histories = histories.collect::<io::Result<Vec<_>>>()?;
-                replica.check_owners(&traces, &histories).map(|()| histories)
+                read(Lookup { replica, index, horizon, refoundings: replica.refoundings() })
             })
         };
         self.read_disk(look_up).await?
     }
 
-    /// Why each trace has no revision, by what this replica has applied.
+    /// It gives none if the lookup fails.
+    pub async fn glances(self: &Arc<Self>, traces: Vec<TraceId>) -> Vec<Option<Glance>> {
+        self.look_up(|lookup| traces.into_iter().map(|trace| lookup.glance(trace)).collect()).await.unwrap_or_default()
+    }
+
+    /// Every read of a trace begins here.
+    pub async fn histories(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<History>, Unavailable> {
+        if traces.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.look_up(move |lookup| {
+            let histories = traces.iter().map(|&trace| lookup.history(trace)).collect::<io::Result<Vec<_>>>()?;
+            lookup.replica.check_owners(&traces, &histories).map(|()| histories)
+        })
+        .await
+    }
+
+    /// Why each trace has no revision.
     pub async fn absences(self: &Arc<Self>, traces: Vec<TraceId>) -> Result<Vec<Absence>, Unavailable> {
-        let look_up = move |replica: &Replica| {
-            let explain = |&trace| {
-                let (history, filed, maybe_lost) = replica.read_index(|index, horizon| {
-                    let maybe_lost = replica.may_have_lost_next(index, trace, &[])?;
-                    Ok((replica.history(index, trace, horizon)?, index.refusals(trace, horizon)?, maybe_lost))
-                })?;
-                let otherwise = if maybe_lost { Absence::MaybeLost } else { Absence::Unknown };
-                match history {
-                    History::Expired => Ok(Absence::Expired),
-                    History::MaybeLost => Err(replica.problem("has lost a log entry that may have held the trace")),
-                    // It has been stored since the caller looked.
-                    History::Revisions(revisions) if !revisions.is_empty() => Ok(Absence::Pending),
-                    History::Revisions(_) => {
-                        Ok(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise, Absence::Refused))
-                    }
-                }
-            };
-            traces.iter().map(explain).collect()
-        };
-        self.read_disk(look_up).await?
+        let absences: Option<_> =
+            self.look_up(|lookup| traces.into_iter().map(|it| lookup.absence(it)).collect()).await?;
+        absences.ok_or_else(|| self.problem("has lost a log entry that may have held the trace"))
     }
 
     /// Fails unless each pack's own directory lists each part under its trace's ID, since a block does not say whose it
     /// is. A directory that cannot be read proves nothing, and is left to the read that repairs it.
+    ///
+    /// Only a saved index can be of another log. The keys that this replica has made since it opened came from those directories.
     fn check_owners(&self, traces: &[TraceId], histories: &[History]) -> io::Result<()> {
         let mut by_position = HashMap::<u64, HashMap<_, TraceId>>::default();
         for (&trace, history) in traces.iter().zip(histories) {
             let History::Revisions(revisions) = history else { continue };
-            for Stored { position, location } in revisions.iter().flat_map(Revision::entries) {
+            for Stored { position, location } in
+                revisions.iter().flat_map(Revision::entries).filter(|it| it.position < self.indexed_from)
+            {
                 let other = by_position.entry(position).or_default().insert((location.block, location.slot), trace);
                 if other.is_some_and(|other| other != trace) {
                     return Err(io::Error::other(format!("two traces share a place at position {position}")));

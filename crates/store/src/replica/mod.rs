@@ -66,6 +66,8 @@ pub struct Replica {
     /// The saved index has the entries before this position. After a failed save it is the greatest number, since a
     /// full disk has to delete first.
     saved_next: AtomicU64,
+    /// The same when the replica opened.
+    indexed_from: u64,
     /// The position of the newest pack that was lost before it was indexed, or zero.
     lost: AtomicU64,
     /// By the position of each loss that a read has met, the date of the next entry.

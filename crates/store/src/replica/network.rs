@@ -1,6 +1,7 @@
 //! Raft's messages, sent and received.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
@@ -15,7 +16,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
     VoteResponse,
 };
-use openraft::{BasicNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +37,10 @@ const BULK_PATIENCE: Duration = Duration::from_secs(30);
 const OVERTAKEN_PATIENCE: Duration = Duration::from_secs(10);
 const FAR_BEHIND_US: u64 = 2_000_000;
 const UNPACED_BYTES: usize = 128 << 10;
+/// A follower catches up more slowly while a commit takes a quarter of the 2 s that a write may, or a poll of that
+/// follower a quarter of the shortest wait for a heartbeat.
+const STRAINED_COMMIT: Duration = Duration::from_millis(500);
+const STRAINED_POLL: Duration = Duration::from_millis(100);
 
 pub struct Network {
     pub group: Group,
@@ -110,6 +115,7 @@ impl Client {
         may_overtake: bool,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let replica = self.context.replica(self.group).map_err(|error| Unreachable::new(&error))?;
+        replica.leading.announced.fetch_max(request.leader_commit.map_or(0, |id| id.index), Relaxed);
         if self.peer.fresh().is_some_and(|status| lacks_room(node_id(&status.address), status.disk, &request, &replica))
         {
             return Err(Unreachable::new(&crate::unavailable("the follower has a full disk")).into());
@@ -125,7 +131,11 @@ impl Client {
         };
         let sending = async {
             let append = self.append_now(request, may_overtake);
-            if is_paced { Box::pin(self.peer.catch_up.pace(append)).await } else { append.await }
+            let is_strained = || {
+                replica.log.age(replica.applied().next_index()) > STRAINED_COMMIT
+                    || self.peer.round_trip() > STRAINED_POLL
+            };
+            if is_paced { Box::pin(self.peer.catch_up.pace(append, is_strained)).await } else { append.await }
         };
         tokio::select! {
             biased;

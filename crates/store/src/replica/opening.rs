@@ -160,6 +160,7 @@ impl Replica {
             expiring: <_>::default(),
             unsaved_bytes: <_>::default(),
             saved_next: progress.next.into(),
+            indexed_from: progress.next,
             lost: progress.lost.into(),
             loss_dates: <_>::default(),
             skipped_to: skipped_to.max(progress.skipped_to).into(),

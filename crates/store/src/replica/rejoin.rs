@@ -208,18 +208,10 @@ impl Replica {
         self.log.flush().await
     }
 
-    /// The position at which the group was last founded anew, unless traces that it lost then would have expired by now.
-    pub(super) fn refounded_at(&self) -> Option<u64> {
-        self.refounded_before(u64::MAX)
-    }
-
-    pub(super) fn refounded_before(&self, end: u64) -> Option<u64> {
+    /// In order, the positions at which the group was founded anew, unless traces that it lost then would have expired by now.
+    pub(super) fn refoundings(&self) -> Vec<u64> {
         let foundings = self.log.leaders().into_iter().filter(|id| Generation::is_refounding(id.leader_id.term));
-        foundings
-            .map(|id| id.index)
-            .filter(|&position| position < end)
-            .max()
-            .filter(|&position| position >= self.horizon().position)
+        foundings.map(|id| id.index).filter(|&position| position >= self.horizon().position).collect()
     }
 
     fn is_placed_alone(&self) -> bool {
