@@ -22,7 +22,7 @@ use crate::ample::{padded, push_cut};
 use crate::{ODD, number};
 
 const LONGEST: usize = 13;
-/// Longer text, such as a stack trace, repeats by whole lines, which the compressor finds better without codes.
+/// Longer text that has lines, such as a stack trace, repeats by whole lines, which the compressor finds better without codes.
 const LONGEST_PART: usize = 768;
 const VERBATIM: u8 = 0;
 const FIRST_SHORT: usize = LONGEST + 1;
@@ -40,6 +40,7 @@ pub const SLACK: usize = WINDOW + 16;
 /// Writes words, reusing its table.
 pub struct Encoder {
     /// The latest word with each hash: its bytes, padded to 13; its length; and its code, whose first byte is the low.
+    /// The word that it displaced is in the other slot of its pair.
     slots: Box<[[u8; 16]; MOST_SLOTS]>,
 }
 
@@ -81,11 +82,11 @@ impl Encoder {
     pub fn encode(&mut self, texts: [(&[u8], &[Range<u32>]); 2], codes: &mut Vec<u8>, letters: &mut Vec<u8>) {
         let parts = texts.into_iter().flat_map(|(bytes, parts)| parts.iter().map(move |part| (bytes, part)));
         let len: usize = parts.clone().map(|(_, part)| part.len()).sum();
-        let last_slot = ((len / 2).next_power_of_two() - 1) % MOST_SLOTS;
+        let last_slot = (((len / 2).next_power_of_two() - 1) % MOST_SLOTS) | 1;
         self.slots[..=last_slot].fill([0; 16]);
         let mut table = Table { slots: &mut self.slots, last_slot, count: 0, letters };
         for (bytes, part) in parts {
-            if part.len() > LONGEST_PART {
+            if part.len() > LONGEST_PART && bytes[part.start as usize..][..LONGEST_PART].contains(&b'\n') {
                 codes.push(VERBATIM);
                 number::write(codes, part.len() as u64);
                 table.letters.extend_from_slice(&bytes[part.start as usize..part.end as usize]);
@@ -126,8 +127,14 @@ impl Table<'_> {
             let ample = u8x16::from_array(*window[start % WINDOW..].first_chunk().expect("slack follows"));
             let word = ample & u8x16::from_array(FRAMES[len][0]) | u8x16::from_array(FRAMES[len][1]);
             let [low, high]: [u64; 2] = bytemuck::cast(word);
-            let slot = &mut self.slots[((low ^ high).wrapping_mul(ODD) >> 52) as usize & self.last_slot];
-            let code = if u8x16::from_array(*slot).simd_eq(word).to_bitmask() & 0x3fff == 0x3fff {
+            let place = ((low ^ high).wrapping_mul(ODD) >> 52) as usize & self.last_slot;
+            let is_it = |slot: &[u8; 16]| u8x16::from_array(*slot).simd_eq(word).to_bitmask() & 0x3fff == 0x3fff;
+            let is_known = is_it(&self.slots[place]) || {
+                self.slots.swap(place, place ^ 1);
+                is_it(&self.slots[place])
+            };
+            let slot = &mut self.slots[place];
+            let code = if is_known {
                 [slot[14], slot[15]]
             } else {
                 if self.count < NUMBERED_WORDS {
