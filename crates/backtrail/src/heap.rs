@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use backtrail_node::parse;
 use libmimalloc_sys as mi;
-use memmap2::{Advice, MmapMut, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Options that the bindings do not name.
@@ -73,12 +73,20 @@ pub fn start(warm_bytes: u64) -> anyhow::Result<()> {
         set_option(ARENA_RESERVE_KIB, USUAL_ARENA_KIB);
         return Ok(());
     }
-    let arena = add_arena(warm_bytes).context("cannot have that much --warm-memory")?;
+    ensure!(warm_bytes <= memory_limit()?, "cannot have that much --warm-memory: it is more than this process may use");
+    let bytes = warm_bytes.next_multiple_of(ARENA_STEP) as usize + TOUCH_STEP;
+    let arena = add_arena(bytes, true).context("cannot have that much --warm-memory")?;
     set_option(ARENA_RESERVE_KIB, SECOND_ARENA_KIB);
     set_option(PURGE_DELAY_MS, RETURN_EVERY.as_millis() as c_long);
     // On a thread of its own, so that a restart is not delayed.
     std::thread::Builder::new().name("heap".into()).spawn(|| tend(arena))?;
     Ok(())
+}
+
+/// Adds the second arena now, with huge pages as the warm one has. A coordinator's waiting traces soon outgrow a small warm
+/// arena, and small pages then cost it an eighth more CPU. If the system refuses, the allocator finds memory as usual.
+pub fn grow_in_huge_pages() {
+    add_arena((SECOND_ARENA_KIB as usize) << 10, false).ok();
 }
 
 #[allow(unsafe_code)]
@@ -88,16 +96,14 @@ fn set_option(option: mi::mi_option_t, value: c_long) {
 }
 
 #[allow(unsafe_code)]
-fn add_arena(bytes: u64) -> anyhow::Result<&'static MmapRaw> {
-    ensure!(bytes <= memory_limit()?, "it is more than this process may use");
-    let bytes = bytes.next_multiple_of(ARENA_STEP) as usize;
+fn add_arena(bytes: usize, is_kept: bool) -> anyhow::Result<&'static MmapRaw> {
     // The allocator aligns the start, and ignores what is left of a step at the end.
-    let arena = &*Box::leak(Box::new(MmapRaw::from(MmapMut::map_anon(bytes + TOUCH_STEP)?)));
+    let arena = &*Box::leak(Box::new(MmapRaw::from(MmapOptions::new().len(bytes).no_reserve_swap().map_anon()?)));
     // A storm's working set is far beyond the TLB, whose misses a virtual machine pays for twice.
     arena.advise(Advice::HugePage).ok();
     let (start, no_id) = (arena.as_mut_ptr().cast(), std::ptr::null_mut());
     // SAFETY: the mapping is zeroed and writable, is never unmapped, and nothing else reads or writes it.
-    let is_added = unsafe { mi::mi_manage_os_memory_ex(start, arena.len(), true, true, true, -1, false, no_id) };
+    let is_added = unsafe { mi::mi_manage_os_memory_ex(start, arena.len(), true, is_kept, true, -1, false, no_id) };
     ensure!(is_added, "the allocator refused it");
     Ok(arena)
 }

@@ -1,5 +1,6 @@
 //! The `backtrail` program: every node, a local cluster, and on-call's commands.
 
+mod allocator;
 mod credentials;
 mod demo;
 mod heap;
@@ -23,7 +24,7 @@ use crate::heap::Warmed;
 use crate::settings::NodeArgs;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Records every request on the hosts where it ran, and collects the whole trace of each that fails or is slow.
 #[derive(Parser)]
@@ -130,6 +131,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Store(args) => args.role.bytes(heap::STORE_BYTES)?,
         _ => 0,
     })?;
+    if matches!(command, Command::Coordinator(_)) {
+        allocator::keep_free_blocks();
+        heap::grow_in_huge_pages();
+    }
     let (one_thread, all_cores) = (Builder::new_current_thread, Builder::new_multi_thread);
     match command {
         Command::Up(args) => process::block_on(one_thread(), up::run(args)),
