@@ -34,6 +34,8 @@ pub struct Settings {
     pub parts: usize,
     /// Parts take their turns as [`Job`](crate::Job)s that the caller runs, and not within a tick.
     pub lends_parts: bool,
+    /// A trace with this many visits and calls is judged in a [`Job`](crate::Job) of its own.
+    pub giant_facts: usize,
 }
 
 impl Default for Settings {
@@ -51,6 +53,7 @@ impl Default for Settings {
             merger: backtrail_rules::MergerConfig::default(),
             parts: 4,
             lends_parts: false,
+            giant_facts: 10_000,
         }
     }
 }

@@ -55,6 +55,9 @@ struct Mix {
     /// Whether hosts send notes. By default they do in half of the seeds.
     #[arg(long)]
     notes: Option<bool>,
+    /// Judges each trace with this many visits and calls as a giant, in a job of its own.
+    #[arg(long)]
+    giant_facts: Option<usize>,
 }
 
 #[derive(clap::Args, Clone, Copy)]
@@ -77,7 +80,7 @@ struct Kind {
 impl Mix {
     fn scenario(self, seed: u64) -> Scenario {
         let scenario = self.kind.scenario(seed);
-        Scenario { notes: self.notes.unwrap_or(scenario.notes), ..scenario }
+        Scenario { notes: self.notes.unwrap_or(scenario.notes), giant_facts: self.giant_facts, ..scenario }
     }
 }
 

@@ -39,6 +39,7 @@ fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
             flagged: 1.0,
             ..Workload::default()
         },
+        giant_facts: None,
         faults: vec![Fault { at: START, lasts: NEVER, kind, host: 0, coordinator: 0 }],
     }
 }

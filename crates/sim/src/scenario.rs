@@ -36,6 +36,8 @@ pub struct Scenario {
     pub export_wait: bool,
     /// Coordinators follow their slots, whatever that costs.
     pub notes: bool,
+    /// In place of the default in the coordinators' settings.
+    pub giant_facts: Option<usize>,
     pub workload: Workload,
     pub faults: Vec<Fault>,
 }
@@ -326,6 +328,7 @@ impl Scenario {
             notes: seed % 4 >= 2,
             export_wait: seed % 2 == 1 || (0..services).any(|service| workload.is_exported(service)),
             workload,
+            giant_facts: None,
             faults,
         }
     }

@@ -5,10 +5,10 @@ use backtrail_wire::store::StoreRequest;
 
 use super::Coordinator;
 use crate::fleet::{Fleet, Host, Revisit};
-use crate::part::{Errand, Part};
+use crate::part::Errand;
 use crate::rulings::{Concerned, Silent};
 use crate::time::Instant;
-use crate::trace::{Common, Effect};
+use crate::trace::{Common, Effect, Output};
 
 /// The time of a part's turn, and the round that was then being filled.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +31,7 @@ impl Assumed {
 }
 
 impl Coordinator {
-    pub(super) fn apply_output(&mut self, number: usize, Part { output, .. }: &mut Part, assumed: Assumed) {
+    pub(super) fn apply_output(&mut self, number: usize, output: &mut Output, assumed: Assumed) {
         let Common { settings, fleet, rounds, now, .. } = &mut self.common;
         self.names.note_seals(&output.to_store, settings.cluster_key, &self.merger);
         self.parts[number].committing +=

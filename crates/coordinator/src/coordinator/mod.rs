@@ -145,9 +145,10 @@ impl Coordinator {
         self.parts[number].part.as_mut()?.progress(trace, &self.common)
     }
 
-    /// Whether the trace's part is in a [`Job`].
+    /// Whether the trace or its part is in a [`Job`].
     pub fn is_lent(&self, trace: TraceId) -> bool {
-        self.parts[part_of_trace(trace, self.parts.len())].part.is_none()
+        let part = self.parts[part_of_trace(trace, self.parts.len())].part.as_ref();
+        part.is_none_or(|part| part.away().any(|giant| giant == trace))
     }
 
     /// The trace's first revision, if that is made and not yet stored. Its gaps leave out the wait for a first export.

@@ -114,11 +114,14 @@ impl Coordinator {
         }
     }
 
-    /// A forgotten host's place is freed only while every part is here, to say which hosts it refers to.
+    /// A forgotten host's place is freed only while every part and giant is here, to say which hosts it refers to.
     fn take_turns_and_sweep(&mut self) {
         let is_due = self.common.now - self.swept_at >= DELIVERY;
-        let must_sweep = is_due && self.common.fleet.has_forgotten_hosts();
+        let must_sweep = is_due && self.common.fleet.has_forgotten_hosts() && !self.is_judging_a_giant();
         self.take_turns(self.common.settings.lends_parts && !must_sweep);
+        if self.is_judging_a_giant() {
+            return;
+        }
         if must_sweep {
             let parts: Option<Vec<_>> = self.parts.iter_mut().map(|berth| berth.part.as_mut()).collect();
             let Some(parts) = parts else { return };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::Coordinator;
 use super::effects::Assumed;
 use crate::ids::{LinkId, part_of_ticket};
-use crate::part::{Errand, Input, Part, Quota};
+use crate::part::{Errand, Giant, Input, Part, Quota};
 use crate::stats::Stats;
 use crate::time::next_beat;
 use crate::trace::Common;
@@ -41,21 +41,27 @@ impl Berth {
     }
 }
 
-/// One turn of one part, which any thread may run.
+#[derive(Debug)]
+enum Work {
+    Turn(Box<Part>, Quota),
+    Verdict(Box<Giant>),
+}
+
+/// One turn of a part, or the verdict on one of its giants. Any thread may run it.
 #[derive(Debug)]
 pub struct Job {
     number: usize,
-    part: Box<Part>,
+    work: Work,
     snapshot: Arc<Common>,
-    quota: Quota,
 }
 
-/// A job that has been run. Its part takes no further turn until this is given to [`Coordinator::handle_done`].
+/// A job that has been run. Its part or giant goes no further until this is given to [`Coordinator::handle_done`].
 #[derive(Debug)]
 pub struct Done {
     number: usize,
-    part: Box<Part>,
+    work: Work,
     assumed: Assumed,
+    verdicts: Vec<Job>,
 }
 
 impl Job {
@@ -64,20 +70,53 @@ impl Job {
         self.number
     }
 
+    /// Whether it may take seconds, and so needs a thread that no turn waits for.
+    pub fn is_long(&self) -> bool {
+        matches!(self.work, Work::Verdict(_))
+    }
+
     /// It drops the snapshot, since the fleet must copy whatever it changes for as long as that lives.
-    pub fn run(mut self) -> Done {
-        self.part.take_turn(&self.snapshot, self.quota, true);
-        Done { number: self.number, part: self.part, assumed: Assumed::of(&self.snapshot) }
+    pub fn run(self) -> Done {
+        let (Self { number, mut work, snapshot }, mut verdicts) = (self, Vec::new());
+        match &mut work {
+            Work::Turn(part, quota) => {
+                part.take_turn(&snapshot, *quota, true);
+                verdicts
+                    .extend(part.leaving.drain(..).map(|giant| Self::verdict(number, giant, Arc::clone(&snapshot))));
+            }
+            Work::Verdict(giant) => giant.judge(&snapshot),
+        }
+        Done { number, work, assumed: Assumed::of(&snapshot), verdicts }
+    }
+
+    fn verdict(number: usize, giant: Giant, snapshot: Arc<Common>) -> Self {
+        Self { number, work: Work::Verdict(Box::new(giant)), snapshot }
     }
 }
 
 impl Coordinator {
-    /// There are jobs only with [`Settings::lends_parts`](crate::Settings::lends_parts).
+    /// Turns are jobs only with [`Settings::lends_parts`](crate::Settings::lends_parts).
     pub fn poll_jobs(&mut self) -> std::vec::Drain<'_, Job> {
         self.jobs.drain(..)
     }
 
-    pub fn handle_done(&mut self, Done { number, part, assumed }: Done) {
+    pub fn handle_done(&mut self, Done { number, work, assumed, verdicts }: Done) {
+        self.jobs.extend(verdicts);
+        match work {
+            Work::Turn(part, _) => self.end_turn(number, part, assumed),
+            Work::Verdict(mut giant) => {
+                self.apply_output(number, &mut giant.output, assumed);
+                self.parts[number].input.giants.push(*giant);
+            }
+        }
+    }
+
+    /// It knows only of the parts that are here.
+    pub(super) fn is_judging_a_giant(&self) -> bool {
+        self.parts.iter().flat_map(|berth| &berth.part).any(|part| part.away().next().is_some())
+    }
+
+    fn end_turn(&mut self, number: usize, part: Box<Part>, assumed: Assumed) {
         self.take_back(number, part, assumed);
         let closed = std::mem::take(&mut self.parts[number].closed);
         if !closed.is_empty() {
@@ -121,7 +160,7 @@ impl Coordinator {
                 && let Some(part) = self.take_out(number)
             {
                 let snapshot = Arc::clone(snapshot.get_or_insert_with(|| Arc::new(self.common.clone())));
-                self.jobs.push(Job { number, part, snapshot, quota: self.quota(number) });
+                self.jobs.push(Job { number, work: Work::Turn(part, self.quota(number)), snapshot });
             }
         }
     }
@@ -129,6 +168,8 @@ impl Coordinator {
     fn take_turn(&mut self, number: usize, decides: bool) {
         if let Some(mut part) = self.take_out(number) {
             part.take_turn(&self.common, self.quota(number), decides);
+            let verdict = |giant| Job::verdict(number, giant, Arc::new(self.common.clone()));
+            self.jobs.extend(part.leaving.drain(..).map(verdict));
             self.take_back(number, part, Assumed::of(&self.common));
         }
     }
@@ -158,7 +199,7 @@ impl Coordinator {
     }
 
     fn take_back(&mut self, number: usize, mut part: Box<Part>, assumed: Assumed) {
-        self.apply_output(number, &mut part, assumed);
+        self.apply_output(number, &mut part.output, assumed);
         let berth = &mut self.parts[number];
         if berth.stats.refused != part.stats.refused {
             self.refused_at = self.common.now;

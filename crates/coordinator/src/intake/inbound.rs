@@ -80,7 +80,7 @@ pub(crate) enum Item {
 }
 
 /// What the pieces of one [`Share`] held, end to end.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Contents {
     /// Facts, digests and spans, as their agents wrote them.
     pub bytes: Vec<u8>,

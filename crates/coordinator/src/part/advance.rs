@@ -51,6 +51,11 @@ impl Turn<'_> {
         let Some(collection) = self.table.live(ticket) else { return };
         collection.schedule.is_dirty = false;
         let next = collection.decide(&mut self.shared);
+        self.carry_out(ticket, next);
+    }
+
+    pub(super) fn carry_out(&mut self, ticket: Ticket, next: Next) {
+        let collection = self.table.live(ticket).expect("only a collection decides");
         if collection.wants_grant(&self.shared.fleet) && !std::mem::replace(&mut collection.schedule.is_in_line, true) {
             self.budget.line.push_back(ticket);
         }
@@ -58,6 +63,7 @@ impl Turn<'_> {
         self.recharge(ticket, charge);
         match next {
             Next::Work(alarm) | Next::Wait(alarm) => self.table.wake_by(ticket, alarm),
+            Next::Judge => self.send_away(ticket),
             Next::Settle(terms) => self.table.settle(ticket, terms),
             Next::Unchanged(sealed) => self.finish_stored(ticket, sealed),
             Next::Refuse(reason) => self.refuse(ticket, reason),

@@ -5,6 +5,7 @@ mod admit;
 mod advance;
 mod arrivals;
 mod backlog;
+mod giants;
 mod news;
 mod outcomes;
 mod recent;
@@ -19,6 +20,7 @@ use backtrail_wire::store::{Manual, StoreReply};
 
 pub(crate) use self::admit::Quota;
 use self::backlog::Backlog;
+pub(crate) use self::giants::Giant;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AHEAD, Table};
@@ -80,6 +82,8 @@ pub(crate) struct Input {
     shares: Vec<(Share, Senders)>,
     pub replies: Vec<StoreReply>,
     pub errands: Vec<Errand>,
+    /// Those that have been judged.
+    pub giants: Vec<Giant>,
 }
 
 impl Input {
@@ -92,7 +96,7 @@ impl Input {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.shares.is_empty() && self.replies.is_empty() && self.errands.is_empty()
+        self.shares.is_empty() && self.replies.is_empty() && self.errands.is_empty() && self.giants.is_empty()
     }
 }
 
@@ -139,6 +143,8 @@ pub(crate) struct Part {
     pub budget: Budget,
     pub input: Input,
     pub output: Output,
+    /// The giants that its last turn has left to be judged.
+    pub leaving: Vec<Giant>,
     pub stats: Stats,
 }
 
@@ -148,6 +154,7 @@ struct Turn<'a> {
     table: &'a mut Table,
     recently: &'a mut Memory,
     budget: &'a mut Budget,
+    leaving: &'a mut Vec<Giant>,
     quota: Quota,
     /// How many more offers it may read.
     offers_left: usize,
@@ -158,12 +165,17 @@ impl Part {
     pub(crate) fn new(number: usize) -> Self {
         let (backlog, recently, input, output, stats) = Default::default();
         let budget = Budget { usual_bytes: USUAL_BYTES, slow_share: 1.0, ..Budget::default() };
-        Self { backlog, table: Table::new(number), recently, budget, input, output, stats }
+        Self { backlog, table: Table::new(number), recently, budget, input, output, leaving: Vec::new(), stats }
     }
 
     /// Whether its last turn left work for the next.
     pub(crate) fn has_work_left(&self) -> bool {
         self.table.dirty() + self.budget.offers.len() > 0
+    }
+
+    /// The giants that are being judged elsewhere.
+    pub(crate) fn away(&self) -> impl Iterator<Item = TraceId> {
+        self.table.away.iter().map(|away| away.trace)
     }
 
     pub(crate) fn progress(&mut self, trace: TraceId, common: &Common) -> Option<Progress> {
@@ -200,9 +212,10 @@ impl Part {
 
     /// Takes its input, and then if `decides` advances the collections that are due.
     pub(crate) fn take_turn(&mut self, common: &Common, quota: Quota, decides: bool) {
-        let Self { backlog, table, recently, budget, input, output, stats } = self;
+        let Self { backlog, table, recently, budget, input, output, leaving, stats } = self;
         let shared = Shared::new(common, stats, output);
-        let mut turn = Turn { backlog, table, recently, budget, quota, offers_left: OFFERS_PER_TURN, shared };
+        let mut turn = Turn { backlog, table, recently, budget, leaving, quota, offers_left: OFFERS_PER_TURN, shared };
+        turn.sort_out_giants(input);
         input.errands.retain(|errand| !turn.renumber(errand));
         input.errands.retain(|errand| !matches!(*errand, Errand::Hit(hit) if turn.take_early_hit(hit)));
         let mut shares = input.shares.drain(..);

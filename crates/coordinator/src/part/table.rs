@@ -8,6 +8,7 @@ use backtrail_model::{Seal, Ticket, TraceId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+use super::giants::Away;
 use super::settling::Settling;
 use crate::ids::{HostIndex, MOST_PARTS};
 use crate::stats::Reopening;
@@ -31,6 +32,7 @@ pub(crate) struct Table {
     timers: BTreeMap<Instant, SmallVec<[Ticket; 2]>>,
     dirty: VecDeque<Ticket>,
     pub(super) settling: Settling,
+    pub(super) away: Vec<Away>,
     /// How many traces are settling, without those whose seal has left.
     pub(super) finished: usize,
     /// How many have ever been reopened, by the reason.
@@ -43,11 +45,18 @@ enum Slot {
     Free,
     Live(Box<Collection>),
     Settling(Box<Finished>),
+    /// The trace is being judged elsewhere, and has left its draft.
+    Away(Option<Arc<Seal>>),
 }
 
 impl Slot {
     fn draft(&self) -> Option<&Arc<Seal>> {
-        self.finished().map(Finished::seal).or_else(|| self.live()?.spool.draft())
+        match self {
+            Self::Free => None,
+            Self::Live(collection) => collection.spool.draft(),
+            Self::Settling(trace) => Some(trace.seal()),
+            Self::Away(draft) => draft.as_ref(),
+        }
     }
 
     fn live(&self) -> Option<&Collection> {
@@ -127,6 +136,18 @@ impl Table {
         finished
     }
 
+    pub(super) fn take_away(&mut self, ticket: Ticket) -> Box<Collection> {
+        let slot = slot_mut(&mut self.slots, ticket).expect("the ticket is in use");
+        let away = Slot::Away(slot.draft().cloned());
+        let Slot::Live(collection) = std::mem::replace(slot, away) else { panic!("only a collection is judged") };
+        collection
+    }
+
+    pub(super) fn put_back(&mut self, collection: Box<Collection>) {
+        let slot = slot_mut(&mut self.slots, collection.attempt.ticket).expect("a trace that is away cannot end");
+        *slot = Slot::Live(collection);
+    }
+
     fn vacate(&mut self, ticket: Ticket, trace: TraceId) {
         self.free.push(place(ticket) as u32);
         self.by_trace.remove(&trace);
@@ -197,7 +218,7 @@ impl Table {
             (1, Some((_, Slot::Settling(finished)))) => fetch(&**finished),
             (_, Some((_, Slot::Live(collection)))) => parts(collection),
             (_, Some((_, Slot::Settling(finished)))) => finished.fetch_parts(),
-            (_, Some((_, Slot::Free)) | None) => {}
+            (_, Some((_, Slot::Free | Slot::Away(_))) | None) => {}
         }
     }
 
@@ -237,7 +258,7 @@ impl Table {
                 trace.rolls.renumber(assumed, actual);
                 self.settling.add_to_batch(ticket, trace);
             }
-            Some(Slot::Free) | None => {}
+            Some(Slot::Free | Slot::Away(_)) | None => {}
         }
     }
 

@@ -153,6 +153,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         merger: config.merger,
         parts,
         lends_parts,
+        ..Settings::default()
     });
     let workers = Workers::start(if lends_parts { parts } else { 0 }, &inbox, &mut strain)?;
     let stop_driver = shutdown.child_token();

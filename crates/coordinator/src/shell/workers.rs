@@ -12,7 +12,7 @@ use super::driver::{Event, Inbox};
 use super::strain::Strain;
 use crate::Job;
 
-/// The crew doubles when a job has waited this long, so a giant's verdict holds up no other part.
+/// The crew doubles when a job has waited this long, so a long turn holds up no other part.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// It halves after a period in which its threads were at work for under a fifth of the time.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -55,12 +55,16 @@ fn lock(queue: &Mutex<Queue>) -> MutexGuard<'_, Queue> {
     queue.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+fn run_job(job: Job, inbox: &Inbox) {
+    inbox.push(Event::Done(catch_unwind(AssertUnwindSafe(|| job.run()))));
+}
+
 fn run_jobs(queue: &Mutex<Queue>, thread: usize, inbox: &Inbox) {
     let mut took = Duration::ZERO;
     loop {
         let Some(job) = lock(queue).next_job(thread, took) else { return };
         let began = Instant::now();
-        inbox.push(Event::Done(catch_unwind(AssertUnwindSafe(|| job.run()))));
+        run_job(job, inbox);
         took = began.elapsed();
     }
 }
@@ -69,6 +73,7 @@ fn run_jobs(queue: &Mutex<Queue>, thread: usize, inbox: &Inbox) {
 pub(super) struct Workers {
     queue: Arc<Mutex<Queue>>,
     wakers: Vec<mpsc::Sender<()>>,
+    inbox: Arc<Inbox>,
 }
 
 impl Workers {
@@ -88,14 +93,24 @@ impl Workers {
             };
             std::thread::Builder::new().name("parts".into()).spawn(run).map(|_| waker)
         };
-        Ok(Self { wakers: (0..count).map(start).collect::<Result<_, _>>()?, queue })
+        Ok(Self { wakers: (0..count).map(start).collect::<Result<_, _>>()?, queue, inbox: Arc::clone(inbox) })
+    }
+
+    fn run_apart(&self, job: Job) {
+        let inbox = Arc::clone(&self.inbox);
+        std::thread::spawn(move || run_job(job, &inbox));
     }
 
     /// Call it after every tick, even with no jobs.
     pub(super) fn run(&self, jobs: impl Iterator<Item = Job>) {
         let (queue, now) = (&mut *lock(&self.queue), Instant::now());
         queue.review_crew(now);
-        queue.jobs.extend(jobs.map(|job| (job, now)));
+        for job in jobs {
+            match job.is_long() {
+                true => self.run_apart(job),
+                false => queue.jobs.push_back((job, now)),
+            }
+        }
         for thread in queue.jobs.iter().map(|(job, _)| job.part() % queue.crew) {
             if std::mem::take(&mut queue.is_idle[thread]) {
                 self.wakers[thread].send(()).expect("a worker outlives its waker");

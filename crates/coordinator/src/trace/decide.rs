@@ -38,11 +38,14 @@ use crate::ids::HostIndex;
 use crate::stats::Skip;
 use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL};
 
+#[derive(Debug)]
 pub(crate) enum Next {
     /// Hosts or the store have work to do for the trace.
     Work(Alarm),
     /// The trace waits for its request, a roll call or a silent host.
     Wait(Alarm),
+    /// The rest of the decision takes long, and is left to [`Collection::conclude`].
+    Judge,
     /// The seal is made, and only waits for a closing round.
     Settle(Terms),
     /// The stored revision already has all that was found.
@@ -81,24 +84,41 @@ impl Collection {
             self.read_store(shared);
         }
         self.ask_wanted(shared);
-        match self.phase {
-            Phase::Reading { .. } => Next::Work(self.keep_pinned(shared)),
-            Phase::Committing(_) => Next::Work(Alarm::NONE),
-            Phase::Walking(_) | Phase::LastCall(_) if self.walk.has_lost_pin => self.salvage(shared),
-            Phase::Walking(_) | Phase::LastCall(_) => {
-                let (Break(next) | Continue(next)) = self.collect(shared);
-                next
+        let step = match self.phase {
+            Phase::Reading { .. } => Break(Next::Work(self.keep_pinned(shared))),
+            Phase::Committing(_) => Break(Next::Work(Alarm::NONE)),
+            Phase::Walking(_) | Phase::LastCall(_) if self.walk.has_lost_pin => self.await_salvage(shared),
+            Phase::Walking(_) | Phase::LastCall(_) => self.await_evidence(shared),
+        };
+        match step {
+            Break(next) => next,
+            Continue(()) if self.evidence.facts.len() + self.evidence.unread.len() >= shared.settings.giant_facts => {
+                Next::Judge
             }
+            Continue(()) => self.conclude(shared),
         }
     }
 
-    fn collect(&mut self, shared: &mut Shared) -> ControlFlow<Next, Next> {
-        let common = shared.common();
+    /// The steps that read all the facts. They must see the same fleet as the steps before them.
+    pub(crate) fn conclude(&mut self, shared: &mut Shared) -> Next {
+        if self.walk.has_lost_pin {
+            return self.salvage(shared);
+        }
+        let (Break(next) | Continue(next)) = self.judge_evidence(shared);
+        next
+    }
+
+    fn await_evidence(&mut self, shared: &mut Shared) -> Step {
         self.begin_last_call_if_due(shared);
-        let times = self.timetable(common);
+        let times = self.timetable(shared);
         self.await_pieces(times, shared)?;
         self.await_change(times, shared)?;
-        self.await_first_roll_call(times, shared)?;
+        self.await_first_roll_call(times, shared)
+    }
+
+    fn judge_evidence(&mut self, shared: &mut Shared) -> ControlFlow<Next, Next> {
+        let common = shared.common();
+        let times = self.timetable(common);
         self.take_stock(common);
         if !self.has_news() && !self.history.is_recheck {
             return Continue(self.seal_triggers(shared));
@@ -269,17 +289,21 @@ impl Collection {
         has_asked
     }
 
+    fn await_salvage(&mut self, shared: &mut Shared) -> Step {
+        assert!(self.base.is_some(), "only a later revision outlives a pin");
+        if let Some(silence) = self.pull(false, shared) {
+            return Break(Next::Work(silence));
+        }
+        match self.pace.take(self.evidence.facts.len(), shared.now, NEVER) {
+            Ok(()) => Continue(()),
+            Err(until) => Break(Next::Wait(Timer::Pace.at(until))),
+        }
+    }
+
     /// A host has given up its pin. Seals the late work that has arrived, if the revision was only waiting for more.
     /// Otherwise its hosts offer it again.
     fn salvage(&mut self, shared: &mut Shared) -> Next {
-        assert!(self.base.is_some(), "only a later revision outlives a pin");
         let common = shared.common();
-        if let Some(silence) = self.pull(false, shared) {
-            return Next::Work(silence);
-        }
-        if let Err(until) = self.pace.take(self.evidence.facts.len(), common.now, NEVER) {
-            return Next::Wait(Timer::Pace.at(until));
-        }
         self.skip_export_wait(Skip::LostPin, shared);
         self.weigh();
         let judged = self.examine(self.roll(NEVER, common), shared);

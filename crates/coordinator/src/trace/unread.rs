@@ -68,6 +68,10 @@ impl Unread {
         self.0.is_empty()
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn may_keep(&self, delivered: &Delivered) -> bool {
         self.0.len() < MOST_PIECES && delivered.bytes.capacity() <= LARGEST_BUFFER
     }

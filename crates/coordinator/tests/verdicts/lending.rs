@@ -46,7 +46,7 @@ impl Lender {
 
     fn tick(&mut self) {
         self.rig.pass(TICK_MS);
-        for job in self.rig.core.poll_jobs().collect::<Vec<_>>() {
+        for job in self.rig.turns.drain(..).collect::<Vec<_>>() {
             match *self.part.get_or_insert(job.part()) == job.part() {
                 true => self.turn = Some(job.run()),
                 false => self.rig.core.handle_done(job.run()),

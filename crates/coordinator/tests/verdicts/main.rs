@@ -8,6 +8,7 @@ mod doubts;
 mod duties;
 mod exports;
 mod flow;
+mod giants;
 mod headlines;
 mod inventory;
 mod known_issues;

@@ -88,6 +88,7 @@ impl World<'_> {
         (state.sealer, state.started, state.tick, state.stops_by) = (settings.sealer, self.now, NEVER, None);
         let rng = state.turn_lengths.insert(SmallRng::seed_from_u64(settings.sealer));
         (settings.parts, settings.lends_parts) = (rng.random_range(1..=4), rng.random_bool(0.75));
+        settings.giant_facts = self.scenario.giant_facts.unwrap_or(settings.giant_facts);
         state.lent.clear();
         state.core = Some(Coordinator::new(settings));
         self.log(|| format!("coordinator-{coordinator} starts"));

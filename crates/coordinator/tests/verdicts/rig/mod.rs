@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backtrail_coordinator::{Coordinator, LinkAction, Settings};
+use backtrail_coordinator::{Coordinator, Job, LinkAction, Settings};
 use backtrail_model::tier::Tier;
 use backtrail_model::{Class, Epoch, HostInfo, RosterEntry, Seal, TraceId};
 use backtrail_wire::link::OfferReason;
@@ -40,6 +40,10 @@ pub struct Rig {
     pub prior_reads: usize,
     /// While there is a list, seals wait in it.
     pub held_seals: Option<Vec<StoreRequest>>,
+    /// Likewise, the verdicts on giants.
+    pub held_jobs: Option<Vec<Job>>,
+    /// The parts' turns, where they are lent. The test runs them.
+    pub turns: Vec<Job>,
     /// Pending until it has an outcome.
     pub manual: Option<Manual>,
     pub tier: Arc<Tier>,
@@ -103,6 +107,8 @@ impl Rig {
             is_store_full: false,
             prior_reads: 0,
             held_seals: None,
+            held_jobs: None,
+            turns: Vec::new(),
             manual: None,
             tier: Arc::default(),
             succession: None,
@@ -136,10 +142,28 @@ impl Rig {
         }
     }
 
+    fn tick(&mut self) {
+        self.core.tick(self.now());
+        let (verdicts, turns): (Vec<Job>, _) = self.core.poll_jobs().partition(Job::is_long);
+        self.turns.extend(turns);
+        if let Some(held) = &mut self.held_jobs {
+            return held.extend(verdicts);
+        }
+        for job in verdicts {
+            self.core.handle_done(job.run());
+            self.core.tick(self.now());
+        }
+    }
+
+    /// Runs the jobs that have been held, and returns their number.
+    pub fn run_held_jobs(&mut self) -> usize {
+        self.held_jobs.iter_mut().flat_map(|held| held.drain(..)).map(|job| self.core.handle_done(job.run())).count()
+    }
+
     pub fn pass(&mut self, ms: u64) {
         for _ in 0..ms / TICK_MS {
             self.now_ms += TICK_MS;
-            self.core.tick(self.now());
+            self.tick();
             for (link, action) in self.core.poll_links().collect::<Vec<_>>() {
                 let host = self.hosts.iter().position(|host| host.link.as_ref().is_some_and(|(id, _)| *id == link));
                 if let (Some(host), LinkAction::Send(messages)) =
