@@ -52,7 +52,6 @@ pub struct Link {
     /// As in [`ToAgent::Shedding`].
     pub shed_from: Option<u16>,
     pub window: Window,
-    pub flight: super::flight::Flight,
     /// Its socket is full, so no further records are queued ahead of answers.
     pub is_congested: bool,
     /// Until then, a large piece expects a further allowance.
@@ -103,12 +102,8 @@ impl Link {
         self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS).or(ping_ms).filter(|_| self.is_live())
     }
 
-    pub fn takes_records(&self) -> bool {
-        !self.is_congested && self.flight.has_room()
-    }
-
     fn has_work(&self) -> bool {
-        !self.owed.is_empty() || self.takes_records() && self.turns.iter().any(|turns| !turns.is_empty())
+        !self.owed.is_empty() || !self.is_congested && self.turns.iter().any(|turns| !turns.is_empty())
     }
 }
 

@@ -7,7 +7,6 @@
 mod checkpoints;
 mod clock;
 mod fetching;
-mod flight;
 mod former_statuses;
 mod ingest;
 mod inquiries;
@@ -334,8 +333,7 @@ impl Agent {
             ToAgent::Shedding(from) => self.links[link].shed_from = from,
             ToAgent::Rejected(_) | ToAgent::Superseded => self.link_down(now, link),
             ToAgent::Ping => self.links[link].pings += 1,
-            ToAgent::Pong => self.links[link].flight.note_pong(now.ms),
-            ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
+            ToAgent::Pong | ToAgent::Beat { .. } | ToAgent::HeardOf { .. } | ToAgent::Reported { .. } => {}
             ToAgent::LostEntries(lost) => self.note_lost_entries(link, lost),
             ToAgent::ClusterVersion(version) => self.changes.any |= self.pool.journal.raise_version(version),
             ToAgent::Question(question) => self.take_question(link, &question),

@@ -83,10 +83,9 @@ impl Agent {
 
     /// Sends a slice of what the link is due: pieces by class and in turn, and then the answers that it is owed.
     pub(super) fn serve(&mut self, link: usize) {
-        self.links[link].flight.note_time(self.now.ms);
         let mut work = 0;
         while work < SLICE_BYTES
-            && self.links[link].takes_records()
+            && !self.links[link].is_congested
             && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
         {
             work += self.send_piece(link, hash, true);
@@ -102,9 +101,6 @@ impl Agent {
                 Owed::RollAnswer(call) => work += self.answer_roll_call(link, &call),
                 Owed::Pong => self.send_pong(link),
             }
-        }
-        if self.links[link].flight.take_ping(self.now.ms) {
-            self.links[link].out.push(ToCoordinator::Ping);
         }
         self.trim_turns(link);
     }
@@ -128,7 +124,7 @@ impl Agent {
         let Some(place) = pin.subscription(link) else { return 0 };
         let (subscription, link) = (&mut pin.subscriptions[place], &mut self.links[link]);
         let left = subscription.left(pin.records.bytes);
-        let may_send = is_turn || subscription.owed && link.takes_records() && left <= MAX_PIECE_BYTES as u64;
+        let may_send = is_turn || subscription.owed && !link.is_congested && left <= MAX_PIECE_BYTES as u64;
         let has_records =
             may_send && std::mem::take(&mut subscription.queued) && subscription.caught_up != pin.records.version;
         if !std::mem::take(&mut subscription.owed) && !has_records {
@@ -244,7 +240,6 @@ impl Agent {
         let crumbs_sent = std::mem::replace(&mut subscription.crumbs_sent, pin.learnt.crumbs.len() as u16);
         (subscription.told_more, subscription.told_evicted) = (more, pin.records.evicted);
         subscription.told_repeat |= is_repeat;
-        link.flight.note_sent(size);
         self.reports.sent_bytes += size as u64;
         link.out.push(ToCoordinator::Piece(Piece {
             ticket: subscription.ticket,

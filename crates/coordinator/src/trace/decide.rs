@@ -165,7 +165,7 @@ impl Collection {
             _ if self.evidence.is_over_limit => false,
             (None, _) => stream.owes(),
             (Some(_), false) if is_first => stream.owes() && stream.is_due(),
-            (Some(_), true) if is_first => stream.is_streaming_due() && stream.received > 0,
+            (Some(_), true) if is_first => stream.is_streaming_due(),
             (Some(_), true) if stream.lead.unread().is_none() => false,
             (Some(_), _) => stream.owes() && (stream.is_due() || stream.is_unopened()),
         };
