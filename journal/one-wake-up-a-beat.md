@@ -34,6 +34,26 @@ Fetching [had gained nothing before](agent-turns.md#fetching-ahead), when a pin 
 So the agent sleeps only after a turn that had a frame on every link, in the second beat in a row. It stays awake for every seventeenth beat, to see whether the beat has moved.
 The price is up to 12 ms for each hop of a walk, and up to a beat for a request to the agent's HTTP port or for the first export after a second without one.
 
+## Against 0.5.0
+
+Three alternating pairs of runs on twelve cores of the crowded machine, with each version's own coordinators. The new build had frame pointers and no link-time optimisation, and has every other change since 0.5.0 too.
+
+| agents' CPU for a trace, µs | 0.5.0 | now | ratios |
+| --- | --- | --- | --- |
+| Wide | 1,636; 1,677; 2,034 | 1,153; 1,176; 1,311 | 0.70, 0.70, 0.64 |
+| Busy, at 6,000 traces/s | 234, 260, 238 | 203, 241, 224 | 0.87, 0.93, 0.94 |
+
+**So a busy host misses the target of 0.7.** A piece takes about 20 µs there, against a floor of 4 to 7, and no function has over 5% of it.
+
+| share of a busy agent | |
+| --- | --- |
+| Recording, with the rules and the first touch of the pool | 26% |
+| Writing frames: the digest, the facts and the groups of spans | 24% |
+| Building pieces, reviewing pins, roll calls and statuses | 24% |
+| The lab's own requests for metrics and pins | 7% |
+| Sockets, and reading frames | 6% |
+| Asks and releases | 7% |
+
 ## What failed
 
 | try | load | result |

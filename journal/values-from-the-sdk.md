@@ -33,6 +33,9 @@ Hashes only propose a plan. Every key and constant is compared, since a collisio
 **The SDK retires nothing.** To reuse a plan's memory it must know that no thread is paused inside it. A reference count costs two shared atomic operations a visit, and
 a count held by spare visits lets one idle thread stop all retirement. So a full table sends new kinds of span inline, and the agent, which does retire templates, learns those.
 
+A later review found one sound way, and did not build it. Each thread marks the two short stretches in which it reads a plan, and `membarrier` lets the background thread see those marks. Once the agent has read every record with an old number,
+the whole table starts again under a new generation. That takes a new version of the ring, and a mistake would give a span another's fields. Every span would also go inline for some seconds, at about three times its size in the ring.
+
 Two other designs were not built. If the agent published plans, applications would have to trust memory that another process writes. If the SDK sent only a layout's number, the agent would
 still walk and hash every span, which we estimated at 2,000 ns a visit.
 
