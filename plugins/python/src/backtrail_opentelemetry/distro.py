@@ -1,9 +1,11 @@
 """The entry points through which `opentelemetry-instrument` loads the plug-in."""
 
 import os
+import sys
 
 from opentelemetry import trace
 from opentelemetry.distro import OpenTelemetryDistro
+from opentelemetry.instrumentation import auto_instrumentation
 from opentelemetry.sdk.trace import TracerProvider
 
 from .plugin import install
@@ -23,3 +25,6 @@ def install_if_chosen() -> None:
     provider = trace.get_tracer_provider()
     if _chosen() and isinstance(provider, TracerProvider):
         install(provider)
+        # The launcher needed this folder only for its `sitecustomize`. Each import that fails would search it, and
+        # httpx has several for every call unless `sniffio` is installed.
+        sys.path[:] = [folder for folder in sys.path if folder not in auto_instrumentation.__path__]
