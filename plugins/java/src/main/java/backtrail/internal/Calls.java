@@ -45,10 +45,9 @@ final class Calls {
             return;
         }
         Attributes attributes = span.getAttributes();
-        boolean isQuery = first(attributes, DATABASE) != null || "aws-api".equals(first(attributes, RPC));
         if (!place.hasCalled
                 && !place.hasChildren
-                && !isQuery
+                && !isQuery(attributes)
                 && (isMessage || attributes.get(METHOD) != null || "grpc".equals(first(attributes, RPC)))) {
             place.awaited = place.visit.addCall(
                     span.getSpanId(), isMessage, address(attributes.get(ADDRESS), attributes.get(PORT)));
@@ -60,10 +59,14 @@ final class Calls {
             List<String> trails = Objects.requireNonNullElse(attributes.get(CAPTURED.get(0)), List.of());
             place.replied(
                     trails.isEmpty() ? "" : trails.get(0), first(attributes, CAPTURED.subList(1, 3)) != null, own);
-        } else if (isUnanswered(span) ? neverConnected(span) : isQuery) {
+        } else if (isUnanswered(span) ? neverConnected(span) : isQuery(attributes)) {
             // A call that never connected can have no receiver running on. Neither a database nor AWS sends a trail.
             place.replied("", false, own);
         }
+    }
+
+    private static boolean isQuery(Attributes attributes) {
+        return first(attributes, DATABASE) != null || "aws-api".equals(first(attributes, RPC));
     }
 
     static String dialledBy(ReadableSpan span) {
