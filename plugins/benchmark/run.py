@@ -166,11 +166,12 @@ class Bench:
         costs: dict[str, list[float]] = {name: [] for name in services}
         # What a process does between its turns, such as exporting, counts towards its next.
         last = {name: cpu_us(service.pid) for name, service in services.items()}
-        for name in turns(list(services), self._options.rounds):
+        for name in turns(list(services), WARM_UP_TURNS + self._options.rounds):
             for _ in range(REQUESTS_A_TURN):
                 services[name].ask()
             earlier, last[name] = last[name], cpu_us(services[name].pid)
             costs[name].append((last[name] - earlier) / REQUESTS_A_TURN)
+        costs = {name: samples[WARM_UP_TURNS:] for name, samples in costs.items()}
         untraced = costs.pop("untraced")
         print(f"{server:9}untraced {interval(untraced)} µs in all")
         for name, samples in costs.items():

@@ -9,8 +9,9 @@ if (process.env.OTEL_SERVICE_NAME) {
   new (require("@opentelemetry/sdk-node").NodeSDK)({ instrumentations }).start();
 }
 const http = require("node:http");
-const tracer = require("@opentelemetry/api").trace.getTracer("rates");
+const { trace } = require("@opentelemetry/api");
 
+const tracer = trace.getTracer("rates");
 const [port, client] = process.argv.slice(2);
 const ATTRIBUTES = {
   "db.system.name": "postgresql",
@@ -50,15 +51,16 @@ function serve() {
 
 function timeSpans() {
   const [REQUESTS, SPANS] = [15, 100];
-  // What a process does between its turns, such as exporting, counts towards its next.
+  // What a process does between its turns, such as collecting garbage, counts towards its next.
   let last = process.cpuUsage();
-  require("node:readline").createInterface(process.stdin).on("line", () => {
+  require("node:readline").createInterface(process.stdin).on("line", async () => {
     for (let requests = 0; requests < REQUESTS; requests++) {
       tracer.startActiveSpan("request", (request) => {
         for (let spans = 1; spans < SPANS; spans++) tracer.startSpan("look up", { attributes: ATTRIBUTES }).end();
         request.end();
       });
     }
+    if (!process.env.NODE_OPTIONS) await trace.getTracerProvider().getDelegate().forceFlush();
     const { user, system } = process.cpuUsage(last);
     last = process.cpuUsage();
     console.log((user + system) / REQUESTS / SPANS);

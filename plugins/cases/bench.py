@@ -185,6 +185,9 @@ def run(stack: ExitStack, given: argparse.Namespace) -> None:
     assert trace.counts == {"entry": 3, "plug-in": 2}, trace
     assert trace.gaps == ({"unverified"} if "stock" in variants else set()), trace
     report(variants)
+    before = cpu_seconds(traced.agent["pid"])
+    load.run(traced, 1, [0] * 10_000, most_open=1)
+    print(f"plug-in, back to back: agent {(cpu_seconds(traced.agent['pid']) - before) * 100:.1f} µs in all")
 
 
 if __name__ == "__main__":
