@@ -162,6 +162,12 @@ impl Balancer {
             let peers: Vec<Load> = loads[..place].iter().chain(&loads[place + 1..]).flatten().copied().collect();
             member.review(&peers, clock_ms);
         }
+        // Coordinators that are cut in turn would otherwise all sink, until one step doubled a weight.
+        if let Some(greatest @ 1..) = self.members.values().map(|member| u32::from(member.capacity)).max() {
+            for Member { capacity, .. } in self.members.values_mut() {
+                *capacity = (u32::from(*capacity) * u32::from(FULL_WEIGHT) / greatest) as u8;
+            }
+        }
     }
 
     /// In the members' order. The greatest is always the full weight.

@@ -15,6 +15,7 @@ struct Rig {
     backlogs: [f64; 3],
     /// The time that a trace takes apart from any backlog.
     base_ms: f64,
+    extra_ms: [f64; 3],
     /// Traces that were offered, those that met over 2 s of delay, and those that were stored.
     counts: [f64; 3],
 }
@@ -25,9 +26,10 @@ fn identity(place: usize) -> Identity {
 
 impl Rig {
     fn new(demand: f64) -> Self {
-        let (balancer, tier, backlogs, counts) = Default::default();
+        let (balancer, tier, backlogs, extra_ms, counts) = Default::default();
         let (rates, hosts) = ([1000.0; 3], [500; 3]);
-        let mut rig = Self { balancer, now_ms: 0, tier, demand, rates, hosts, backlogs, base_ms: 300.0, counts };
+        let mut rig =
+            Self { balancer, now_ms: 0, tier, demand, rates, hosts, backlogs, base_ms: 300.0, extra_ms, counts };
         rig.run(2_000);
         rig
     }
@@ -48,7 +50,7 @@ impl Rig {
                 let offered = self.demand * seconds * weights[place] / weights.iter().sum::<f64>().max(1.0);
                 let stored = (*backlog + offered).min(rate * seconds);
                 *backlog += offered - stored;
-                let delay_ms = (self.base_ms + *backlog / rate * 1e3) as u32;
+                let delay_ms = (self.base_ms + self.extra_ms[place] + *backlog / rate * 1e3) as u32;
                 let late = if delay_ms > 2_000 { offered } else { 0.0 };
                 self.counts = [self.counts[0] + offered, self.counts[1] + late, self.counts[2] + stored];
                 let vitals = Vitals {
@@ -118,6 +120,18 @@ fn an_overloaded_tier_keeps_every_coordinator_busy() {
     (rig.rates, rig.counts) = ([400.0, 1000.0, 900.0], [0.0; 3]);
     rig.run(60_000);
     assert!(rig.counts[2] > 0.97 * 60.0 * 2300.0, "{:?}", rig.counts);
+}
+
+#[test]
+fn coordinators_that_are_each_a_little_slower_in_turn_do_not_swing_ever_wider() {
+    let (mut rig, mut least) = (Rig::new(2_700.0), FULL_WEIGHT);
+    for turn in 0..120 {
+        rig.extra_ms = [0.0; 3];
+        rig.extra_ms[turn % 3] = 1_500.0;
+        rig.backlogs = [1_000.0; 3];
+        least = rig.run(800).into_iter().fold(least, u8::min);
+    }
+    assert!(least >= 50, "{least}");
 }
 
 #[test]
