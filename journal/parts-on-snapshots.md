@@ -58,3 +58,10 @@ and again after gathering the others. It now rests 50 ms. That gain is not measu
 The ceilings on four and eight cores were not measured: the lab could not offer the load on the cores that I had. Three coordinators on one shared core stored 5,000 traces/s under overload and 7,200 while they drained.
 The fleet's thread is 7% of the samples at 3,000 traces/s a coordinator, much of it for links. Links took 18 to 38 µs a trace in the busier runs, against a floor of 12. The rest is flat, and mostly cache misses:
 packing 23 to 30%, making seals 16%, taking pieces about 10%, and the allocator 7%. A giant's verdict still holds up the traces of its own part, and on one core all of them.
+
+## Later: one part a core, each on one thread
+
+Two parts on four cores were both at work for three quarters of the time, while a core idled. With four, the coordinator used 3.8 cores. [The bounds on admission](three-bounds-on-admission.md) has the runs.
+
+Parts used to hop between workers, and the allocator took 24% of their time, much of it freeing across threads. A thread for each part would bring back the cold wake-ups above. So a part's thread is its number modulo a *crew*,
+which doubles when a job has waited 10 ms and halves when it is mostly idle. A job also drops its snapshot on the worker: the driver used to go on copying hosts for a finished job until it had read its result. Neither was measured alone.
