@@ -14,9 +14,9 @@ use parking_lot::RwLock;
 
 use crate::shard::{Key, Placed};
 
-/// Keys stay in memory for so many saves after their own, each of which takes 4 s of a storm.
-const SAVES_KEPT: usize = 2;
-const MOST_ABSENT_IN_A_SAVE: usize = 50_000;
+/// Keys stay in memory for so many saves after their own, each of which takes 8 s of a storm.
+const SAVES_KEPT: usize = 1;
+const MOST_ABSENT_IN_A_SAVE: usize = 100_000;
 
 /// New keys wait in hash maps and enter the tree as whole sorted tables, which costs less than its own skip list.
 pub struct Unsaved<K, V>(RwLock<Generations<K, V>>);

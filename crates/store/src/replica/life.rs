@@ -28,9 +28,9 @@ use crate::raft::{Group, Membership};
 use crate::{blocking, disk};
 
 /// The index is saved when it holds this many keys in memory, when a restart would read this much of the log, or when it
-/// has had changes for this long.
-pub(super) const SAVE_KEYS: usize = 24_000;
-const SAVE_LOG_BYTES: u64 = 48 << 20;
+/// has had changes for this long. Every eighth save rewrites a whole level of the tree, so larger saves cost less.
+pub(super) const SAVE_KEYS: usize = 52_000;
+const SAVE_LOG_BYTES: u64 = 64 << 20;
 const SAVE_TIME: Duration = Duration::from_secs(30);
 /// After a save has failed, the next waits this long.
 const SAVE_PAUSE: Duration = Duration::from_secs(5);
