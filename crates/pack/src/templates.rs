@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak};
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::proto::write_varint;
-use backtrail_model::record::{Malformed, take};
+use backtrail_model::record::Malformed;
 use backtrail_rules::is_status_key;
 use backtrail_span::{SlotRef, Template, tag, take_sized};
 use foldhash::HashMap;
@@ -49,10 +49,8 @@ pub struct Prepared {
     /// The layout's address, and the content of each constant field after its length. Templates that differ only in how
     /// their values begin share it, and are one template in a block.
     constants: Arc<[u8]>,
-    /// All that a span's row reads, in one piece of memory. First the start of each variable field that has a length, each after
-    /// its length. Then, from `hashed_from` on, each constant field's xxh3, length and content.
-    texts: Box<[u8]>,
-    hashed_from: u32,
+    /// The start of each variable field that has a length, each after its length.
+    pub prefixes: Box<[u8]>,
     /// The hashes of its constants' terms, but for endpoints, which depend on the service.
     pub terms: SmallVec<[u64; 3]>,
     /// The xxh3 of each constant name. Only a malformed span has several.
@@ -92,15 +90,10 @@ impl Prepared {
             texts
         };
         let prefixes = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(Vec::new(), append);
-        let hashed_from = prefixes.len() as u32;
-        let texts = layout.constants.iter().fold(prefixes, |mut texts, field| {
-            texts.extend_from_slice(&xxh3_64(constant_of(field)).to_le_bytes());
-            append(texts, field)
-        });
         let bytes = layout.constants.iter().fold(Arc::as_ptr(&layout).addr().to_ne_bytes().into(), append);
         let constants = shared_bytes(&bytes);
         let (may_fail, whole) = (template.may_tell_outcome(is_status_key), OnceLock::new());
-        Self { layout, constants, texts: texts[..].into(), hashed_from, terms, names, may_fail, whole }
+        Self { layout, constants, prefixes: prefixes[..].into(), terms, names, may_fail, whole }
     }
 
     fn layout_of(template: &Template) -> Arc<Layout> {
@@ -113,7 +106,7 @@ impl Prepared {
     }
 
     fn slots(&self) -> impl Iterator<Item = SlotRef<'_>> {
-        let (mut constants, mut prefixes) = (self.constants().map(|(_, constant)| constant), texts(self.prefixes()));
+        let (mut constants, mut prefixes) = (self.constants(), texts(&self.prefixes));
         self.layout.template.slots().zip(&self.layout.varies).map(move |(slot, &varies)| {
             let constant = match varies {
                 _ if !slot.role.has_content() => None,
@@ -135,20 +128,15 @@ impl Prepared {
         Arc::as_ptr(&self.constants).addr()
     }
 
+    /// The content of each of the layout's constant fields.
     #[inline(always)]
-    pub fn prefixes(&self) -> &[u8] {
-        &self.texts[..self.hashed_from as usize]
-    }
-
-    /// The xxh3 and the content of each of the layout's constant fields.
-    #[inline(always)]
-    pub fn constants(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        let mut rest = &self.texts[self.hashed_from as usize..];
-        std::iter::from_fn(move || Some((u64::from_le_bytes(take(&mut rest)?), take_sized(&mut rest)?)))
+    pub fn constants(&self) -> impl Iterator<Item = &[u8]> {
+        texts(&self.constants[size_of::<usize>()..])
     }
 
     pub fn fetch_parts(&self) {
-        fetch(&self.texts[..]);
+        fetch(&self.prefixes[..]);
+        fetch(&self.constants[..]);
         fetch(&self.terms[..]);
     }
 }

@@ -62,11 +62,6 @@ fn flags<const N: usize>(bits: [(u16, bool); N]) -> u16 {
     bits.into_iter().map(|(bit, is_set)| if is_set { bit } else { 0 }).sum()
 }
 
-#[inline(always)]
-fn number_of(crumb: &Crumb) -> u128 {
-    u128::from(crumb.host.0) << 24 | u128::from(crumb.epoch_tag)
-}
-
 fn pool_of(visit: &Visit) -> Crumb {
     Crumb { host: visit.id.host, epoch_tag: visit.epoch_tag }
 }
@@ -76,24 +71,14 @@ pub fn write(facts: &Facts, mut crumbs: Crumbs, out: &mut Vec<u8>) {
     const OWN: Crumb = Crumb { host: HostId(0), epoch_tag: 0 };
     crumbs.push(OWN);
     crumbs.extend(facts.visits.iter().map(pool_of));
-    let tidy = |crumbs: &mut Crumbs| {
-        crumbs.sort_unstable_by_key(number_of);
-        crumbs.dedup();
-    };
-    let find = |crumbs: &[Crumb], crumb: Crumb| crumbs.binary_search_by_key(&number_of(&crumb), number_of);
-    // In a whole trace each caller and replier has a visit, so there is no more to sort.
-    tidy(&mut crumbs);
-    let (sorted, callers) = (crumbs.len(), facts.visits.iter().filter_map(|visit| visit.begin?.caller));
-    for named in callers.chain(facts.calls.iter().filter_map(|call| call.reply?.replier)) {
-        if find(&crumbs[..sorted], named).is_err() {
-            crumbs.push(named);
-        }
-    }
-    tidy(&mut crumbs);
-    let place = |crumb: Crumb| find(&crumbs, crumb).expect("each crumb is listed");
+    crumbs.extend(facts.visits.iter().filter_map(|visit| visit.begin?.caller));
+    crumbs.extend(facts.calls.iter().filter_map(|call| call.reply?.replier));
+    crumbs.sort_unstable();
+    crumbs.dedup();
+    let place = |crumb: Crumb| crumbs.partition_point(|&listed| listed < crumb);
     append(&(crumbs.len() - 1), out);
     for crumb in &crumbs[1..] {
-        out.extend_from_slice(&number_of(crumb).to_le_bytes()[..9]);
+        out.extend_from_slice(&(u128::from(crumb.host.0) << 24 | u128::from(crumb.epoch_tag)).to_le_bytes()[..9]);
     }
 
     append(&facts.visits.len(), out);
@@ -136,9 +121,7 @@ fn write_visit(visit: &Visit, place: impl Fn(Crumb) -> usize, out: &mut Vec<u8>)
         (RECEIPT, visit.is_receipt()),
         (CONSUMER, visit.is_consumer),
     ]);
-    append(&(flags, place(pool_of(visit))), out);
-    out.extend_from_slice(&visit.id.id.to_le_bytes());
-    append(&(visit.records, visit.spans), out);
+    append(&(flags, place(pool_of(visit)), visit.id.id.to_le_bytes(), visit.records, visit.spans), out);
     other_end.inspect(|end| append(end, out));
     visit.begin.inspect(|begin| out.extend_from_slice(&begin.parent_span.to_le_bytes()));
     other_span.inspect(|span| out.extend_from_slice(&span.to_le_bytes()));

@@ -61,8 +61,8 @@ impl<'a> Spans<'a> {
 
 /// Finds echoes, reusing its table.
 pub struct Finder {
-    /// By a hash of its word: more bits of that hash, and the place of a key. It may be stale.
-    slots: Box<[(u16, u16); SLOTS]>,
+    /// By a hash of its word, the place of a key. It may be stale.
+    slots: Box<[u16; SLOTS]>,
     keys: Vec<Key>,
 }
 
@@ -76,7 +76,7 @@ struct Key {
 
 impl Default for Finder {
     fn default() -> Self {
-        Self { slots: Box::new([(0, 0); _]), keys: Vec::new() }
+        Self { slots: Box::new([0; _]), keys: Vec::new() }
     }
 }
 
@@ -91,11 +91,14 @@ impl Finder {
     ) {
         let last_slot = self.index(&spans.heads[..spans.heads.len().min(MOST_HEADS)], hosts);
         let (mut done, mut at, mut last_place, mut last_start) = (0, 0, 0, 0);
-        while let Some((word, found)) = self.next_candidate(skeleton, &mut at, last_slot) {
-            let Some(&key) = self.keys.get(found).filter(|key| key.word == word << 16) else {
+        while let Some(&word) = skeleton[at..].first_chunk().filter(|_| !self.keys.is_empty()) {
+            let word = u64::from_le_bytes(word);
+            let found = usize::from(self.slots[slot_of(word << 16) & last_slot]);
+            let key = self.keys[found.min(self.keys.len() - 1)];
+            if key.word != word << 16 {
                 at += 1;
                 continue;
-            };
+            }
             let (place, rest) = (usize::from(key.head), &skeleton[at..]);
             let head = &spans.heads[place];
             let (kind, len) = if key.is_host {
@@ -120,29 +123,13 @@ impl Finder {
         literals.extend_from_slice(&skeleton[done..]);
     }
 
-    /// Moves `at` to the next word that may be a key's, and returns it with that key's place.
-    #[inline(always)]
-    fn next_candidate(&self, skeleton: &[u8], at: &mut usize, last_slot: usize) -> Option<(u64, usize)> {
-        for &word in skeleton[*at..].array_windows() {
-            let word = u64::from_le_bytes(word);
-            let (slot, check) = hash(word);
-            let (its_check, found) = self.slots[slot & last_slot];
-            if its_check == check {
-                return Some((word, found.into()));
-            }
-            *at += 1;
-        }
-        None
-    }
-
     /// Returns the last slot in use. A usual trace uses few, which then stay in the cache.
     fn index(&mut self, heads: &[Head], hosts: &[u64]) -> usize {
         let (last_slot, mut source) = (((32 * heads.len()).next_power_of_two() - 1) % SLOTS, None);
         self.keys.clear();
         for (&Head { id, source: its_source, .. }, head) in heads.iter().zip(0..) {
             let mut add = |word: u64, is_host| {
-                let (slot, check) = hash(word);
-                self.slots[slot & last_slot] = (check, self.keys.len() as u16);
+                self.slots[slot_of(word << 16) & last_slot] = self.keys.len() as u16;
                 self.keys.push(Key { word: word << 16, head, is_host });
             };
             add(id, false);
@@ -154,11 +141,9 @@ impl Finder {
     }
 }
 
-/// The slot and the check of a word's first six bytes.
 #[inline(always)]
-fn hash(word: u64) -> (usize, u16) {
-    let product = word.wrapping_mul(ODD << 16);
-    ((product >> (64 - SLOTS.ilog2())) as usize, (product >> 32) as u16 | 1)
+fn slot_of(word: u64) -> usize {
+    ((word ^ word >> 29).wrapping_mul(ODD) >> 48) as usize % SLOTS
 }
 
 /// `bytes` begin with the head's ID. If that begins its node, returns the node's kind and length.

@@ -51,38 +51,17 @@ impl Strings {
 
     /// Writes the string that has been appended to `bytes` from `start` on, and returns its xxh3.
     #[inline(never)]
-    pub fn write_appended(&mut self, start: usize, shape: &mut Vec<u8>, noise: &mut Vec<u8>) -> u64 {
-        let hash = xxh3_64(&self.bytes[start..]);
-        match self.write_known((hash, &self.bytes[start..]), shape) {
-            true => self.bytes.truncate(start),
-            false => self.write_new(hash, start, shape, noise),
-        }
-        hash
-    }
-
-    /// Writes a string, given its xxh3. One that is known is not copied.
-    #[inline]
-    pub fn write(&mut self, (hash, text): (u64, &[u8]), shape: &mut Vec<u8>, noise: &mut Vec<u8>) {
-        if !self.write_known((hash, text), shape) {
-            self.bytes.extend_from_slice(text);
-            self.write_new(hash, self.bytes.len() - text.len(), shape, noise);
-        }
-    }
-
-    /// Returns false if the string is new.
-    #[inline(always)]
-    fn write_known(&self, (hash, text): (u64, &[u8]), shape: &mut Vec<u8>) -> bool {
+    pub fn write(&mut self, start: usize, shape: &mut Vec<u8>, noise: &mut Vec<u8>) -> u64 {
+        let (earlier, text) = self.bytes.split_at(start);
+        let hash = xxh3_64(text);
         let number = self.slots[slot_of(hash)];
-        let is_same = |known: &&Known| {
-            known.hash == hash as u32 && self.bytes[known.start as usize..][..known.len as usize] == *text
-        };
-        let known = self.known.get(number as usize).filter(is_same);
-        known.inspect(|_| write_varint(shape, code::KNOWN_STRING + 2 * u64::from(number))).is_some()
-    }
-
-    #[inline(never)]
-    fn write_new(&mut self, hash: u64, start: usize, shape: &mut Vec<u8>, noise: &mut Vec<u8>) {
-        let text = &self.bytes[start..];
+        let is_same =
+            |known: &Known| known.hash == hash as u32 && earlier[known.start as usize..][..known.len as usize] == *text;
+        if self.known.get(number as usize).is_some_and(is_same) {
+            write_varint(shape, code::KNOWN_STRING + 2 * u64::from(number));
+            self.bytes.truncate(start);
+            return hash;
+        }
         let prefix_hash = text.first_chunk::<PREFIX>().map(|prefix| !xxh3_64(prefix));
         let (start, len) = (start as u32, text.len() as u32);
         let new = Known { start, len, hash: hash as u32, prefix_hash: prefix_hash.unwrap_or(0) as u32 };
@@ -97,6 +76,7 @@ impl Strings {
         self.new_text.extend((kept < len).then_some(start + kept..start + len));
         self.slots[slot_of(hash)] = self.known.len() as u32;
         self.known.push(new);
+        hash
     }
 
     /// An earlier string that begins as the new one does, and how many bytes they share.

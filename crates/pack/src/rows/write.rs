@@ -7,7 +7,6 @@ use backtrail_rules::has_failed;
 use backtrail_span::group::Fixed;
 use backtrail_span::{Text, tag, take_number, take_sized, unzigzag};
 use foldhash::HashMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::code;
 use super::layout::{Field, Kind, Layout};
@@ -103,7 +102,7 @@ impl RowWriter {
         for &name in &template.names {
             terms.extend(origin.services().iter().map(|&service| term::endpoint_hash(service, name)));
         }
-        let (layout, mut prefixes, values) = (&*template.layout, template.prefixes(), &mut &*all_values);
+        let (layout, mut prefixes, values) = (&*template.layout, &*template.prefixes, &mut &*all_values);
         let duration = unzigzag(read_varint(values)?);
         for &field in &layout.variables {
             match field.kind {
@@ -136,7 +135,7 @@ impl RowWriter {
         }
         self.shape.push(code::NEW_TEMPLATE as u8);
         self.layout(&template.layout);
-        template.constants().for_each(|constant| self.strings.write(constant, &mut self.shape, &mut self.noise.bytes));
+        template.constants().for_each(|constant| self.string(constant));
     }
 
     #[inline(always)]
@@ -155,7 +154,9 @@ impl RowWriter {
 
     #[inline(always)]
     fn string(&mut self, text: &[u8]) {
-        self.strings.write((xxh3_64(text), text), &mut self.shape, &mut self.noise.bytes);
+        let start = self.strings.bytes.len();
+        self.strings.bytes.extend_from_slice(text);
+        self.strings.write(start, &mut self.shape, &mut self.noise.bytes);
     }
 
     #[inline(always)]
@@ -214,7 +215,7 @@ impl RowWriter {
             }
             write_varint(&mut self.shape, header);
         } else {
-            let hash = self.strings.write_appended(start, &mut self.shape, &mut self.noise.bytes);
+            let hash = self.strings.write(start, &mut self.shape, &mut self.noise.bytes);
             terms.extend((field.kind == Kind::Text).then(|| field.key.with_hashed_text(hash)));
         }
         Some(())
