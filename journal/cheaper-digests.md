@@ -28,3 +28,5 @@ Agents build the same digests in 21.5 to 22.8 µs against 23.0 to 24.3.
 | --- | --- |
 | Store a small trace's digests as they came | Reducing them is only 2% of a coordinator in the storm, or 4 µs. The unreduced ones are about 350 B longer, which by estimate costs zstd and three replicas as much, and the disk may not grow. |
 | Store no digest, and make it again from the spans for a later revision | Spans do not say which calls had no reply, which visits still run, or what redaction hid. The answers would differ. |
+
+[A later change](a-traces-bytes.md) stores small traces' digests as they came after all, less what their spans repeat.
