@@ -210,6 +210,7 @@ fn serve(
             Received::Message(ToCoordinator::Offer(offer)) => match offer.reason {
                 OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
                     tickets += 1;
+                    replies.push(ToAgent::OffersRead(tickets));
                     collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new(), 0));
                     replies.push(ToAgent::Ask {
                         trace: offer.trace,
