@@ -11,7 +11,8 @@ fn request(trace: u64, host: &str, country: &str, operation: &str) -> Seal {
     let entry =
         Span { attributes: vec![text("country", country), text("parcel", &trace.to_string())], ..span(1, 0, "quote") };
     let lookup = Span { attributes: vec![text("table", operation)], ..span(2, 1, operation) };
-    let mut seal = seal(trace, 0, vec![group("edge", "gateway", [entry]), group(host, "rates", [lookup])]);
+    let call = Span { kind: 3, attributes: vec![text("table", "remote")], ..span(3, 2, operation) };
+    let mut seal = seal(trace, 0, vec![group("edge", "gateway", [entry]), group(host, "rates", [call, lookup])]);
     let site = Site { service: "rates".into(), operation: operation.into(), host: host.into(), span: 2 };
     seal.headline.cause = Some(RootCause { basis: Basis::Failure, site, error: "KeyError".into() }.into());
     seal

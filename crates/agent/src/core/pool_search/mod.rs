@@ -20,7 +20,8 @@ use crate::pool::log::Walk;
 
 /// Work is counted in bytes that are unfolded or looked through. All searches together earn this much in a millisecond,
 /// which is about a third of a core.
-const WORK_PER_MS: usize = 600_000;
+const WORK_PER_MS: usize = 2_000_000;
+const RECORD_WORK: usize = 128;
 /// A turn spends the earnings of at most this long, so it holds up no pin for more than about a third of that.
 const LONGEST_SAVING_MS: u64 = 50;
 const TURN_INTERVAL_MS: u64 = 5;
@@ -120,10 +121,11 @@ impl Agent {
             host: &self.settings.name,
             came_ms: *came_ms.start(),
         };
-        let candidates = records(bytes).flatten().map(|(record, _)| record);
+        let mut work = bytes.len();
+        let candidates = records(bytes).flatten().map(|(record, _)| record).inspect(|_| work += RECORD_WORK);
         let candidates = candidates.filter(|record| !is_baseline || record.header.trace.spread(id) < last);
         let traces = Vec::from_iter(candidates.filter(|it| matcher.completes(it, &context)).map(|it| it.header.trace));
-        let mut work = bytes.len() + std::mem::take(&mut matcher.work);
+        work += std::mem::take(&mut matcher.work);
         // A record has no time of its own, so the block's matches are taken to be spread over the time that it was open.
         let (open_ms, count) = (came_ms.end().saturating_sub(*came_ms.start()), traces.len() as u64);
         let order = |place: u64, trace: TraceId| match is_baseline {

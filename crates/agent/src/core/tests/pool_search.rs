@@ -118,7 +118,7 @@ fn a_search_takes_several_turns_holds_up_no_pin_and_runs_once_for_all_coordinato
     rig.fill(8 << 20);
     rig.receive(0, question(by(&["parcel.id=1"])));
     rig.receive(1, question(by(&["parcel.id=1"])));
-    rig.wait(10);
+    rig.wait(5);
     rig.ask(0, 1, Class::Error);
     assert_eq!((rig.pieces().len(), rig.pool_matches().len()), (1, 0));
     rig.now.ms += POOL_SEARCH_MS;

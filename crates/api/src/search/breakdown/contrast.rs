@@ -65,7 +65,7 @@ pub(super) fn distinctive<'a>(flagged: &'a [Values], usual: &'a [Values]) -> (Ve
     for values in &compared {
         // A status only says again that the request has failed.
         for (key, held) in values.by_key.iter().filter(|(key, _)| !is_status_key(key.as_bytes())) {
-            let resource_of = held.is_of_resource.then_some(&values.place.0);
+            let resource_of = held.is_of_resource.then_some(&values.place.service);
             held.texts.iter().for_each(|text| shares.entry((key, text)).or_default().0.add(resource_of));
         }
     }
@@ -93,6 +93,6 @@ pub(super) fn distinctive<'a>(flagged: &'a [Values], usual: &'a [Values]) -> (Ve
 pub(super) fn places(flagged: &[Values]) -> (HashSet<Place>, Option<String>) {
     let known = flagged.iter().filter(|values| !values.by_key.is_empty());
     let places = HashSet::from_iter(known.map(|values| values.place.clone()));
-    let services = Vec::from_iter(HashSet::from_iter(places.iter().map(|(service, _)| service.to_string())));
+    let services = Vec::from_iter(HashSet::from_iter(places.iter().map(|place| place.service.to_string())));
     (places, <[String; 1]>::try_from(services).ok().map(|[service]| service))
 }

@@ -89,7 +89,7 @@ fn count_by<'a>(key: &str, causes: &'a [OfCause]) -> (Vec<(&'a Text, Having<'a>)
         match (named, held) {
             (Some(name), _) if !name.is_empty() => counts.entry(name).or_default().add(None),
             (None, Some(held)) => {
-                let resource_of = held.is_of_resource.then_some(&values.place.0);
+                let resource_of = held.is_of_resource.then_some(&values.place.service);
                 held.texts.iter().for_each(|text| counts.entry(text).or_default().add(resource_of));
             }
             _ => without += 1,
@@ -123,7 +123,7 @@ impl Api {
             let describe = |opened: Opened| async move {
                 let cause = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
                 let is_troubled = matches!(opened.outline.class, Category::Error | Category::Slow);
-                let healthy = places.iter().filter(|(service, _)| !is_troubled || *service != cause.site.service);
+                let healthy = places.iter().filter(|place| !is_troubled || place.service != cause.site.service);
                 let healthy = healthy.cloned().collect();
                 values::at_places(&opened, healthy).await
             };

@@ -22,10 +22,15 @@ const MOST_ANCESTORS: usize = 64;
 const MOST_KEYS: usize = 256;
 const MOST_ELEMENTS: usize = 16;
 /// A longer value is cut, and ends in an ellipsis.
-pub(super) const LONGEST_VALUE: usize = 256;
+const LONGEST_VALUE: usize = 256;
 
-/// A service, and a span's name.
-pub(super) type Place = (Text, Text);
+/// Spans are comparable if these are the same. A service's server and client spans often share a name, such as `GET`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Place {
+    pub service: Text,
+    name: Text,
+    kind: u8,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Values {
@@ -73,7 +78,7 @@ pub(super) async fn at_places(opened: &Opened, mut places: HashSet<Place>) -> Re
 }
 
 fn place_of(span: &Span, head: &SpanHead<'_>) -> Place {
-    (span.source.service.clone(), backtrail_rules::name(head.name))
+    Place { service: span.source.service.clone(), name: backtrail_rules::name(head.name), kind: head.kind }
 }
 
 /// Reads the trace until it has the `most` spans that are wanted.
