@@ -89,7 +89,15 @@ fn seal(number: u64, source: &Arc<Source>) -> Seal {
         stored_by: None,
         round: None,
         filing: Default::default(),
-        headline: Headline { start_unix_ns, duration_ns, spans: 1, hosts: 1, ..Headline::default() },
+        headline: Headline {
+            service: source.service.clone(),
+            operation: "quote".into(),
+            start_unix_ns,
+            duration_ns,
+            spans: 1,
+            hosts: 1,
+            ..Headline::default()
+        },
         as_of_unix_us: 0,
         watched_until_unix_us: 0,
         trigger_count: Default::default(),

@@ -85,7 +85,7 @@ pub struct PoolSearch {
 /// A search keeps the least of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Match {
-    /// Its age in microseconds, or for a baseline a hash on which all hosts agree.
+    /// Its age in microseconds, or for a baseline its rough age and then a hash on which all hosts agree.
     pub order: u64,
     pub trace: TraceId,
 }

@@ -28,6 +28,9 @@ const TURN_INTERVAL_MS: u64 = 5;
 /// A further search is answered at once, as having reached nothing.
 const MOST_SEARCHES: usize = 16;
 const ANSWERS_KEPT: usize = 32;
+/// A baseline is drawn from the latest stretch of this length, and from earlier ones only if that has too few requests. A sample of
+/// whole pools would favour the quiet hosts, whose history is longer.
+const BASELINE_STRETCH_MS: u64 = 30_000;
 
 #[derive(Default)]
 pub struct PoolSearches {
@@ -114,6 +117,8 @@ impl Agent {
         let PoolSearch { id, is_baseline, limit, .. } = matcher.wanted;
         let (age_ms, limit) = (began_ms.saturating_sub(*came_ms.end()), limit.min(MOST_MATCHES));
         let last = answer.matches.least.last().filter(|_| answer.matches.has_more).map_or(u64::MAX, |it| it.order);
+        let stretch = (age_ms / BASELINE_STRETCH_MS).min(u16::MAX.into()) << 48;
+        let drawn = |trace: TraceId| stretch | trace.spread(id) >> 16;
         let context = Context {
             sources: &self.sources,
             templates: &self.templates,
@@ -123,13 +128,13 @@ impl Agent {
         };
         let mut work = bytes.len();
         let candidates = records(bytes).flatten().map(|(record, _)| record).inspect(|_| work += RECORD_WORK);
-        let candidates = candidates.filter(|record| !is_baseline || record.header.trace.spread(id) < last);
+        let candidates = candidates.filter(|record| !is_baseline || drawn(record.header.trace) < last);
         let traces = Vec::from_iter(candidates.filter(|it| matcher.completes(it, &context)).map(|it| it.header.trace));
         work += std::mem::take(&mut matcher.work);
         // A record has no time of its own, so the block's matches are taken to be spread over the time that it was open.
         let (open_ms, count) = (came_ms.end().saturating_sub(*came_ms.start()), traces.len() as u64);
         let order = |place: u64, trace: TraceId| match is_baseline {
-            true => trace.spread(id),
+            true => drawn(trace),
             false => 1000 * age_ms + place * 1000 * (open_ms + 1) / count,
         };
         let mut least = Vec::new();
@@ -147,7 +152,8 @@ impl Agent {
         // A block that a pin has carried round the log is older than the blocks before it, which are still to be read.
         let is_in_order = self.pool.log.whole_since_ms().is_none_or(|since_ms| *came_ms.start() > since_ms);
         let reached_age_ms = answer.reached_age_ms.max(is_in_order.then_some(age_ms));
-        answer.reached_age_ms = reached_age_ms.filter(|_| is_baseline || !answer.matches.has_more);
+        let has_enough = is_in_order && answer.matches.has_more && (!is_baseline || last < stretch);
+        answer.reached_age_ms = reached_age_ms.filter(|_| !has_enough);
         work
     }
 

@@ -108,8 +108,11 @@ fn a_baseline_is_spread_over_the_pool_and_has_no_failed_or_flagged_request() {
     let baseline = PoolSearch { is_baseline: true, ..by(&[]) };
     assert_eq!(std::collections::BTreeSet::from_iter(rig.find(baseline.clone())), [1, 3].into());
     rig.serve_parcels(5..=4000);
-    let sample = rig.find(baseline);
+    let sample = rig.find(baseline.clone());
     assert!(sample.len() == 100 && (30..70).contains(&sample.iter().filter(|&&parcel| parcel < 2000).count()));
+    rig.wait(40_000);
+    rig.serve_parcels(5000..=5200);
+    assert_eq!(rig.find(baseline).iter().filter(|&&parcel| parcel >= 5000).count(), 100);
 }
 
 #[test]
