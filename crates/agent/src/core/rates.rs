@@ -38,7 +38,8 @@ pub struct Rates {
     ahead_ms: i64,
     clock_read_ms: Option<u64>,
     open: RateReport,
-    opened_ms: u64,
+    /// The host's count when `open` began.
+    dropped_records: u64,
     ends_ms: u64,
     /// The place of each row of `open`.
     places: Map<Text, Map<(OperationKey, bool), usize>>,
@@ -192,7 +193,7 @@ impl Agent {
         let (id, is_on_time) = (rates.open.id, now_ms < rates.ends_ms + STALL_MS);
         let id = ReportId { sequence: id.sequence + 1, ..id };
         let mut report = std::mem::replace(&mut rates.open, RateReport { id, is_whole: is_on_time, ..<_>::default() });
-        report.is_whole &= is_on_time && self.totals.loss_ms.is_none_or(|loss_ms| loss_ms < rates.opened_ms);
+        report.is_whole &= is_on_time && self.totals.dropped_records == rates.dropped_records;
         report.rows.retain(|row| row.requests.count + row.requests.failed > 0);
         for row in report.rows.iter_mut().filter(|row| row.is_entry) {
             row.requests.slow_ns = self.judge.timings.slow_ns(&row.service, row.operation);
@@ -203,7 +204,7 @@ impl Agent {
         rates.closed.push_back(report.into());
         rates.places.clear();
         rates.shortcuts.clear();
-        rates.opened_ms = now_ms;
+        rates.dropped_records = self.totals.dropped_records;
         rates.date_open_interval(now_ms);
     }
 }

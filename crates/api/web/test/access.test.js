@@ -31,6 +31,11 @@ test("a reader sees traces, and is told which token a trigger needs", async (con
   await tab.goto(`${site}/trace/${await quote("x")}`);
   await tab.getByText("Trigger it now").click();
   await tab.locator(".absent", { hasText: /only reads.*api\.token.*backtrail trigger/ }).waitFor();
+  await tab.goto(`${site}/?service=rates`);
+  await tab.getByText("Search the hosts").click();
+  await tab.locator(".keep", { hasText: /only reads.*api\.token.*backtrail trigger/ }).waitFor();
+  const headers = { authorization: `Bearer ${tokenIn("reader/read.token").trim()}` };
+  assert.equal((await fetch(`${site}/api/v1/alerts`, { method: "POST", headers, body: "{}" })).status, 403);
 });
 
 test("over TLS the token signs in, and a wrong one does not", async (context) => {

@@ -30,6 +30,8 @@ pub(super) struct Sums {
     unix_ms: u64,
     /// The start of the newest interval that had ended when the roster was read.
     due_unix_ms: u64,
+    /// The hosts of that roster, and with them in `roster` those that have just left, perhaps without their last report.
+    present: Vec<(HostId, Text)>,
     roster: Roster,
     names: HashMap<(Text, OperationKey), Text>,
     /// Each host's last report, and its start.
@@ -64,6 +66,8 @@ impl Sums {
     }
 
     pub(super) fn set_fleet(&mut self, roster: Vec<(HostId, Text)>, names: Vec<((Text, OperationKey), Text)>) {
+        let former = std::mem::replace(&mut self.present, roster.clone());
+        let roster = Vec::from_iter(BTreeMap::from_iter(former.into_iter().chain(roster)));
         self.cursors = roster.iter().filter_map(|&(host, _)| Some((host, *self.cursors.get(&host)?))).collect();
         (self.roster, self.names) = (roster.into(), names.into_iter().collect());
         self.due_unix_ms = self.newest_ended_unix_ms();
@@ -151,6 +155,8 @@ fn a_report_counts_once_and_hosts_with_no_whole_report_are_named() {
     let (mut sums, [a, b, c]) = (Sums::new(7), ["a", "b", "c"].map(HostId::of));
     assert!(sums.set_time(111_000));
     sums.set_fleet(vec![(a, "a".into()), (b, "b".into()), (c, "c".into())], Vec::new());
+    // The third host leaves the fleet.
+    sums.set_fleet(vec![(a, "a".into()), (b, "b".into())], Vec::new());
     let row = RateRow { service: "rates".into(), requests: Requests { count: 5, ..<_>::default() }, ..<_>::default() };
     for (host, run, is_whole) in [(a, 1, true), (a, 1, true), (b, 1, false), (b, 2, false)] {
         let id = ReportId { run, sequence: 0 };
