@@ -7,6 +7,7 @@ A trace also took about 20 kB on all replicas, with an aim of 12 to 15, and [the
 
 **Both aims are missed.** Those three parts now take about 87 µs, of a coordinator's 143, in one run on a shared machine; the rest of the coordinator was changed meanwhile too.
 A pack is a tenth smaller. By the table below a trace takes 19 kB on three replicas before its term index, where it took 21.
+The next full-size run had these changes and many others. It stored all 11.4 million traces at 18.7 kB each, with indexes, which just filled the disks.
 
 ## Where the bytes go
 
