@@ -11,7 +11,7 @@
 
 Only a decision that reaches the verdict leaves, and only from 10,000 facts. Pieces and grants stay in the part.
 
-**Gain.** No turn's work now grows with the verdict, by the counted steps of `no_turn_of_a_giants_verdict_grows_with_its_size`. A scripted trace is stored while a giant's verdict is held back for 6 s. The job of a million messages was not timed again on real processes.
+**Gain.** No turn's work now grows with the verdict, by the counted steps of `no_turn_of_a_giants_verdict_grows_with_its_size`. A scripted trace is stored while a giant's verdict is held back for 6 s. In one run of the job with a million messages, none of the 80 traces beside it missed its 10 s. The longest took 6 s, which is the usual wait.
 
 **Checked** with the simulator's `--giant-facts 3`, which sends most traces this way. Of 400 seeds each, plain, `--harsh` and `--churning`, one failed, and none did without the flag.
 Harsh seed 5329 has a needless gap for a first export, after a host did not answer the last round. That looks like the known issue of a stall at the end of the wait.
