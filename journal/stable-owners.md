@@ -32,5 +32,5 @@ The rules for [leaving a slow coordinator](busy-coordinators.md) were made when 
 
 With three coordinators at 50,000 traces/s, one had 2,000 conflicts a second at the end of the storm before, and 2 after. That is one run each, with [the new bounds](three-bounds-on-admission.md), and the weights that were sampled afterwards had not moved.
 
-A run on a crowded machine shows the agents' rules under moving weights. Three coordinators shared two cores at 20,000 traces/s, and their weights swung between 8 and 100. The two that I read had about 520 conflicts in 250,000 seals.
+A run on a crowded machine shows the agents' rules under moving weights. Three coordinators shared two cores at 20,000 traces/s, and their weights swung between 8 and 100. They had 2,120 conflicts in 269,000 seals.
 That swing is the last fault above. Its fix is tested in the balancer's model.
