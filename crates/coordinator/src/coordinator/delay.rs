@@ -9,7 +9,8 @@ const AVERAGED_OVER: f64 = millis(500).0 as f64;
 /// Waiting slow traces count for at most this. In an overload every queue is full of them, and their length says nothing of
 /// which coordinator is slow: weights that followed it swung all the time.
 const LONGEST_SLOW_WAIT: Micros = SILENCE.times(2);
-/// A walk and a commit that take no longer than this make no trace late, so they count as equal when coordinators are weighed.
+/// A walk and a commit that take no longer than this are lost in the wait for a first export. So they count as equal when
+/// coordinators are weighed, unless there is no such wait.
 const HARMLESS: Micros = SILENCE;
 
 #[derive(Debug, Default)]
@@ -65,8 +66,8 @@ impl Delay {
         walk_time(self.round_trip.0) + self.commit + self.wait()
     }
 
-    pub(super) fn for_weighing(&self) -> Micros {
-        self.expected().max(HARMLESS + self.wait())
+    pub(super) fn for_weighing(&self, export_delay: Micros) -> Micros {
+        self.expected().max(HARMLESS.min(export_delay) + self.wait())
     }
 
     fn wait(&self) -> Micros {
@@ -86,4 +87,11 @@ fn the_delay_counts_the_backlog_and_passes_once_there_is_no_work() {
     assert!((2_500_000..2_800_000).contains(&delay.expected().0), "{:?}", delay.expected());
     delay.note(None, Micros::ZERO, &Stats { backlog: 0, ..stats }, 0, Instant(7_000_000));
     assert_eq!(delay.expected(), Micros::ZERO);
+}
+
+#[test]
+fn a_short_delay_is_weighed_only_where_no_wait_for_a_first_export_hides_it() {
+    let mut delay = Delay::default();
+    delay.note(Some(millis(50)), millis(100), &Stats::default(), 0, Instant::START);
+    assert_eq!([0, 6_000].map(|ms| delay.for_weighing(millis(ms))), [millis(300), HARMLESS]);
 }

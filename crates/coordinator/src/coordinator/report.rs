@@ -121,7 +121,7 @@ impl Report {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
-            delay_ms: (delay.for_weighing().0 / 1000) as u32,
+            delay_ms: (delay.for_weighing(common.settings.export_delay.into()).0 / 1000) as u32,
             traces_per_s: delay.traces_per_s(),
             goodbyes: std::mem::take(&mut self.goodbyes),
             tier: tier.clone(),
