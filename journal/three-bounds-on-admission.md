@@ -69,3 +69,18 @@ The lab was killed before it had cleaned up, so each run had the earlier ones' l
 | One on eight cores, offered 60,000/s | | 50,170 on 7.8 cores, for five seconds |
 
 The last two filled the machine, so their players lagged by up to 4 s. The driver took a fifth of a core. Four cores are now all in use, so the rest of the way to 36,000 is the cost of a trace.
+
+## What still misses
+
+`fleet-overload` has not passed. Both runs had 120 hosts and one store node, on a machine whose load was over 100, so neither had its core to itself.
+
+| | three coordinators on one core | one on one core | required |
+| --- | --- | --- | --- |
+| Stored a second: steady, overload | 5,103; 3,751 | 7,634; 5,007 | 95% |
+| Errors whole in 10 s | 94% | 93% | 99.9% |
+| Stored traces that were in time | 66% | 78% | 80% |
+| Late pins | 19, up to 3.2 s | None | None |
+
+Neither refused an error. In the first, each coordinator had a third of a core, of which disk interrupts took a tenth, and round trips reached 1 s with 1 MB in hand. Its three least queues, of 20,000 each, are stored late and explain the 66%.
+Reading offers was 4% of its profile, so that does not explain the lower rate. In the second the player lagged by 5.7 s, and offers swung between 6,000 and 24,000 a second. Either that lag or the agents' shedding made the swing.
+A run on a quiet machine must tell which. If pins are late there too, the next step is to begin fewer traces in a turn that took long.
