@@ -29,6 +29,7 @@ SERVERS = {
     "flask": "gunicorn services:flask_app() --bind 127.0.0.1:{port} --log-level error",
     "fastapi": "uvicorn --factory services:fastapi_app --port {port} --log-level error --timeout-keep-alive 3600",
     "express": "node service.js {port} http",
+    "layers": "node service.js {port} http layers",
     "fetch": "node service.js {port} fetch",
 }
 SPAN_LOOPS = {"python": "python services.py", "node": "node service.js"}

@@ -1,18 +1,20 @@
 "use strict";
 // The Node service of run.py, which does what services.py does. With no port it times a batch of spans for each line of input.
 
+const [port, client, hasLayers] = process.argv.slice(2);
 if (process.env.OTEL_SERVICE_NAME) {
   const { ExpressInstrumentation } = require("@opentelemetry/instrumentation-express");
   const { HttpInstrumentation } = require("@opentelemetry/instrumentation-http");
   const { UndiciInstrumentation } = require("@opentelemetry/instrumentation-undici");
-  const instrumentations = [new HttpInstrumentation(), new UndiciInstrumentation(), new ExpressInstrumentation()];
+  const ignoreLayersType = hasLayers ? [] : ["router", "middleware", "request_handler"];
+  const instrumentations = [new HttpInstrumentation(), new UndiciInstrumentation(), new ExpressInstrumentation({ ignoreLayersType })];
   new (require("@opentelemetry/sdk-node").NodeSDK)({ instrumentations }).start();
 }
 const http = require("node:http");
 const { trace } = require("@opentelemetry/api");
 
 const tracer = trace.getTracer("rates");
-const [port, client] = process.argv.slice(2);
+
 const ATTRIBUTES = {
   "db.system.name": "postgresql",
   "db.namespace": "rates",

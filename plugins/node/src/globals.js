@@ -10,7 +10,7 @@ const API_GLOBALS = Symbol.for("opentelemetry.js.api.1");
  * @param {() => void} onPropagator The same for a propagator.
  */
 function watchGlobals(onProvider, onPropagator) {
-  /** @type {(globals: object, name: string, value: unknown) => void} */
+  /** @type {(globals: object, name: PropertyKey, value: unknown) => void} */
   const define = (globals, name, value) =>
     void Object.defineProperty(globals, name, { value, configurable: true, enumerable: true, writable: true });
   // On the prototype, these outlast the `delete` with which the API unregisters.
@@ -30,12 +30,11 @@ function watchGlobals(onProvider, onPropagator) {
       onPropagator();
     },
   };
-  /** @type {unknown} */
-  let current;
-  /** @type {(globals: unknown) => void} */
-  const set = (globals) => void (current = globals instanceof Object ? Object.setPrototypeOf(globals, setters) : globals);
-  set(Reflect.get(globalThis, API_GLOBALS));
-  Object.defineProperty(globalThis, API_GLOBALS, { get: () => current, set, configurable: true, enumerable: true });
+  /** @type {(globals: object) => void} */
+  const set = (globals) => define(globalThis, API_GLOBALS, Object.setPrototypeOf(globals, setters));
+  const present = Reflect.get(globalThis, API_GLOBALS);
+  if (present) set(present);
+  else Object.defineProperty(globalThis, API_GLOBALS, { set, configurable: true });
 }
 
 module.exports = { API_GLOBALS, watchGlobals };

@@ -26,23 +26,29 @@ const { watchUndici } = require("./undici.js");
 /**
  * What is used of the SDK's tracer provider, which has no public way to add a processor.
  * @typedef {object} Private
- * @property {{_spanProcessors: Exporting[]}} [_activeSpanProcessor]
+ * @property {Exporting & {_spanProcessors: Exporting[]}} [_activeSpanProcessor]
  * @property {import("@opentelemetry/sdk-trace-base").ReadableSpan["resource"]} _resource
  * @typedef {Private & import("./tracers.js").Provider} Provider
  */
+
+const skippers = new WeakSet();
 
 /**
  * Saves the SDK from exporting to the agent the spans that the plug-in has delivered there.
  * @param {Exporting} exporting
  * @param {string} address
+ * @returns {boolean} Whether the processor has no use for those spans.
  */
 function skipCopies(exporting, address) {
   let transport = exporting._exporter?._delegate;
   while (transport?._transport) transport = transport._transport;
   const endpoint = transport?._parameters?.url ?? transport?._parameters?.address ?? "";
-  if (addressOf(endpoint) !== address || Object.hasOwn(exporting, "onEnd")) return;
-  const stockEnd = exporting.onEnd.bind(exporting);
-  exporting.onEnd = (span) => (delivers(span) ? undefined : stockEnd(span));
+  if (addressOf(endpoint) === address && !Object.hasOwn(exporting, "onEnd")) {
+    const stockEnd = exporting.onEnd.bind(exporting);
+    skippers.add((exporting.onEnd = (span) => (delivers(span) ? undefined : stockEnd(span))));
+  }
+  // An application's subclass may do more as a span starts.
+  return skippers.has(exporting.onEnd) && /^(Batch|Simple)SpanProcessor$/.test(exporting.constructor.name) && !Object.hasOwn(exporting, "onStart");
 }
 
 /**
@@ -57,19 +63,25 @@ function install(provider, seesCalls) {
     return undefined;
   }
   const address = agentAddress();
-  const onAgent = () => active._spanProcessors.forEach((each) => skipCopies(each, address));
+  const others = [...active._spanProcessors];
+  let isAlone = others.length === 0;
+  const onAgent = () => void (isAlone = !others.map((each) => skipCopies(each, address)).includes(false));
   const link = new Link(address, { origin: originOf(resource, { name: "" }), seesCalls, onAgent });
   const [recorder, countLoss] = [new Recorder(link, seesCalls), () => link.countLoss()];
   // The stamp comes before every exporter, and the record after whatever the application's processors change.
   active._spanProcessors.unshift({ onStart() {}, onEnd: guarded((span) => recorder.stamp(span), countLoss), async forceFlush() {}, async shutdown() {} });
-  active._spanProcessors.push({
+  /** @type {Exporting} */
+  const own = {
     onStart: guarded((span, context) => recorder.onStart(span, context), countLoss),
     onEnd: guarded((span) => recorder.onEnd(span), countLoss),
     forceFlush: () => link.flush(),
     // A server may go on with its requests after the SDK has been shut down, so the link stays.
     shutdown: () => link.flush(),
-  });
-  patchTracers(provider);
+  };
+  const count = active._spanProcessors.push(own);
+  /** @type {import("./quick/spans.js").Processor} A span that no other processor wants needs no stamp. */
+  const direct = { onStart: own.onStart, onEnd: (span) => (delivers(span) ? own : active).onEnd(span) };
+  patchTracers(provider, () => (isAlone && active._spanProcessors.length === count ? direct : active));
   watchRequests();
   resource.waitForAsyncAttributes?.().catch(diag.warn);
 

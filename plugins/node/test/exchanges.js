@@ -87,6 +87,9 @@ async function main() {
   for (const [place, options] of [...odd, { protocol: "ftp:" }, { headers: { "a b": "" } }, { signal: AbortSignal.abort() }].entries()) {
     await run(`odd options ${place}`, () => send(http, { host, port, ...options }));
   }
+  for (const url of [`HTTP://127.0.0.1:${port}`, `http://127.1:${port}/`, `http://a:b@127.0.0.1:${port}/`, `${origin}?a=1`, `${origin}/#a`, "http://127.0.0.1:99999/", "nonsense"]) {
+    await run(`odd URL ${url}`, () => send(http, url));
+  }
   await run("no listener", () => once(http.get(origin), "close"));
   await run("suppressed", () => context.with(suppressTracing(context.active()), () => send(http, origin)));
   for (const options of [...ATTRIBUTES.map((attributes) => ({ attributes })), { root: true }, { kind: 3 }]) {

@@ -40,3 +40,16 @@ test("a hook of the application's and a metric reader still get every request", 
     });`;
   assert.equal((await runAlone(program)).stdout, "hook,hook,hook,hook,metric,metric,metric,metric");
 });
+
+test("a quick span is one of the SDK's, with its times, limits and events", async () => {
+  const program = `
+    require("../src/register.js");
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false, spanLimits: { attributeCountLimit: 2 } }).start();
+    const [stock, quick] = [1, 2].map(() => require("@opentelemetry/api").trace.getTracer("").startSpan("job", { attributes: { a: 1 } }));
+    for (const span of [stock, quick]) span.setAttributes({ b: 2, c: 3 }).addEvent("sent").end();
+    const ns = ([seconds, rest]) => BigInt(seconds) * 10n ** 9n + BigInt(rest);
+    console.log(quick instanceof stock.constructor, quick.constructor !== stock.constructor, ns(quick.duration) > 0, ns(quick.startTime) + ns(quick.duration) === ns(quick.endTime));`;
+  const { stdout, lines } = await runAlone(program);
+  const [stock, quick] = lines.filter((span) => span.name).map((span) => [span.attributes.slice(0, -1), span.droppedAttributesCount, span.events[0].name]);
+  assert.deepEqual([stdout, quick], ["true true true true\n", stock]);
+});

@@ -1,7 +1,6 @@
 "use strict";
 // The stock instrumentation's attributes for a usual request. Each function gives nothing for any other request.
 
-const { urlToHttpOptions } = require("node:url");
 const { isPlain } = require("./usual.js");
 
 /** @typedef {import("@opentelemetry/api").Attributes} Attributes */
@@ -11,6 +10,7 @@ const BYTE = String.raw`(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`;
 const IPV4 = String.raw`(?:${BYTE}\.){3}${BYTE}`;
 // A URL with such a host is valid. In a name, the last label must not be a number.
 const HOST = new RegExp(String.raw`^(?!.*xn--)(${IPV4}|(?:[\w-]+\.)*[a-z][\w-]*)(?::([1-9]\d{0,4}))?$`, "i");
+const PLAIN_URL = new RegExp(String.raw`^(https?:)//(?!.*xn--)((${IPV4}|(?:[a-z\d-]+\.)*[a-z][a-z\d-]*)(?::([1-9]\d{0,4}))?)(/.*)?$`);
 const FIRST_CLIENT = new RegExp(`^${IPV4}(?=,|$)`);
 
 /**
@@ -56,12 +56,14 @@ function optionsOf([first, second], count) {
     const options = first;
     return { protocol: options.host ? "http:" : undefined, ...options };
   }
-  const url = typeof first === "string" && URL.canParse(first) ? new URL(first) : first;
-  if (!(url instanceof URL) || count > 2 || (count === 2 && second?.constructor !== Object)) return undefined;
+  const isText = typeof first === "string";
+  const url = (isText || first instanceof URL) && PLAIN_URL.exec(isText ? first : first.href);
+  if (!url || count > 2 || (count === 2 && second?.constructor !== Object) || url[4] === "80" || url[4] === "443") return undefined;
   /** @type {RequestOptions} */
-  const { protocol, hostname, port, path, auth } = urlToHttpOptions(url);
-  if (auth) return undefined;
-  return { protocol, hostname, path, ...(port && { port }), ...(url !== first && { host: url.host }), ...(count === 2 && Object(second)) };
+  const options = { protocol: url[1], hostname: url[3], path: url[5] ?? "/" };
+  if (url[4]) options.port = Number(url[4]);
+  if (isText) options.host = url[2];
+  return count === 2 ? Object.assign(options, second) : options;
 }
 
 /**

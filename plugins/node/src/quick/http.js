@@ -40,7 +40,7 @@ const NO_START = [0, 0];
 function bindEvents(own, emitter) {
   const stockEmit = emitter.emit;
   emitter.emit = function (...event) {
-    return this.listenerCount(event[0]) === 0 ? stockEmit.apply(this, event) : context.with(own, Reflect.apply, undefined, stockEmit, this, event);
+    return context.active() === own ? stockEmit.apply(this, event) : context.with(own, Reflect.apply, undefined, stockEmit, this, event);
   };
 }
 
