@@ -68,6 +68,12 @@ point, which may be in the application. Go turns the same fault into a panic on 
 
 To reach 2 ms, a plug-in must implement OpenTelemetry's API itself, as Python's does. Under the Java agent the stock instrumentation would still be too much.
 
+An otherwise idle machine gave the same picture in three runs: Go 0.97 to 1.18 of the stock SDK, Spring Boot 1.7 to 2.1, and a hand-built Java SDK 1.6 to 3.3. In a profile of Spring Boot the plug-in's own code took about 110 µs:
+35 in writes, 18 in its two threads, and 10 to 14 each in settling a call, injecting, sampling, extracting and encoding. Even free writes would leave it above the stock SDK, so no second design was built.
+Settling now looks up fewer attributes, which was not measured.
+
+Half of the agent's 20 µs is its idle cost, spread over only 250 requests a second. Back to back, as Python and Node are measured, it takes 5 to 7 µs.
+
 ## What misled the measurements
 
 - The first caller opened a connection for each request, so each Go request also grew a new stack, for 45 µs.

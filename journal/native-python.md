@@ -67,3 +67,11 @@ Trying the reserve only after a drop would have counted a loss that never was, s
 - SDK 1.45 drops a full span's oldest attributes, and later ones drop the newest. A gRPC handler that set 128 attributes and then raised had lost its code, and fired nothing. Running the tests on the oldest SDK that the plug-in allows found it.
 - **A truncated ring killed a process that had enabled `faulthandler`.** That handler restores ours and raises the signal again, with no address. Ours now returns from the first such signal, so the access faults once more. Python still prints "Fatal Python error", and goes on.
 - Under uWSGI an idle worker takes 30 s to exit, and under gevent the batch processor's thread prints a `KeyError` at exit. The stock SDK does both without the plug-in.
+
+## FastAPI, again
+
+Counting bytecodes found what sampling had not. Tracing added 11,300 to a request, and half were in the import system: httpx fails to import `sniffio` several times a call if it is not installed, and
+`opentelemetry-instrument` makes the path longer. The plug-in now takes the launcher's own folder off the path, and matches a plain route by its pattern alone. Together they leave 7,200. About three quarters of that
+gain is the path's, which an application with `sniffio` never paid for.
+
+On an otherwise idle machine FastAPI then added 0.24, 0.29 and 0.22 of the stock SDK's CPU, and Flask 0.21 and 0.23. That machine did not run the code from before, so the change's own gain in CPU is not known.

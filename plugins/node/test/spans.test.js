@@ -94,13 +94,16 @@ knownIssue("tracing_adds_at_most_three_percent_to_a_handler_of_600_microseconds"
   const attributes = Object.fromEntries(Array.from({ length: 12 }, (_, place) => [`attribute.${place}`, "v".repeat(24)]));
   function nanoseconds() {
     const began = process.hrtime.bigint();
-    const top = tracer.startSpan("GET /", { kind: SpanKind.SERVER, attributes }, ROOT_CONTEXT);
-    for (const name of ["SELECT", "render"]) tracer.startSpan(name, { attributes }, under(top)).end();
+    const top = tracer.startSpan("GET /", { kind: SpanKind.SERVER, attributes }, propagation.extract(ROOT_CONTEXT, HEADERS));
+    for (const name of ["middleware", "handler", "SELECT", "render"]) tracer.startSpan(name, { attributes }, under(top)).end();
+    const call = tracer.startSpan("GET", { kind: SpanKind.CLIENT, attributes }, under(top));
+    propagation.inject(under(call), {});
+    call.end();
     top.end();
     return Number(process.hrtime.bigint() - began);
   }
   // Every request pays at least the least of these, so the p99 does too. A busy machine only makes it longer.
   const added = Math.min(...Array.from({ length: 500 }, nanoseconds));
-  assert.ok(recorded().length >= 1500);
+  assert.ok(recorded().length >= 3000);
   if (added > 0.03 * 600_000) throw issue;
 });
