@@ -58,8 +58,6 @@ function classOn(stock) {
       this._spanProcessor = processor;
       this._spanLimits = tracer._spanLimits;
       this._attributeValueLengthLimit = tracer._spanLimits.attributeValueLengthLimit ?? 0;
-      /** @type {undefined} */
-      this._recordEndMetrics = undefined;
       this._performanceStartTime = performance.now();
       this._performanceOffset = now - (this._performanceStartTime + timeOrigin);
     }
