@@ -133,3 +133,39 @@ The store nodes' machines now have 8 cores, since their tunnels took one of 4.
 
 The lab changed too, since it had made its own load harder than planned. It batched every call for up to 8 ms, which stretched a request of 300 visits over 4 s; requests of 64 visits or more are no longer batched.
 And its flagged requests shared threads with the unflagged ones, so a machine that fell behind lost its peers' calls. They now have threads of their own.
+
+## The third run stored everything, and failed on `complete`
+
+Commit 7cdb0fe3, with the second run's command. One run, on new machines.
+
+| | Second run | Third |
+| --- | --- | --- |
+| Stored, of 11.43 million; triggers refused | 8.8 million; 4.9 million | All; none |
+| Whole in 10 s; `complete` in 10 s | 74%; 69% | **99.998%; 85.6%** |
+| Stored after, p99 | 11.4 s | 7.6 s |
+| Slowest pin | 3.4 s | Under 1.9 s |
+| Conflicts a second | 12,000 | At most 40 |
+| Cores in the storm: agents, coordinators, store nodes | 99, 22.4, 18.7 | 95, 19.9, 11.2 |
+| Between nodes, for a trace | 39 kB for each flagged one | 34 kB |
+| Disk for a trace, from one node's | | 18.7 kB: logs 14.8, term index 3.5, index 0.35 |
+| Requests that ran on for over 5 s; lost calls | 309,000; 2.9 million | 618; 62,000 |
+
+The lab read back 2.2% of the traces, and found no false `complete`. The giants and the wide request took 6.5 to 7.1 s. Several changes went in together, the lab's among them, so this does not say what each gained.
+
+**One host that stalled for 2 to 6 s cost every trace its verdict.** In the misses that name it, it was one of the busiest hosts. We infer that its agent had too small a share of a saturated machine, which played 35 other hosts too.
+A host that was stalled at a seal's deadline was not named, in case only its relay had stalled. Each such seal took the gap for a first export, and was then read back and judged again.
+That came to 40,000 a second against room for 12,000, and the backlog outlasted the storm. By then the busiest hosts had forgotten those requests, so some gaps stayed for good.
+This broke the design's rule that one host's trouble costs work only for its own traces.
+
+| Option | Result |
+| --- | --- |
+| Hold the seals until 9 s | Not built. It would spend the 3 s that a commit needs across a store's election. |
+| A ruling that lifts the nameless gap | Not built. It needs a new stored change, and tells on-call less than a name does. |
+| Name the host unless its link is relayed | A coordinator cannot tell without TLS. |
+| **Name the host once 1,000 traces are settling** | Chosen. One ruling then lifts the gap when the host answers. A quiet fleet still blames no host for its relay. |
+
+The lab's threads for unflagged requests now also give way to the agents. A real host has its own cores, and the report says what share of the requests was played.
+
+## The next runs' question
+
+**Do the other rows hold at this size:** churn with a rolling restart, the loss of a zone, a lost disk, and twice the storm? Each has passed or run on one machine at a fifteenth of the rate or less, where no backlog of corrections can form.

@@ -140,3 +140,21 @@ fn errors_are_pinned_in_time_as_a_sudden_overload_begins() {
 fn a_host_that_died_while_it_was_short_of_pins_ends_no_later_wait_for_a_first_export() {
     assert_eq!(crate::run(&Scenario::of_seed(100_841), None, None).violations, []);
 }
+
+#[test]
+fn a_host_that_stalls_in_a_storm_is_named_so_that_a_ruling_can_clear_it() {
+    let mut scenario = Scenario { export_wait: true, hosts: 30, ..storm(300, FaultKind::PauseAgent) };
+    (scenario.faults[0].at, scenario.faults[0].lasts) = (START + 7 * SECOND, 2_800 * MS);
+    scenario.workload = Workload { visits: (2, 2), span_noise: 10, ..scenario.workload };
+    assert_eq!(crate::run(&scenario, None, None).violations, []);
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 3 * PERIOD);
+    let (mut named, mut nameless) = (0, 0);
+    for trace in &world.truth.traces {
+        let revisions = &world.oracle.revisions[&trace.id];
+        assert!(revisions.iter().any(|it| it.gaps.is_empty() && it.committed <= trace.flagged + 10 * SECOND));
+        named += revisions[0].gaps.iter().filter(|gap| gap.host.is_some()).count();
+        nameless += revisions[0].gaps.iter().filter(|gap| gap.awaits_export()).count();
+    }
+    assert!(named > 300 && nameless < named / 10, "{named} named it, and {nameless} had to be judged again");
+}

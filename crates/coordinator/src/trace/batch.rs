@@ -55,7 +55,10 @@ impl Batch {
     }
 
     /// `None` while the closing round is worth waiting for.
-    pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
+    ///
+    /// A host that is still stalled at the deadline may be behind a stalled relay, so its traces are reopened to be sealed
+    /// without its name. In a storm that would leave too many to judge again. The seals then name it, and one ruling lifts that.
+    pub(crate) fn fate<'a>(&self, id: BatchId, is_storm: bool, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
             return (*now >= LastCall::since(self.last_call).deadline(true, fleet)).then_some(Fate::Reopened);
@@ -67,7 +70,7 @@ impl Batch {
             if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
                 return None;
             }
-            if fleet.is_mostly_mute(*now) || *now >= self.fired_at + DEADLINE {
+            if fleet.is_mostly_mute(*now) || (*now >= self.fired_at + DEADLINE && !is_storm) {
                 return Some(Fate::Reopened);
             }
         }

@@ -15,8 +15,8 @@ use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, LONG_AGO, Latest, Micr
 
 /// A wait that would pass the last call ends this long before it, so that its round can stand in for a stalled one.
 const MARGIN: Micros = millis(400);
-/// The time that it takes to read a stored trace, call the roll and commit a revision.
-const REVISION_TAKES: Micros = millis(1000);
+/// The time that it takes to read a stored trace, call the roll and commit a revision, in a large fleet's storm.
+const REVISION_TAKES: Micros = millis(2000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ExportWait {

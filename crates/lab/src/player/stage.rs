@@ -125,6 +125,7 @@ impl<'a> Stage<'a> {
 
     pub fn run(mut self, messages: &Receiver<Message>) {
         let Performance { clock, stop_us, ref remote, .. } = *self.performance;
+        let shortest_sleep = self.set_pace();
         let missed_us = if remote.is_some() { clock.us() } else { 0 };
         for stream in 0..self.player.setup.load.streams() {
             let turn = self.threads_of(stream).position(|thread| thread == self.thread);
@@ -153,11 +154,21 @@ impl<'a> Stage<'a> {
             let wake_us =
                 next_us.unwrap_or(stop_us).min(if has_news { self.reported_us + REPORT_INTERVAL_US } else { u64::MAX });
             // Messages that come meanwhile wake nobody.
-            std::thread::sleep(self.performance.shortest_sleep);
+            std::thread::sleep(shortest_sleep);
             let first = messages.recv_timeout(clock.until(wake_us).min(LONGEST_SLEEP));
             first.into_iter().chain(messages.try_iter()).for_each(|message| self.receive(message));
         }
         self.abandon();
+    }
+
+    /// Returns the thread's shortest sleep. A machine that plays many hosts and loses its CPU must fall behind with something,
+    /// so threads of untracked requests give way to the agents. The report says how many requests were really played.
+    fn set_pace(&self) -> Duration {
+        if self.thread < self.performance.threads {
+            return self.performance.shortest_sleep;
+        }
+        rustix::process::nice(10).expect("a thread may lower its own priority");
+        4 * self.performance.shortest_sleep
     }
 
     fn catch_up(&mut self, until_us: u64) {
