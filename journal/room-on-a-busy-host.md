@@ -21,7 +21,7 @@ A storm's pins depend on the fleet's rate and not on the pool's size, so the jou
 | And a table of the triggers' hosts and epochs | 460,000 | Not built. It adds a cold look-up to each pin and release. |
 | Slots that are written in place, with no second half | About twice as many | Not built. A pin's triggers must commit with the ledger, and one transaction can change every pin. |
 
-These counts are by arithmetic. A test holds 160,000 pins, a quarter of them with triggers, and asks for none back. The storm of 75,000 traces/s on 200 hosts needs about 130,000.
+These counts are by arithmetic. A test holds 160,000 pins, a quarter of them with triggers, and asks for none back. The storm of 75,000 traces/s on 200 hosts needs about 130,000. That storm has not been run with this change.
 
 A pin takes 496 bytes of heap, now that its links, its bookmark and its sets are made only when needed. A second, smaller form for pins that only wait would save most of that, but every reader of a pin would have to know both.
 
@@ -38,7 +38,10 @@ Two full passes remain. A snapshot of the journal is paid for by the changes tha
 | Stored traces | 0.3 million | 1.05 million |
 | Hot slots, MiB | 2 | 8 |
 
-The hot slots held a third of a second, and at full size unfolding was 6 to 7% of the agents' CPU. On one machine walks are quicker than that, and 8 MiB cost 1 and 5% more in two runs. So that gain is not shown.
+The hot slots held a third of a second, and at full size unfolding was 6 to 7% of the agents' CPU. With 8 MiB it was under 0.3% there. On one machine walks are quicker, and the larger slots cost 1 and 5% more in two runs.
+That full-size run does not show agents to be cheaper: they took 95 cores in the storm against 99, and 78 against 68 when they only recorded. It was on other machines, and its agents also counted requests, which was 3% of their profile.
+
+In one run of the `cost` benchmark with 5% flagged, the default pool kept 73 s at 9,000 visits/s, and the host gave 468 MiB in all.
 
 ## A host with ten times the traffic
 
