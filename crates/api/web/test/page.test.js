@@ -39,8 +39,9 @@ test("filters live in the address, and a bad one is explained", async () => {
   await page.selectOption("[name=class]", "error");
   await page.waitForURL(`${site}/?service=customs&class=error`);
   await shows("h2", "Duration over time");
-  const { x, y } = await page.locator(".plot").boundingBox();
-  await page.mouse.move(x + 100, y + 5);
+  const plot = page.getByRole("group", { name: "Duration of flagged requests" });
+  await plot.hover({ position: { x: 100, y: 5 } });
+  const { x, y } = await plot.boundingBox();
   await page.mouse.down();
   await page.mouse.move(x + 400, y + 5, { steps: 3 });
   await page.mouse.up();
