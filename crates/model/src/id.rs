@@ -151,6 +151,7 @@ pub struct Fingerprint(pub u64);
 impl Fingerprint {
     pub const BYTES: usize = 5;
 
+    #[inline]
     pub fn append_to(self, batch: &mut Vec<u8>) {
         batch.extend_from_slice(&self.0.to_le_bytes()[..Self::BYTES]);
     }
@@ -159,6 +160,13 @@ impl Fingerprint {
     pub fn read_all(batch: &[u8]) -> impl ExactSizeIterator<Item = Self> + '_ {
         let (fingerprints, _) = batch.as_chunks::<{ Self::BYTES }>();
         fingerprints.iter().map(|&[a, b, c, d, e]| Self(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])))
+    }
+
+    /// The four bits that it sets in its word of a Bloom filter.
+    #[inline]
+    pub fn sieve_bits(self) -> u64 {
+        let mixed = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        [40, 46, 52, 58].into_iter().fold(0, |bits, shift| bits | 1 << (mixed >> shift & 63))
     }
 
     /// Where a sorted batch has this fingerprint.

@@ -57,7 +57,7 @@ impl Sieve {
         while all.peek().is_some() {
             group.extend(all.by_ref().take(GROUP).inspect(|&fingerprint| fetch(words, fingerprint)));
             for fingerprint in group.drain(..) {
-                let (word, bits) = (&mut words[place(words, fingerprint)], bits(fingerprint));
+                let (word, bits) = (&mut words[place(words, fingerprint)], fingerprint.sieve_bits());
                 self.traces += usize::from(bits & !u64::from_ne_bytes(*word) != 0);
                 *word = (u64::from_ne_bytes(*word) | bits).to_ne_bytes();
             }
@@ -67,7 +67,8 @@ impl Sieve {
     /// Every fingerprint that was added, and a few that were not, with their places.
     pub fn sift(&self, batch: &[Fingerprint]) -> Vec<(u32, Fingerprint)> {
         let (words, mut passed) = (&*self.words, Vec::new());
-        let is_set = |&(_, one): &(u32, Fingerprint)| bits(one) & !u64::from_ne_bytes(words[place(words, one)]) == 0;
+        let is_set =
+            |&(_, one): &(u32, Fingerprint)| one.sieve_bits() & !u64::from_ne_bytes(words[place(words, one)]) == 0;
         for (first, group) in (0..).step_by(GROUP).zip(batch.chunks(GROUP)) {
             group.iter().for_each(|&fingerprint| fetch(words, fingerprint));
             passed.extend((first..).zip(group.iter().copied()).filter(is_set));
@@ -79,12 +80,6 @@ impl Sieve {
 #[inline]
 fn place(words: &[[u8; 8]], fingerprint: Fingerprint) -> usize {
     fingerprint.0 as usize & (words.len() - 1)
-}
-
-#[inline]
-fn bits(fingerprint: Fingerprint) -> u64 {
-    let mixed = fingerprint.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    [40, 46, 52, 58].into_iter().fold(0, |bits, shift| bits | 1 << (mixed >> shift & 63))
 }
 
 #[inline]

@@ -113,8 +113,7 @@ impl Notebook {
     pub(crate) fn take(&mut self, host: HostIndex, notes: &[Fingerprint], now: Instant) -> Vec<(u64, u32)> {
         self.notes += notes.len() as u64;
         self.index.add(host, notes, now);
-        let mut matches = Vec::new();
-        notes.iter().for_each(|&note| self.watches.of(note).for_each(|watch| matches.push(watch)));
+        let mut matches = self.watches.matching(notes);
         matches.retain(|(round, place)| self.sheets[round].noted_by(host).binary_search(place).is_err());
         matches
     }

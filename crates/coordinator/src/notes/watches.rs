@@ -1,9 +1,12 @@
 //! The traces that a coordinator watches in its hosts' place. Every note is looked up here, and nearly all miss.
 
 use backtrail_model::Fingerprint;
+use backtrail_model::fetch::fetch;
 use hashbrown::HashTable;
 
 const PLACE_BITS: u32 = 24;
+/// About 1 miss in 50 passes a full sieve.
+const WATCHES_A_WORD: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Watch {
@@ -29,30 +32,70 @@ fn hash(fingerprint: Fingerprint) -> u64 {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Watches(HashTable<Watch>);
+pub(crate) struct Watches {
+    table: HashTable<Watch>,
+    /// A Bloom filter. Unlike the table it can be fetched ahead, for a whole batch of notes. It is built again when it is full.
+    sieve: Vec<u64>,
+    sieved: usize,
+}
 
 impl Watches {
     pub(crate) fn add(&mut self, fingerprint: Fingerprint, batch: u64, place: u32) {
-        self.0.insert_unique(hash(fingerprint), Watch::new(fingerprint, batch, place), |it| hash(it.fingerprint()));
+        self.table.insert_unique(hash(fingerprint), Watch::new(fingerprint, batch, place), |it| hash(it.fingerprint()));
+        if self.sieved < self.sieve.len() * WATCHES_A_WORD {
+            self.sieved += 1;
+            return set_bits(&mut self.sieve, fingerprint);
+        }
+        self.sieved = self.table.len();
+        self.sieve = vec![0; (self.sieved * 3 / 2 / WATCHES_A_WORD).max(16).next_power_of_two()];
+        self.table.iter().for_each(|watch| set_bits(&mut self.sieve, watch.fingerprint()));
     }
 
     pub(super) fn remove(&mut self, fingerprint: Fingerprint, batch: u64, place: u32) {
-        if let Ok(entry) = self.0.find_entry(hash(fingerprint), |&it| it == Watch::new(fingerprint, batch, place)) {
+        if let Ok(entry) = self.table.find_entry(hash(fingerprint), |&it| it == Watch::new(fingerprint, batch, place)) {
             entry.remove();
         }
-        if self.0.is_empty() {
+        if self.table.is_empty() {
             *self = Self::default();
         }
     }
 
-    /// The batch and the place of each watch on the fingerprint.
-    #[inline]
-    pub(crate) fn of(&self, note: Fingerprint) -> impl Iterator<Item = (u64, u32)> {
-        let same = self.0.iter_hash(hash(note)).filter(move |it| it.fingerprint() == note);
-        same.map(|it| (it.batch, (it.placed % (1 << PLACE_BITS)) as u32))
+    /// The batch and the place of each watch on any of these.
+    pub(crate) fn matching(&self, notes: &[Fingerprint]) -> Vec<(u64, u32)> {
+        let (mut found, word) = (Vec::new(), |&note: &Fingerprint| &self.sieve[word_of(&self.sieve, note)]);
+        for some in notes.chunks(64).filter(|_| !self.table.is_empty()) {
+            some.iter().map(word).for_each(fetch);
+            for &note in some.iter().filter(|note| note.sieve_bits() & !word(note) == 0) {
+                let same = self.table.iter_hash(hash(note)).filter(|it| it.fingerprint() == note);
+                found.extend(same.map(|it| (it.batch, (it.placed % (1 << PLACE_BITS)) as u32)));
+            }
+        }
+        found
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.0.allocation_size()
+        self.table.allocation_size() + size_of_val(&self.sieve[..])
+    }
+}
+
+fn word_of(sieve: &[u64], fingerprint: Fingerprint) -> usize {
+    fingerprint.0 as usize & (sieve.len() - 1)
+}
+
+fn set_bits(sieve: &mut [u64], fingerprint: Fingerprint) {
+    sieve[word_of(sieve, fingerprint)] |= fingerprint.sieve_bits();
+}
+
+#[test]
+fn exactly_the_watches_that_have_not_ended_are_matched_as_they_turn_over() {
+    let fingerprint = |number: u64| backtrail_model::ClusterKey(7).fingerprint(u128::from(number / 2).into());
+    let (mut watches, all) = (Watches::default(), Vec::from_iter((0..5_000).step_by(2).map(fingerprint)));
+    for number in 0..5_000 {
+        watches.add(fingerprint(number), number, 7);
+        number.checked_sub(700).into_iter().for_each(|ended| watches.remove(fingerprint(ended), ended, 7));
+        if number % 50 == 0 {
+            let found = std::collections::BTreeSet::from_iter(watches.matching(&all));
+            assert!(found.into_iter().eq((number.saturating_sub(699)..=number).map(|batch| (batch, 7))));
+        }
     }
 }

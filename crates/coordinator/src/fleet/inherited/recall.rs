@@ -110,7 +110,7 @@ impl Inherited {
         let Some(recall) = self.recalls.hosts.get_mut(&host.id).filter(is_awaited) else { return };
         // Only a collection can give the gap for what the host has evicted.
         self.doubted.extend(answer.evicted.iter().filter_map(|&place| recall.matched.get(place as usize)));
-        let watches = answer.recalled.to_vec().into_iter().flat_map(|note| self.recalls.watches.of(note));
+        let watches = self.recalls.watches.matching(&answer.recalled.to_vec()).into_iter();
         recall.matched = watches.map(|(batch, place)| self.batches[batch as usize].traces[place as usize]).collect();
         recall.matched.sort_unstable();
         recall.matched.dedup();
