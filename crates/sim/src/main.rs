@@ -72,6 +72,9 @@ struct Kind {
     /// Gives each seed more hosts, which join, leave and are reset one after another.
     #[arg(long)]
     churning: bool,
+    /// Gives each seed notes, and late messages while links and coordinators fail.
+    #[arg(long)]
+    watching: bool,
     /// Gives each seed a storm and one slow host, coordinator or store.
     #[arg(long)]
     slow: bool,
@@ -90,6 +93,7 @@ impl Kind {
             Self { harsh: true, .. } => Scenario::harsh(seed),
             Self { stalling: true, .. } => Scenario::stalling(seed),
             Self { churning: true, .. } => Scenario::churning(seed),
+            Self { watching: true, .. } => Scenario::watching(seed),
             Self { slow: true, .. } => Scenario::slow(seed),
             _ => Scenario::of_seed(seed),
         }

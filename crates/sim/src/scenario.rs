@@ -188,6 +188,30 @@ impl Scenario {
         scenario
     }
 
+    /// The seed's scenario with notes, and with messages that come again while links and coordinators fail. Requests go on
+    /// past the first watches' end, so hosts vouch for those, and no last look makes up for a missed note.
+    pub fn watching(seed: u64) -> Self {
+        use FaultKind::{CutOffHost, DrainCoordinator, KillCoordinator, LoseCoordinator, ResetLink};
+        let (mut scenario, rng) = (Self::of_seed(seed), &mut SmallRng::seed_from_u64(!seed));
+        (scenario.hosts, scenario.notes, scenario.all_calls_direct) = (scenario.hosts + 6, true, false);
+        let workload = &mut scenario.workload;
+        (workload.requests, workload.period, workload.visits, workload.flagged) = (100, 90 * SECOND, (2, 3), 1.0);
+        (workload.hops, workload.busy_hosts) = (vec![Hop::RedeliveredLate, Hop::Mirrored], workload.busy_hosts.min(1));
+        let usual = [CutOffHost, CutOffHost, ResetLink, KillCoordinator, LoseCoordinator, DrainCoordinator];
+        scenario.faults.clear();
+        for _ in 0..rng.random_range(1..7) {
+            let kinds = if rng.random_bool(0.7) { &usual[..] } else { &FAULT_KINDS[..] };
+            scenario.faults.push(Fault {
+                at: START + rng.random_range(0..workload.period),
+                lasts: rng.random_range(MS..45 * SECOND),
+                kind: *kinds.choose(rng).expect("not empty"),
+                host: rng.random_range(0..scenario.hosts),
+                coordinator: rng.random_range(0..scenario.coordinators),
+            });
+        }
+        scenario
+    }
+
     /// The seed's scenario in a fleet that never stands still: most hosts join, leave or are reset, one after another, while
     /// earlier traces are watched. Sometimes the coordinators are restarted in turn too.
     pub fn churning(seed: u64) -> Self {

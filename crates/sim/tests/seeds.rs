@@ -22,6 +22,7 @@ const PAST_HARSH_FAILURES: &[u64] = &[
 const HARSH_SEEDS: u64 = 100;
 const STALLING_SEEDS: u64 = 60;
 const CHURNING_SEEDS: u64 = 60;
+const WATCHING_SEEDS: u64 = 12;
 const SLOW_SEEDS: u64 = 30;
 
 fn outcome(seed: u64, bug: Option<Bug>) -> Outcome {
@@ -82,6 +83,11 @@ fn every_promise_holds_while_hosts_come_and_go() {
 }
 
 #[test]
+fn every_promise_holds_while_coordinators_watch_by_notes() {
+    holds((0..WATCHING_SEEDS).into_par_iter(), Scenario::watching, "--watching");
+}
+
+#[test]
 fn every_promise_holds_with_a_slow_node() {
     holds((0..SLOW_SEEDS).into_par_iter().chain([45600478, 50000143]), Scenario::slow, "--slow");
 }
@@ -108,7 +114,9 @@ fn every_planted_bug_is_caught() {
         let fails = |scenario: &Scenario, planted| {
             run(scenario, planted, None).violations.iter().any(|found| found.check == bug.symptom())
         };
-        let mut scenarios = (0..SEEDS).flat_map(|seed| [Scenario::of_seed(seed), Scenario::harsh(seed)]);
+        let kinds: &[fn(u64) -> Scenario] =
+            if bug.needs_long_watches() { &[Scenario::watching] } else { &[Scenario::of_seed, Scenario::harsh] };
+        let mut scenarios = (0..SEEDS).flat_map(|seed| kinds.iter().map(move |kind| kind(seed)));
         let is_caught = scenarios.any(|one| fails(&one, Some(bug)) && !fails(&one, None));
         (!is_caught).then(|| format!("{} went unnoticed", bug.name()))
     }));

@@ -103,6 +103,11 @@ impl Bug {
         }
     }
 
+    /// Only [`Scenario::watching`](crate::Scenario::watching) is likely to show it.
+    pub fn needs_long_watches(self) -> bool {
+        matches!(self, Self::Other(Mistake::NoReplayOfNotes | Mistake::NoRecall))
+    }
+
     /// Returns false to drop the message.
     pub(crate) fn going_up(self, message: &mut ToCoordinator) -> bool {
         match self {
