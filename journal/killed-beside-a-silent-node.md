@@ -40,7 +40,7 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
   beside its own receipts, and returns them. A receipt is void if a process came after its writer that the writer's machine does not know. One number would not do: a rolled-back node that crashed once more would
   be its own predecessor. A callee that has lost that list has lost its receipts too, and hears every voter itself. This costs 9 to 80 bytes a poll, and one write for each new process.
 - **A receipt names its witnesses.** One loss was left, where 0.5.0 had none. B is killed and its machine snapshotted. It goes on by its receipt with C while A is cut off, and within a minute goes back and uses the
-  same receipt with A, while C is silent. A test elected leaders without the acknowledged traces. Two uses of one receipt must meet in some other node. So a receipt lists the live nodes, up to 15, and a process that uses it must have called
+  same receipt with A, while C is silent. A test elected leaders without the acknowledged traces. Two uses of one receipt must meet in some other node. So a receipt lists the nodes that its writer heard last, up to 15, and a process that uses it must have called
   most of them, or half with the first. They need not hold the group. Only a node that has run since it heard the writer counts, so other nodes' lineages are no longer saved: two machines that went back together would have vouched for each other.
 
 ## What remains

@@ -118,7 +118,7 @@ impl Receipts {
         (is_last && is_recent).then_some((receipt, testifying))
     }
 
-    /// For the receipts from now on: the other live nodes, with the one that was heard last at their head.
+    /// For the receipts from now on: the nodes that were heard lately, with the one that was heard last at their head.
     pub fn set_witnesses(&self, nodes: impl IntoIterator<Item = u64>) {
         *self.witnesses.lock() = nodes.into_iter().filter(|node| *node != self.node).take(MOST_WITNESSES).collect();
     }

@@ -3,23 +3,24 @@
 use futures::future::join_all;
 
 use crate::harness::{Cluster, SHARDS, copy, until};
+use crate::writer::Writer;
 
-/// Cuts a node off, until node 1 has noticed.
-async fn silence(cluster: &Cluster, node: usize) {
+/// Cuts a node off, until node 1 has noticed and the others have gone on without it.
+async fn silence(cluster: &Cluster, writer: &mut Writer, node: usize) {
     cluster.cut(node, true);
     until("its silence is noticed", async || {
         let stores = cluster.get(1, "/api/v1/cluster").await.1["stores"].take();
-        stores.as_array().unwrap().iter().any(|it| it["address"] == cluster.address(node) && it["up"] == false)
+        stores.as_array().unwrap().iter().all(|it| it["up"] == (it["address"] != cluster.address(node)))
     })
     .await;
+    writer.store(10).await;
 }
 
-/// Each node leads a group, so the killed one and the silent one each lead one too.
 #[tokio::test]
 async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    silence(&cluster, 2).await;
+    silence(&cluster, &mut writer, 2).await;
     cluster.crash(1).await;
     cluster.run(1);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
@@ -30,7 +31,7 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.check(&[2], &writer.stored).await;
 }
 
-/// Whichever node falls silent, two of the killed one's three witnesses are left.
+/// Whichever node falls silent, two of the killed one's three witnesses are left. The killed one and the silent one each lead a group.
 #[tokio::test]
 async fn one_of_four_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
     let mut cluster = Cluster::start(4, |_| {}).await;
@@ -39,7 +40,8 @@ async fn one_of_four_nodes_that_is_killed_just_as_another_falls_silent_does_not_
     cluster.cut(2, true);
     cluster.crash(1).await;
     cluster.run(1);
-    writer.store(10).await;
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
+    assert!(stored.is_ok(), "writes have stalled");
     cluster.check(&[0, 1, 3], &writer.stored).await;
 }
 
@@ -82,7 +84,7 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     let mut writer = cluster.writer();
     writer.store(10).await;
     if rollback == Rollback::MachineThatOnlyOneHeard {
-        silence(&cluster, 0).await;
+        silence(&cluster, &mut writer, 0).await;
         cluster.crash(1).await;
     } else {
         cluster.stop(1).await;
