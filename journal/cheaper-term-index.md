@@ -46,3 +46,29 @@ The machine was too busy to tell these apart.
 
 **Counting kinds is slower.** It took 65 to 74 ms against 42 to 58. Calls between store nodes had begun to name their fields, which was 3.9% of all searches' samples where postcard had been 0.5%. A shard's tallies now go without names.
 Kinds then took 42 to 77 ms against 30 to 46, so that was not the whole cause. Opening blocks takes no more of their time than it did. The rest is spread over the store's threads, and has not been found.
+
+## A second try
+
+**The index now takes about half of 0.5.0's time, and the sum 0.67 to 0.92. The aim is still missed,** since storing is no cheaper in this benchmark, which has no readers.
+
+The indexer reads 2 MiB of blocks in one call past the page cache, and opens them in one job. Packs had become cheaper to open meanwhile, and the two were not measured apart.
+The same benchmark was stopped once it had stored its traces, and the nodes' CPU was read until the index was built, less their idling. Each pair ran at once, in memory, on a busy machine.
+Only full segments are indexed, so the share of indexed traces differs between runs.
+
+| traces | storing, µs: 0.5.0, now | indexing, µs | MB of runs |
+| --- | --- | --- | --- |
+| 120,000 | 48, 53 | 36, 16 | 142, 130 |
+| 200,000 | 40, 40 | 68, 32 | 258, 209 |
+| 200,000 | 46, 63 | 54, 29 | 221, 250 |
+
+At full size the searches' threads still took about 0.4 cores a node once indexing had begun, or over 60 µs a trace. Letting the index wait until a storm ends would hide that and save nothing, so it was not done.
+
+**Kinds are quicker than in 0.5.0.** Each of 50 kinds had two lookups of its example, each confirmed by a quorum, and then opened its whole block. The examples now share one lookup, and only their evidence is decoded.
+Medians in ms, from two alternating pairs among 200,000 traces:
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| Kinds; of a service | 38, 69; 53, 119 | 31, 45; 39, 62 |
+| Read by ID | 1.8, 1.5 | 1.7, 1.8 |
+| Newest; by host | 21, 29; 45, 74 | 22, 30; 45, 76 |
+| An attribute of one trace; of none | 26, 51; 31, 49 | 37, 51; 32, 48 |

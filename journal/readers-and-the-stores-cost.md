@@ -65,3 +65,19 @@ Three nodes took 4,000 traces a second for 36 s. One lost its folder after 12 s,
 | After | 7.7 s, twice | 317, 317 |
 
 Without the relay both took 1.2 to 2.1 s, which is why one machine never showed it.
+
+The wider window and the later takeover did not slow `store-flapping` or `store-slow-at-peak`. Side by side with 20 hosts, the p99 of reads went from 173 and 194 ms to 169 and 174, and that of the wait from 747 and 831 ms to 845 and 753.
+On crowded cores the new build missed the reads' gate of 200 ms in both, with 225 and 208. When both builds ran there at once, both missed it by far.
+
+## At full size, and what is left
+
+In the third run the stores took 11.2 cores for a third more traces, against 18.7 and an aim of 7. The mean commit stayed at 0.35 to 0.5 s, and the logs have three takeovers. Coordinators had stopped collecting traces twice, so not all of that is owed to these changes.
+
+| what is left | why it stays |
+| --- | --- |
+| Readers take 0.2 to 0.4 cores a node, about a third of it in waking threads. | A poll still goes to a disk thread and back, in case a filter is on a disk that hangs. Answering it from memory first was not built. |
+| A second thread for Raft | In one storm each of 12,000 traces/s, one thread took 1.10 cores and two 1.09. |
+| The [term index](cheaper-term-index.md), from 120 s on | It opens every block once. |
+| Each filter is on disk twice, in its pack and in a segment: 0.9 of a replica's 6.2 kB | If followers kept only rows, a search after a change of leader would read 30 times the bytes. |
+
+The disks had no waste to remove. Nothing is preallocated, the reserve is 64 MiB, and the index by ID is 2%.
