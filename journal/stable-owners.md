@@ -34,3 +34,10 @@ With three coordinators at 50,000 traces/s, one had 2,000 conflicts a second at 
 
 A run on a crowded machine shows the agents' rules under moving weights. Three coordinators shared two cores at 20,000 traces/s, and their weights swung between 8 and 100. They had 2,120 conflicts in 269,000 seals.
 That swing is the last fault above. Its fix is tested in the balancer's model.
+
+At full size, on 7cdb0fe3, there were no conflicts, refusals or late pins. That commit also collects a trace for less, so the run does not show how much these rules were needed.
+
+## What it cost
+
+Counting a short delay as 1 s made a narrow link keep its weight for 4 s. `coordinator-slow-at-peak` (40 hosts, bandwidth) has no wait for a first export, and its p99 rose to 3.4 s against a gate of 2.
+The floor now applies only where that wait hides the delay. The p99 was then 1.7 s, beside 2.2 s for 64dd4f9f. Each is one run on a crowded machine, and none had the wait.
