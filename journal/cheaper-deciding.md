@@ -29,6 +29,8 @@ Figures compare only within a row. All but rows 2 to 4 had huge pages, as a coor
 Real clusters of 120 hosts ran side by side on twelve crowded cores, one pair each. At 4,000 traces/s these threads took 120 µs at 64dd4f9f and 78 at e8185054. That also includes keeping each part on one thread, and the cache of free blocks.
 Rows 5 and 6 together gave only 3.5% and 0% in two such pairs at 6,000/s. A turn there has about two traces, so there is little to prefetch.
 
+On a quiet machine, three alternating runs gave 67.1, 67.0 and 72.9 µs with row 1 alone, and 55.1, 58.2 and 54.2 at b421cb7d.
+
 At full size, on 7cdb0fe3, the coordinators took 19.9 cores for 75,000 traces/s. These threads had 37% of the listed samples on one of them, which is about 95 µs a trace.
 
 ## Reopening
