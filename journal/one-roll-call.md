@@ -15,7 +15,7 @@ replaced the first. A host that joined in between had a pool younger than the re
 | A closing round names earlier rounds, and repeats those to a host that did not watch them | A round is closed by three or four later ones, so such a host would get more than in 0.5.0. A hit would also arrive in a round that its trace is not in. |
 | The trace enters a second round as before, but a covered host is sent nothing for it | Kept. A host that is not covered gets exactly the old second roll call, and rulings needed no change. |
 
-A host's `notes` are the fingerprints for which a record has come. The coordinator keeps them for 10 s, and matches them when the closing round is answered.
+A host's *notes* (since renamed *alerts*, to free the word for [notes](notes.md)) are the fingerprints for which a record has come. The coordinator keeps them for 10 s, and matches them when the closing round is answered.
 Hosts that note every trace, and so need no first roll call either, would fit the same seam: they differ only in which rounds they are covered for.
 
 ## Which round is `as_of`?

@@ -1,51 +1,48 @@
-# Ten thousand hosts at five times the traffic (simulated)
+# Ten thousand hosts at 375,000 traces/s
 
-*Narrowing a roll call to a service, the remedy below, was removed in 0.4.0 by [the proof](the-proof.md), which asks every host.*
+**Question.** At five times Larkspur's size, what breaks first, and what would mend it? Nothing here ran on real machines. Bytes are simulated, and cores are computed from [measured costs](notes.md#measurements).
 
-**Question.** What does each node send and receive at five times Larkspur's size, and where does the fleet-wide roll
-call stop being affordable?
+## Bytes
 
-**Method.** 10,000 hosts, 2,000 services and 40 coordinators, at commit 7e89483. A whole storm took 4.8 GB at 2,000 hosts,
-so one coordinator was simulated with its fortieth of the traces, and a host's figures are multiplied by 40. At 2,000
-hosts that shortcut gave 360 frames/s and 52 kB/s for a host on direct calls, where the whole fleet gave 361 and 51.4;
-on mixed calls, 226 kB/s against 234. The command is
-`backtrail-sim cost --hosts 10000 --coordinators 1 --traces-per-s 9375 --routes mixed`. The kinds of call are those of
-[walk-or-roll-call.md](walk-or-roll-call.md). Control bytes are uncompressed, in both directions, without spans or TCP
-headers. Nodes compute in no time, so these are counts and say nothing of CPU.
+One of 30 coordinators was simulated with its share: `backtrail-sim cost --hosts 10000 --coordinators 1 --traces-per-s 12500 --seconds 3 --notes 300`. Random notes stand for the unflagged requests.
+At 2,000 hosts and 6 coordinators a link has 1,500 of those. Control bytes are uncompressed, in both directions, without spans, TLS or TCP. One run each, with no violation and every trace whole.
 
-| traces/s | calls | a host: frames, messages, control | a coordinator: frames, messages, control |
+| hosts | finding hosts by | a coordinator's frames/s | its fingerprints/s | its control, MB/s | control for a trace, kB |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 | Roll call | 65,000 | 34 million | 165 | 13.2 |
+| 2,000 | Notes | 61,000 | 277,000 | 44 | 3.5 |
+| 10,000 | Notes | 211,000 | 449,000 | 63 | 5.0 |
+| 10,000 | Roll call, computed: the run was stopped at 11 GB of memory | 220,000 | 170 million | 720 | 58 |
+
+A trace took 34 kB between real nodes at 2,000 hosts, which notes should bring to 28. At 10,000 hosts add 1.5 kB of control, and 12 more frames at about 75 bytes of TLS and TCP.
+That is **about 30 kB, or 1.09 times**, against a target of 1.25. With the roll call alone it is about 67 kB, or twice its own figure at 2,000.
+
+## Cores
+
+The 2,000-host column is the full-size run, without notes. Its links' share is from 0.5.0's cost of 0.6 ms for a link each second, and 0.37 ms on the agent.
+
+| | 2,000 hosts, 6 coordinators | 10,000 and 30, roll call | 10,000 and 30, notes |
 | --- | --- | --- | --- |
-| 7,500 (0.1%) | mixed | 440/s, 1,600/s, 13 kB/s | 109,000/s, 0.39 M/s, 3.3 MB/s |
-| 82,500 (1.1%) | mixed | 670/s, 2,300/s, 30 kB/s | 168,000/s, 0.58 M/s, 7.6 MB/s |
-| 375,000 (storm) | direct | 900/s, 2,200/s, 61 kB/s | 224,000/s, 0.56 M/s, 15 MB/s |
-| 375,000 | mixed | 1,100/s, 5,200/s, 90 kB/s | 283,000/s, 1.3 M/s, 23 MB/s |
-| 375,000 | mesh | 1,100/s, 3,100/s, 77 kB/s | 266,000/s, 0.78 M/s, 19 MB/s |
-| 375,000 | mixed, before queues were narrowed | 1,100/s, 5,200/s, 896 kB/s | 287,000/s, 1.3 M/s, 224 MB/s |
-| 375,000 | blind mesh | 1,100/s, 3,100/s, 1,941 kB/s | 265,000/s, 0.78 M/s, 485 MB/s |
+| Coordinators: traces + links + finding hosts | 12.4 + 7.2 + 0.3 | 62 + 180 + 7 | 62 + 180 + 6 |
+| Store nodes | 11 | 56 | 56 |
+| Collection for a trace, µs | 415 | 810 | 810 |
+| Agents: links + finding hosts | 4 + 10 | 110 + 260 | 110 + about 0 |
 
-No run had a violation, and every trace came out whole.
+So the goal for CPU is missed by a factor of two, and links are the whole cause.
 
-**Where it stops.** A trace on the fleet's roll call costs 5 bytes a host. Its own spans are 20 kB, so the roll call
-outweighs the raw trace from 4,000 hosts, and a trace compressed threefold from about 1,300. At 2,000 hosts a blind storm
-costs each coordinator 107 MB/s, which it can bear. At 10,000 it costs 485 MB/s, nearly 4 Gbit/s, and 19 GB/s in all to
-collect 7.5 GB/s of spans.
+## What breaks, in order
 
-**The remedy** is to name the callee's service, which narrows the roll call to that service's hosts: 485 MB/s becomes
-19. Extending that to queues took mixed traffic from 224 MB/s to 23. Calls that name nothing, and services that export
-through OTLP, still go to the fleet; a fleet of that size made mostly of those should be split into clusters.
-
-**What is left.** Every round goes to every host, even with no fingerprint for it, so that a host that has just started
-a service can say so. Five rounds a second are 100,000 of a coordinator's frames at any load, and are nearly all of the
-first row. Skipping hosts that a round does not concern would remove them, but would trust a registration that may be
-stale, so it was not done. Fewer, larger coordinators divide that cost.
-
-**At 3dafa32** the storm rows were run again. Frames fell by a quarter.
-Mixed traffic rose from 23 to 71 MB/s a coordinator: a tenth of its traces now go to the fleet. I take those to be the slow walks that c20e8ad sends there
-to keep the pin promise, and did not confirm it. That path takes at most 1.2 million fingerprints a round.
-
-| Calls | A host: messages/s, kB/s | A coordinator: messages/s, MB/s |
+| what | why | what would mend it |
 | --- | --- | --- |
-| `direct` | 2,100, 60 | 530,000, 15 |
-| `mesh`: proxied, and naming their service | 2,900, 74 | 720,000, 18 |
-| `mixed` | 5,000, 285 | 1,260,000, 71 |
-| `blind-mesh`: proxied, and naming nothing | 2,800, 1,940 | 700,000, 485 |
+| 1. Links | They cost hosts × coordinators. Each coordinator's 10,000 take 6 cores before any trace, and its traces 2 more, so a machine of 8 is full. More coordinators do not help. | Frames every 200 ms would halve that, within the 2 s for pins. Relays for 50 hosts each would divide it by 50. |
+| 2. The deciding thread | It takes every answer and pong, and all notes. It was about a third busy at 2,000 hosts, and notes add a fifth. So it also stands in the way of fewer, larger coordinators. | Relays that merge the answers with no news; notes sifted on the links' threads |
+| 3. Whatever notes cannot serve | A storm's first 4 s, and traces with IDs from outside, cost each coordinator 480 MB/s or more. A host's table of watches holds 16 s of those, and then declines them. | `--notes always` for the first. For the second, [a filter of older traces](notes.md#options). |
+| 4. Overload | Holds go to every host, so a queue has room for 16,000 traces, or 1.3 s. | Narrow the holds, which needs the request's date in its offer |
+| 5. The fleet's group | One Raft group takes every host's status and pending triggers. Its limit was not measured. | A ledger for each shard |
+| 6. Disks | 18.7 kB a trace is 7 GB/s. | Sixty store nodes |
+
+Until relays exist, a fleet of this size should be several clusters, split where few requests cross.
+
+## Earlier
+
+Up to 0.3.0 a roll call went only to the hosts of the service that a call named. That took a blind storm from 485 MB/s a coordinator to 19. It could not see a mirror to another service, and [the proof](the-proof.md) removed it.

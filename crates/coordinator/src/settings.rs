@@ -62,9 +62,9 @@ impl Default for Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Following {
     /// While that costs less than naming each flagged trace to every host.
+    #[default]
     Auto,
     Always,
-    #[default]
     Never,
 }
 
