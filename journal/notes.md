@@ -42,7 +42,8 @@ forgets it and sends an empty piece, and no gap names it. Waiting for a second a
 what it has forgotten ahead of its next piece, and the coordinator amends its answers. `NoteCountsAsPin` plants the bug.
 
 **The simulator hardly tested the watch.** Its requests end early, so no later round lets a host vouch, and a last look made up for any missed note. A planted bug that went unnoticed showed this. `--watching` plays 90 s of requests.
-Of 1,800 such seeds 7 fail, all with an untrue gap, and all 7 fail without notes too.
+Of 1,800 such seeds 7 fail, all with an untrue gap, and all 7 fail without notes too. Two are the known gap for a first export. In four, such as 141 and 720000232, a trace with an unmarked ID doubts a host
+for a loss that the oracle thinks too old; shorter seeds could not show that. In 720001097 a whole trace is said to lack a caller. I have not found whether the product or the oracle is wrong in those five.
 
 ## Measurements
 
@@ -75,8 +76,8 @@ So an agent was measured apart, at its real rate: `cargo bench -p backtrail-agen
 | --- | --- | --- | --- | --- |
 | Fingerprint to a host | 3.9 | 70 ns (52 to 83) | Not measured again; 2 ns in 0.5.0 | The second table |
 | Visit's notes | 6.1 | Within the noise, which is about 100 ns | 60 ns (40 to 76) | The deciding thread, without the disturbed run |
-| Look-up | | | 1.6 µs | A profile at 60 hosts |
-| Link, for a second | 0.7 kB | Not measured again; 0.37 ms in 0.5.0 | Likewise 0.6 ms | The simulator |
+| Look-up | | | 1.6 µs in the index. All the work on rounds took 8.6 µs a trace. | A profile at 60 hosts |
+| Link, for a second | At most 2.4 kB | Not measured again; 0.37 ms in 0.5.0 | Likewise 0.6 ms | The simulator at 2,000 and 10,000 hosts, for the bytes |
 
 The first version took 84 ns for a visit's notes in that profile, and 65 of them in the table of watches, whose cache misses came in turn. A Bloom filter that is fetched ahead now stands before it. That change was not timed by itself.
 A note is still twice the probe's 30 ns.
@@ -95,6 +96,9 @@ So a storm's trace should fall from 34 kB to about 28. The simulator, with one c
 Its traces are named 1.4 times each, so it gains more.
 
 Notes save about ten cores of the hosts and **add about one to collection**, all on the deciding threads, with about 400 MB on each coordinator. The two break even near 1%, so following begins at three fingerprints spared for each note.
+
+With `--notes auto`, 500 real agents and a thinned storm of 5,000 traces/s, narrowing began after about 3.5 s and then took every trace. All were `complete` in 10 s in both of two runs.
+In the first the machine was crowded: the player fell 3.7 s behind, 4 gaps for a first export were untrue, and the p99 missed its gate by 29 ms.
 
 ## What is left
 
