@@ -5,7 +5,7 @@
 [One roll call](one-roll-call.md) still costs hosts × traces. At 2,000 hosts that is 7.7 of a trace's 34 kB. In a full-size run's profile, an eighth of one machine of hosts went to the tables that roll calls fill and that every visit probes.
 At 10,000 hosts the fingerprints would [outweigh all else](ten-thousand-hosts.md). A *note* turns that round: a host sends the fingerprint of each trace that it records, and is asked only about those. Notes cost visits, flagged or not.
 
-**Both are kept.** The roll call clearly wins at 0.1% flagged and in small fleets, and notes in a large fleet's storm. A coordinator changes between them by itself.
+**Both are kept, and the roll call is the default.** The roll call clearly wins at 0.1% flagged and in small fleets, and notes in a large fleet's storm. With `--notes auto` a coordinator changes between them by itself.
 **Notes have not run on over 500 real hosts**, and they serve only traces whose ID an SDK made at the root.
 
 ## Options
@@ -42,8 +42,16 @@ forgets it and sends an empty piece, and no gap names it. Waiting for a second a
 what it has forgotten ahead of its next piece, and the coordinator amends its answers. `NoteCountsAsPin` plants the bug.
 
 **The simulator hardly tested the watch.** Its requests end early, so no later round lets a host vouch, and a last look made up for any missed note. A planted bug that went unnoticed showed this. `--watching` plays 90 s of requests.
-Of 1,800 such seeds 7 fail, all with an untrue gap, and all 7 fail without notes too. Two are the known gap for a first export. In four, such as 141 and 720000232, a trace with an unmarked ID doubts a host
+Of 1,800 such seeds 7 fail, all with an untrue gap, and all 7 fail without notes too. Two are the known gap for a first export. In four, such as 141 and 720000232, a trace with an unmarked ID, in a seed with parents from outside, doubts a host
 for a loss that the oracle thinks too old; shorter seeds could not show that. In 720001097 a whole trace is said to lack a caller. I have not found whether the product or the oracle is wrong in those five.
+
+## Why they are off
+
+I made `auto` the default once every checker passed. A review then found a false `complete` that none of them could. I had taken a marked ID to mean that its root had made it, and the model and the simulator assume the same.
+But a retry can begin a second root under its first request's ID. If only the retry is flagged, it dates the trace, and the first request's hosts are not asked. The roll call finds them.
+
+A fix needs each of five SDKs to say in a visit's Begin that it has just made the ID, or an ID that holds its own date. Neither is built, so notes are a declaration, as `--all-calls-direct` is.
+The same review found that a goodbye was not preceded by the host's last notes, and that a restarted agent forgot that it had been followed.
 
 ## Measurements
 

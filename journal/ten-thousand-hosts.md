@@ -15,7 +15,7 @@ At 2,000 hosts and 6 coordinators a link has 1,500 of those. Control bytes are u
 | 10,000 | Roll call, computed: the run was stopped at 11 GB of memory | 220,000 | 170 million | 710 | 57 |
 
 A trace took 34 kB between real nodes at 2,000 hosts, which notes should bring to 28. At 10,000 hosts add 1.5 kB of control, and 12 more frames at about 75 bytes of TLS and TCP.
-That is **about 30 kB, or 1.09 times**, against a target of 1.25. With the roll call alone it is about 67 kB, or twice its own figure at 2,000.
+That is **about 30 kB, or 1.09 times**, against a target of 1.25. With the roll call alone, which is [still the default](notes.md#why-they-are-off), it is about 67 kB, or twice its own figure at 2,000.
 
 ## Cores
 
