@@ -21,3 +21,7 @@ Harsh seed 5329 has a needless gap for a first export, after a host did not answ
 - Reading a giant's stored facts for a later revision still happens in the part. So do tidying them when a host begins a second stream, and answering `/api/v1/collections`.
 - A piece that was set aside is dropped if its link closes before the verdict ends. It then counts as a hit, so its host is asked again or gets a gap.
 - The giant itself is no quicker. Alone, a million spans are stored in 5.9 s, which is the wait for a first export. The 10.3 s of the full-size run was in an overload, and was not reproduced.
+
+## A bug
+
+Only new input was set aside. An offer that a flood had left unread reached the giant while it was away, and the coordinator panicked. Such offers now wait with the giant.

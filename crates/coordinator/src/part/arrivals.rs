@@ -91,7 +91,9 @@ impl Turn<'_> {
         while self.offers_left > 0
             && let Some(((sender, came_at), mut offer)) = self.budget.offers.pop()
         {
-            if !sender.is_replaced(&self.shared.fleet) {
+            if let Some(giant) = self.table.away.iter_mut().find(|away| away.trace == offer.trace) {
+                giant.offers.push(((sender, came_at), offer));
+            } else if !sender.is_replaced(&self.shared.fleet) {
                 self.offers_left -= 1;
                 offer.waited_ms = offer.waited_ms.saturating_add(((self.shared.now - came_at) / millis(1)) as u32);
                 self.handle_offer(sender, offer);

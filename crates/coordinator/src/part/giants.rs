@@ -6,12 +6,14 @@
 use std::sync::Arc;
 
 use backtrail_model::{Ticket, TraceId};
+use backtrail_wire::link::Offer;
 use backtrail_wire::store::StoreReply;
 
-use super::{Errand, Input, Turn};
+use super::{Errand, Input, Sender, Turn};
 use crate::fleet::Hit;
 use crate::intake::{Item, Share};
 use crate::stats::Stats;
+use crate::time::Instant;
 use crate::trace::{Alarm, Collection, Common, Next, Output, Shared};
 
 /// A collection that has left its part, and what its verdict has come to.
@@ -38,6 +40,8 @@ pub(super) struct Away {
     ticket: Ticket,
     pub trace: TraceId,
     input: Input,
+    /// Those that were waiting to be read as it left.
+    pub offers: Vec<((Sender, Instant), Box<Offer>)>,
 }
 
 impl Away {
@@ -78,7 +82,7 @@ impl Turn<'_> {
         let mut collection = self.table.take_away(ticket);
         // Its timer and its place in the line lapse while it is away.
         (collection.schedule.alarm, collection.schedule.is_in_line) = (Alarm::NONE, false);
-        self.table.away.push(Away { ticket, trace: collection.trace, input: Input::default() });
+        self.table.away.push(Away { ticket, trace: collection.trace, input: Input::default(), offers: Vec::new() });
         let Stats { held_bytes, traces, .. } = *self.shared.stats;
         let levels = Stats { held_bytes, traces, ..Stats::default() };
         self.leaving.push(Giant { collection, levels, stats: levels, output: Output::default(), next: Next::Judge });
@@ -92,7 +96,8 @@ impl Turn<'_> {
             (own.held_bytes, own.traces) = (own.held_bytes - levels.held_bytes, own.traces - levels.traces);
             self.table.put_back(collection);
             self.carry_out(ticket, next);
-            for Away { input: earlier, .. } in self.table.away.extract_if(.., |away| away.ticket == ticket) {
+            for Away { input: earlier, offers, .. } in self.table.away.extract_if(.., |away| away.ticket == ticket) {
+                offers.into_iter().for_each(|(origin, offer)| self.budget.offers.push(origin, offer));
                 input.shares.splice(..0, earlier.shares);
                 input.replies.splice(..0, earlier.replies);
                 input.errands.splice(..0, earlier.errands);

@@ -5,7 +5,7 @@ use backtrail_model::{Class, TraceId};
 use backtrail_wire::link::OfferReason;
 use backtrail_wire::store::StoreReply;
 
-use crate::rig::{Rig, TRACE, Via};
+use crate::rig::{Rig, TICK_MS, TRACE, Via};
 
 /// A request that counts as a giant, and whose verdict has begun. With it come its entry and the trail of that one's call.
 fn being_judged() -> (Rig, u64, String) {
@@ -61,4 +61,30 @@ fn another_trace_of_its_part_is_stored_during_the_verdict() {
     rig.visit(3, 0, "");
     assert_eq!(rig.collect(3, 6000), ["1 spans"]);
     assert!(rig.core.is_lent(TRACE));
+}
+
+#[test]
+fn a_trigger_that_was_still_unread_as_the_verdict_began_waits_for_it() {
+    let triggered = || {
+        let mut rig = Rig::on_defaults(8);
+        rig.replace_coordinator_with(Settings { giant_facts: 2, parts: 1, ..Settings::default() });
+        rig.pair(Via::Proxy);
+        rig.held_jobs = Some(Vec::new());
+        rig.fire(0, Class::Error);
+        rig
+    };
+    let (mut ahead, mut rig) = (triggered(), triggered());
+    ahead.run(TICK_MS);
+    while !ahead.core.is_lent(TRACE) {
+        [&mut ahead, &mut rig].into_iter().for_each(|rig| rig.run(TICK_MS));
+    }
+    // More offers than one turn reads.
+    rig.trace = TraceId([8; 16]);
+    (0..7000).for_each(|_| rig.offer(3, OfferReason::Late));
+    rig.trace = TRACE;
+    rig.fire(1, Class::Slow);
+    rig.run(2000);
+    assert!(rig.core.is_lent(TRACE));
+    end_verdict(&mut rig);
+    assert_eq!((rig.verdicts(), rig.revisions[0].1.triggers.len()), (vec!["2 spans".into()], 2));
 }
