@@ -111,7 +111,7 @@ impl Link {
 pub struct Links {
     links: Vec<Link>,
     tier: Arc<Tier>,
-    started_ms: u64,
+    pub started_ms: u64,
 }
 
 impl Deref for Links {
@@ -339,6 +339,7 @@ impl Agent {
                 pin.revisions.late_loss.forget_offer(link);
             }
             self.reports.link_lost(link);
+            self.lose_follower(link);
             self.offer_old_running_visits();
         }
         if up || !self.links[link].has_ended {

@@ -183,6 +183,8 @@ pub struct Agent {
     cursors: Vec<backtrail_wire::link::Cursor>,
     /// When a cursor last said that its coordinator watches traces in this host's place.
     followed_ms: Option<u64>,
+    /// When a link that took notes last ended.
+    lost_follower_ms: Option<u64>,
     /// When stale visits, sources and watches are next looked for.
     sweep_ms: u64,
     /// The pool has been searched for hangs among the untracked visits that began before then.
@@ -241,6 +243,7 @@ impl Agent {
             losses: lost_entries::Losses::new(key),
             cursors: Vec::new(),
             followed_ms: None,
+            lost_follower_ms: None,
             sweep_ms: now.ms,
             examined_ms: 0,
             is_in_a_hurry: false,

@@ -11,6 +11,10 @@ use crate::pool::recent::Mark;
 
 /// Notes leave with each answer to a frame, and by themselves after this long. It delays the pin of late work.
 const LONGEST_WAIT_MS: u64 = 250;
+/// An heir reads notes once a second, and then needs a round trip to pin what they show.
+const LOOK_WAIT_MS: u64 = 1_500;
+/// For a new link to a follower, or for its heir.
+const HEIR_WAIT_MS: u64 = 10_000;
 
 /// What the coordinator on one link follows.
 #[derive(Debug, Default)]
@@ -48,7 +52,7 @@ impl Agent {
         marks.filter(|&mark| self.pool.has_changed_after(mark)).map(|mark| mark.ms + LONGEST_WAIT_MS).min()
     }
 
-    fn send_notes(&mut self, link: usize) {
+    pub(super) fn send_notes(&mut self, link: usize) {
         let Some((slots, mark)) = &mut self.links[link].follower.slots else { return };
         let last = std::mem::replace(mark, self.pool.mark(self.now.ms));
         let fingerprints = notes_of(self.pool.hashes_after(last), |slot| slots.contains(slot));
@@ -69,7 +73,7 @@ impl Agent {
         if let Some(Wanted { slots, since_ms }) = call.recall.as_deref() {
             answer.recalled = notes_of(self.pool.hashes_since(*since_ms), |slot| slots.contains(slot));
         }
-        if call.cursor.is_some_and(|cursor| cursor.noted_until_ms.is_some()) {
+        if call.recall.is_some() || call.cursor.is_some_and(|cursor| cursor.noted_until_ms.is_some()) {
             self.followed_ms = Some(self.now.ms);
         }
         let extent = self.pool.mark(self.now.ms).extent;
@@ -77,9 +81,30 @@ impl Agent {
         answer.visits = answered.map_or(0, |answered| extent - answered).try_into().unwrap_or(u32::MAX);
     }
 
-    /// Whether a watch may still be running that a coordinator keeps in this host's place.
+    /// Whether a watch may still be running that a coordinator keeps in this host's place. The pool does not say whether the
+    /// last agent knew of one.
     pub(super) fn was_followed(&self) -> bool {
-        self.followed_ms.is_some_and(|ms| self.now.ms < ms + 2 * self.watch_ms())
+        let taken_over_ms = self.replaced.is_none().then_some(self.links.started_ms);
+        self.is_within_a_watch_of(self.followed_ms.max(taken_over_ms))
+    }
+
+    /// Whether a coordinator may have yet to say that work from that time is late work. Until then the work has no pin, so
+    /// nothing else keeps a leaving host for it.
+    pub fn may_await_a_look(&self, recorded_ms: u64) -> bool {
+        let is_followed = self.links.iter().any(|link| link.follower.slots.is_some());
+        let is_read = is_followed || self.is_within_a_watch_of(self.followed_ms);
+        let awaits_heir = self.lost_follower_ms.is_some_and(|ms| self.now.ms < ms + HEIR_WAIT_MS);
+        awaits_heir || is_read && self.now.ms < recorded_ms + LOOK_WAIT_MS
+    }
+
+    pub(super) fn lose_follower(&mut self, link: usize) {
+        if self.links[link].follower.slots.is_some() {
+            self.lost_follower_ms = Some(self.now.ms);
+        }
+    }
+
+    fn is_within_a_watch_of(&self, time_ms: Option<u64>) -> bool {
+        time_ms.is_some_and(|ms| self.now.ms < ms + 2 * self.watch_ms())
     }
 }
 

@@ -149,6 +149,8 @@ impl Agent {
         if let Some(link) = self.status_link() {
             self.send_status(link);
         }
+        // Only a note can show that a followed trace has late work here.
+        (0..self.links.len()).for_each(|link| self.send_notes(link));
         let is_stored = |hash| self.pins.get(hash).is_none() && matches!(self.ending(hash), Some(Ending::Stored(_)));
         let goodbye = ToCoordinator::Goodbye(Box::new(Goodbye {
             fingerprints: self.pool.fingerprints(|hash| !is_stored(hash)).into(),

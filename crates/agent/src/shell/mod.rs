@@ -330,13 +330,16 @@ impl Turns<'_> {
             let connections = otlp.open_connections.load(std::sync::atomic::Ordering::Relaxed);
             stop.may_leave(host, exporters.are_gone(now.ms, host.agent.exported_ms(), connections))
         };
+        let mut free_since_ms = None;
         self.until(|host, now| {
             host.drain.run(&mut host.agent, now);
             host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
             let may_leave = may_leave(host, now);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
             let is_last_chance = now.ms + LAST_CHANCE_MS >= give_up_ms && host.agent.may_say_goodbye();
-            let is_done = host.agent.counts().pins == 0 || is_last_chance;
+            free_since_ms = free_since_ms.or(Some(now.ms)).filter(|_| may_leave);
+            let awaits_look = free_since_ms.is_some_and(|since_ms| host.agent.may_await_a_look(since_ms));
+            let is_done = host.agent.counts().pins == 0 && !awaits_look || is_last_chance;
             stays || host.is_rewound || may_leave && is_done || now.ms >= give_up_ms
         })
         .await;

@@ -65,3 +65,47 @@ fn an_evicted_trace_is_noted_and_a_forgotten_one_is_owned_up_to() {
         assert_eq!(noted(&mut rig), expected);
     }
 }
+
+fn say_goodbye(rig: &mut Rig) -> Box<backtrail_wire::link::Goodbye> {
+    rig.agent.goodbye(rig.now, false);
+    rig.sent.extend(rig.agent.output(0).drain(..).map(|message| (0, message)));
+    let Some((_, ToCoordinator::Goodbye(goodbye))) = rig.sent.pop() else { panic!("nothing follows a goodbye") };
+    goodbye
+}
+
+#[test]
+fn the_last_records_are_noted_ahead_of_a_goodbye() {
+    let mut rig = Rig::new(1 << 20);
+    follow(&mut rig, &[1], 0);
+    rig.record(&[span(1, 0, 50)]);
+    say_goodbye(&mut rig);
+    assert_eq!(noted(&mut rig), (vec![1], false));
+}
+
+#[test]
+fn a_restarted_agent_allows_for_watches_that_were_kept_in_the_last_ones_place() {
+    for (waited_ms, was_followed) in [(0, true), (140_000, false)] {
+        let mut rig = Rig::new(1 << 20);
+        assert!(!rig.agent.was_followed());
+        rig = rig.restart();
+        rig.now.ms += waited_ms;
+        assert_eq!(say_goodbye(&mut rig).was_followed, was_followed);
+    }
+}
+
+#[test]
+fn only_a_followed_host_waits_for_a_look_before_it_leaves() {
+    let mut rig = Rig::new(1 << 20);
+    let recorded_ms = rig.now.ms;
+    assert!(!rig.agent.may_await_a_look(recorded_ms));
+    follow(&mut rig, &[1], 0);
+    for is_waiting in [true, false] {
+        rig.wait(1000);
+        assert_eq!(rig.agent.may_await_a_look(recorded_ms), is_waiting);
+    }
+    rig.agent.link_down(rig.now, 0);
+    for is_waiting in [true, false] {
+        rig.wait(6000);
+        assert_eq!(rig.agent.may_await_a_look(recorded_ms), is_waiting);
+    }
+}
