@@ -52,8 +52,7 @@ impl Generation {
 
     /// Walks all the chains a step at a time, so that their cache misses overlap.
     fn find(&self, sought: &[Sought], found: &mut impl FnMut(HostIndex, u32)) {
-        let recent = sought.iter().filter(|it| it.since <= self.last_at);
-        let mut walks = Vec::from_iter(recent.map(|it| (it, self.heads[self.bucket(it.fingerprint)] as usize)));
+        let mut walks = Vec::from_iter(sought.iter().map(|it| (it, self.heads[self.bucket(it.fingerprint)] as usize)));
         walks.retain(|&(_, number)| number > 0);
         while !walks.is_empty() {
             walks.iter().for_each(|&(_, number)| fetch(&self.entries[number - 1]));
@@ -69,11 +68,10 @@ impl Generation {
     }
 }
 
-/// A trace of a round, and a time before which no note of it can have come.
+/// A trace of a round. Notes from before its root count too, since an application may have reused the ID.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sought {
     pub fingerprint: Fingerprint,
-    pub since: Instant,
     pub place: u32,
 }
 
@@ -153,7 +151,7 @@ fn every_host_of_a_trace_is_found_until_the_index_says_that_it_has_dropped_some(
     for (most_bytes, kept) in [(usize::MAX, 4_900..=4_900), (300_000, 1_000..=3_200), (0, 0..=0)] {
         index.trim(LONG_AGO, most_bytes);
         let traces = (0..4_900).filter(|&trace| index.has_all_since(at(trace)));
-        let sought = traces.clone().map(|place| Sought { fingerprint: fingerprint(place), since: at(place), place });
+        let sought = traces.clone().map(|place| Sought { fingerprint: fingerprint(place), place });
         let (sought, mut found) = (Vec::from_iter(sought), BTreeSet::new());
         index.find(&sought, |host, place| _ = found.insert((host, place)));
         assert!(found == traces.flat_map(|trace| (trace..trace + 12).map(move |step| (step % 2_000, trace))).collect());

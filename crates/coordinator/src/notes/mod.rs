@@ -93,7 +93,7 @@ impl Notebook {
                 Some((slot, since)) if self.chosen.contains(slot) && self.has_all_notes(slot, since) => {
                     self.by_slot[slot.index()].last_round = Some(round);
                     self.watches.add(fingerprint, round, place);
-                    sought.push(Sought { fingerprint, since, place });
+                    sought.push(Sought { fingerprint, place });
                 }
                 _ => broad.push(place),
             }

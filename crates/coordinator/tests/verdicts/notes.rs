@@ -220,3 +220,35 @@ fn a_host_that_gets_a_stock_sdk_is_given_the_trace_to_watch_itself() {
         assert!(asked(&rig).contains(&3));
     }
 }
+
+/// The first revision of a request that an application began under the ID of an earlier one, on host 2.
+fn with_a_reused_id(after_ms: u64) -> String {
+    let mut rig = followed();
+    rig.visit(2, 0, "");
+    note(&mut rig, 2);
+    rig.run(after_ms);
+    request(&mut rig);
+    rig.collect(0, 7100).remove(0)
+}
+
+#[test]
+fn an_earlier_request_with_the_same_id_is_found_while_the_index_has_its_note() {
+    assert_eq!([100, 3000, 9000].map(with_a_reused_id), ["3 spans"; 3]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a second root")]
+fn known_issue_an_earlier_request_with_the_same_id_is_found_after_its_note_has_gone() {
+    assert_eq!(with_a_reused_id(20_000), "3 spans", "KNOWN ISSUE: a second root passes for the trace's beginning");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an heir")]
+fn known_issue_late_work_that_leaves_unheard_by_an_heir_has_a_gap() {
+    let mut rig = redelivered();
+    rig.kill(2);
+    rig.list_as_departed(2, true);
+    rig.roster.iter_mut().for_each(|entry| entry.has_said_goodbye = entry.departed);
+    after_death(&mut rig);
+    assert!(rig.verdicts().pop().unwrap().contains("host-2"), "KNOWN ISSUE: an heir trusts a goodbye that it missed");
+}
