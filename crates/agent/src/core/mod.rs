@@ -318,7 +318,7 @@ impl Agent {
                 }
             }
             ToAgent::Counted { refusals } => self.forget_refusals(refusals),
-            ToAgent::Named { below } => self.reports.named_below = below,
+            ToAgent::Named { below } => self.reports.set_named(below),
             ToAgent::CountedFormer { epoch, sequence } => self.forget_former_status(epoch, sequence),
             ToAgent::Draining => {
                 self.links[link].draining = true;

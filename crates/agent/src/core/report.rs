@@ -31,14 +31,14 @@ pub struct Reports {
     status: HostStatus,
     status_ms: Option<u64>,
     status_link: Option<usize>,
-    /// That link has failed since, and the report may not have arrived.
+    /// That link has failed since, and the report may not have arrived. Or the store lacks traces that it left out.
     resend: bool,
     /// The refusals that the store has not acknowledged, oldest first, and how many of them each class has.
     pub refusals: VecDeque<RefusedTriggers>,
     refusals_by_class: [usize; Class::ALL.len()],
     pub former: Vec<FormerStatus>,
     /// The store knows the traces of the pending triggers with sequence numbers below this.
-    pub named_below: u64,
+    named_below: u64,
     sketches_ms: u64,
     pub pins_given_up: u64,
     pub sent_bytes: u64,
@@ -58,6 +58,10 @@ impl Reports {
         for refused in self.refusals.drain(..self.refusals.len().saturating_sub(count as usize)) {
             self.refusals_by_class[refused.class as usize] -= 1;
         }
+    }
+
+    pub fn set_named(&mut self, below: u64) {
+        self.resend |= below < std::mem::replace(&mut self.named_below, below);
     }
 
     pub fn link_lost(&mut self, link: usize) {

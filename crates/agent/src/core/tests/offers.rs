@@ -319,6 +319,22 @@ fn a_status_leaves_out_the_traces_that_the_store_has_acknowledged() {
 }
 
 #[test]
+fn traces_that_the_store_turns_out_to_lack_are_named_again_within_a_second() {
+    let mut rig = flagged(1, Class::Slow);
+    let named_in_a_second = |rig: &mut Rig| {
+        rig.wait(1_000);
+        rig.take(|_, message| match message {
+            ToCoordinator::Status { open, .. } => Some(open.pending.len()),
+            _ => None,
+        })
+    };
+    rig.receive(0, ToAgent::Named { below: u64::MAX });
+    assert!((0..20).any(|_| named_in_a_second(&mut rig).last() == Some(&0)));
+    rig.receive(0, ToAgent::Named { below: 0 });
+    assert_eq!(named_in_a_second(&mut rig), [1]);
+}
+
+#[test]
 fn without_triggers_traffic_does_not_grow_with_the_request_rate() {
     let messages = [4_000, 400_000].map(|bytes_a_second| {
         let mut rig = Rig::new(MIN_POOL_BYTES);

@@ -237,3 +237,21 @@ fn a_pool_of_160_mib_has_room_for_all_that_waits_on_the_busiest_of_200_hosts() {
 fn a_pin_takes_eight_cache_lines() {
     assert!(size_of::<pin::Pin>() <= 8 * 64, "{}", size_of::<pin::Pin>());
 }
+
+#[test]
+fn a_full_pin_table_outlasts_restarts_with_every_pending_trigger() {
+    for are_fired in [false, true] {
+        let mut rig = Rig::new(4 << 20);
+        rig.agent.totals.next_trigger = 1 << 34;
+        if are_fired {
+            let triggers = Vec::from_iter((1..=6_000).map(|trace| fired(trace, Class::Error)));
+            rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+        }
+        (1..=6_000).for_each(|trace| rig.agent.receive(rig.now, 1, ask(trace, trace, Class::Error)));
+        assert!(rig.call_roll(0, &[]).is_short_of_pins);
+        let held = |rig: &Rig| (rig.agent.status().pins, rig.agent.open_triggers(0).pending.len() as u64);
+        let before @ (pins, pending) = held(&rig);
+        assert!(pins < 6_000 && (pending + 1 >= pins) == are_fired, "{before:?}");
+        assert_eq!(held(&rig.restart().restart()), before);
+    }
+}
