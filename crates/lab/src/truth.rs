@@ -99,6 +99,8 @@ impl TriggerFact {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub requests: u64,
+    /// The untracked requests and the tracked ones that the player left out, because it was too far behind.
+    pub skipped: [u64; 2],
     pub visits: u64,
     pub spans: u64,
     pub span_bytes: u64,
@@ -119,6 +121,7 @@ pub struct Totals {
 impl Totals {
     pub fn add(&mut self, other: Self) {
         self.requests += other.requests;
+        self.skipped.iter_mut().zip(other.skipped).for_each(|(sum, more)| *sum += more);
         self.visits += other.visits;
         self.spans += other.spans;
         self.span_bytes += other.span_bytes;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::check::audit::{Audit, Audited};
 use crate::check::expectations::Evidence;
-use crate::check::gates::Storm;
+use crate::check::gates::{Storm, load_readings};
 use crate::check::misses::Misses;
 use crate::check::sweep::Limits;
 use crate::check::{Circumstances, Harm, Promise, deadlines, ledger};
@@ -145,6 +145,7 @@ impl Trial {
             .check(&expects, &mut findings);
         if report.setting.timed {
             report.gate_readings = report.setting.gate.readings(&Storm::of(&report, &audit, &audited));
+            report.gate_readings.extend(load_readings(&audit.watched.book.totals));
         }
         for reading in report.gate_readings.iter().filter(|reading| !reading.holds()) {
             findings.add(Promise::Scenario, "gate not met", reading.to_string());

@@ -9,7 +9,7 @@ use super::audit::{Audit, Audited, Outcome};
 use super::deadlines::{DEADLINE_MS, PIN_DEADLINE_MS};
 use crate::load::Shape;
 use crate::report::{Figures, Report};
-use crate::truth::NEVER;
+use crate::truth::{NEVER, Totals};
 
 /// A trace that a harmed host served must be readable this long after a trigger on a live host.
 pub const HARMED_DEADLINE_MS: u32 = 8_500;
@@ -58,6 +58,19 @@ impl fmt::Display for Reading {
         let measured = self.measured.map_or("not measured".into(), |measured| measured.to_string());
         write!(f, "{}: {measured}, against at most {}", self.name, self.at_most)
     }
+}
+
+/// What every timed run must reach, whatever its gate: a player that falls behind must not make the load lighter unseen.
+pub fn load_readings(&Totals { requests, skipped: [untracked, tracked], .. }: &Totals) -> [Reading; 2] {
+    let hundredths = (10_000 * (untracked + tracked)).div_ceil((requests + untracked + tracked).max(1));
+    [
+        Reading {
+            name: "requests that the player left out, %",
+            measured: Some(hundredths as f64 / 100.0),
+            at_most: 1.0,
+        },
+        Reading { name: "tracked requests that it left out", measured: Some(tracked as f64), at_most: 0.0 },
+    ]
 }
 
 /// What the gates ask of a run, beyond its report's plain figures.
@@ -169,6 +182,13 @@ mod tests {
             .copied()
             .filter(|gate| !gate.readings(&storm).iter().all(Reading::holds))
             .collect()
+    }
+
+    #[test]
+    fn a_run_fails_if_its_player_left_out_over_a_hundredth_or_any_tracked_request() {
+        let holds =
+            |skipped| load_readings(&Totals { requests: 990, skipped, ..Totals::default() }).iter().all(Reading::holds);
+        assert_eq!([[0, 0], [10, 0], [11, 0], [0, 1]].map(holds), [true, true, false, false]);
     }
 
     #[test]

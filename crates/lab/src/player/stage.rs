@@ -162,7 +162,7 @@ impl<'a> Stage<'a> {
     }
 
     /// Returns the thread's shortest sleep. A machine that plays many hosts and loses its CPU must fall behind with something,
-    /// so threads of untracked requests give way to the agents. The report says how many requests were really played.
+    /// so threads of untracked requests give way to the agents. A timed run fails if they leave out over 1%.
     fn set_pace(&self) -> Duration {
         if self.thread < self.performance.threads {
             return self.performance.shortest_sleep;
@@ -252,6 +252,7 @@ impl<'a> Stage<'a> {
     fn start(&mut self, key: Key) {
         self.events.extend(self.following(key).map(|(key, due_us)| Reverse((due_us, Event::Start(key)))));
         if self.performance.may_skip && self.now_us > self.planned_us + MAX_LAG_US {
+            self.facts.totals.skipped[usize::from(self.player.setup.load.is_tracked(key.stream()))] += 1;
             self.read_clock();
             return;
         }
