@@ -12,6 +12,8 @@ pub enum Lesson {
     Known { route: u64, unheard: Vec<HostId> },
     /// As `Led`, of a call that was mirrored, retried or delivered again. The key covers one receiver's service too.
     Copied { key: u64, receivers: Vec<(Text, u8)> },
+    /// Some call with a direct reply was copied, so such calls must be looked up too.
+    DirectCallCopied,
 }
 
 /// Lessons in the order in which they were saved.

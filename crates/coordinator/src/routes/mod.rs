@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::deliveries::Delivery;
 use self::directory::Directory;
 use self::lessons::Unsaved;
-use self::route::{Census, Copies, LATELY, Route};
+use self::route::{Census, Copies, Route};
 use self::table::Table;
 use crate::fleet::Fleet;
 use crate::time::{Instant, Micros};
@@ -137,7 +137,7 @@ impl<'a> Survey<'a> {
         if !delivery.is_direct() {
             self.add_unreceived(delivery, key, &received, &call);
         } else if is_copied {
-            self.known.direct_calls_copied_until.fetch_max((self.now + LATELY).0, Relaxed);
+            self.known.learn_of_direct_copy(self.now);
         }
         let mut further = SmallVec::<[Text; 2]>::new();
         for service in received.services() {

@@ -85,22 +85,33 @@ pub(super) struct Route {
     unheard: Box<[HostId]>,
     /// How many of those the store knows of. `None` while it takes the route for new.
     saved_unheard: Option<u8>,
+    /// For each of `receivers`, whether a call has reached it since the last save.
+    reached: [bool; MOST_SERVICES],
     save_at: Instant,
 }
 
 impl Route {
     pub fn learn(&mut self, key: u64, received: &Census, trace: &Sighting<'_>, unsaved: &Unsaved, now: Instant) {
         let has_grown = self.add(received);
+        for (is_reached, service) in self.reached.iter_mut().zip(self.receivers.services()) {
+            *is_reached = *is_reached || received.has(service);
+        }
         self.count_trace(trace, now);
         let unheard = (!self.is_new(now)).then_some(self.unheard.len() as u8);
         if has_grown || unheard != self.saved_unheard || now >= self.save_at {
             (self.saved_unheard, self.save_at) = (unheard, unsaved.add(self.lessons(key, received, now), now));
+            if self.save_at > now {
+                self.reached = Default::default();
+            }
         }
     }
 
-    /// A call with receivers repeats only those, so that the store forgets a service which the route has left.
+    /// A call with receivers repeats only the services that were reached since the last save, so that the store forgets one
+    /// which the route has left.
     fn lessons(&self, route: u64, received: &Census, now: Instant) -> Vec<Lesson> {
-        let led = if received.0.is_empty() { self.receivers.0.chunks(1) } else { received.0.chunks(MOST_SERVICES) };
+        let others = self.receivers.0.chunks(1).zip(self.reached).filter(|(one, _)| !received.has(&one[0].0));
+        let others = others.filter_map(|(one, is_reached)| (is_reached || received.0.is_empty()).then_some(one));
+        let led = received.0.chunks(MOST_SERVICES).chain(others);
         let known = (!self.is_new(now)).then(|| Lesson::Known { route, unheard: self.unheard.to_vec() });
         led.map(|receivers| Lesson::Led { route, receivers: receivers.into() }).chain(known).collect()
     }

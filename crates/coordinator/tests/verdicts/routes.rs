@@ -73,6 +73,9 @@ fn a_direct_call_that_has_been_copied_is_near_too() {
     assert_eq!(call(&mut rig, 2), "complete");
     rig.kill(6);
     assert_eq!(call(&mut rig, 6), "near, service-2 on host-6");
+    rig.replace_coordinator();
+    rig.run(10_000);
+    assert_eq!(call(&mut rig, 6), "near, service-2 on host-6", "after a restart");
 }
 
 #[test]
@@ -190,4 +193,16 @@ fn a_mirror_on_a_dead_host_stays_near_when_the_coordinator_restarts() {
     rig.replace_coordinator();
     rig.run(10_000);
     assert_eq!(dial(&mut rig, "mirrored", &[1]), "near, service-2 on host-2");
+}
+
+#[test]
+fn a_saved_route_stays_near_to_the_dead_host_that_it_led_to() {
+    for (dead, service, is_stock) in [(3, 3, false), (5, 1, false), (5, 1, true)] {
+        let doubts = after_a_restart(|rig| {
+            rig.describe(dead, |info| info.uncounted = is_stock);
+            dial(rig, "balancer", &[dead]);
+            rig.kill(dead);
+        });
+        assert_eq!(doubts, [&*format!("near, service-{service} on host-{dead}"); 5]);
+    }
 }
