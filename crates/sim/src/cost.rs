@@ -179,6 +179,7 @@ impl Load {
             all_calls_direct: self.all_calls_direct,
             export_wait: true,
             notes: self.notes.is_some(),
+            export_delay: crate::application::ANNOUNCED_EXPORT_DELAY,
             giant_facts: None,
             faults: self.silent_host.then_some(silence).into_iter().collect(),
         }

@@ -39,6 +39,7 @@ fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
             flagged: 1.0,
             ..Workload::default()
         },
+        export_delay: crate::application::ANNOUNCED_EXPORT_DELAY,
         giant_facts: None,
         faults: vec![Fault { at: START, lasts: NEVER, kind, host: 0, coordinator: 0 }],
     }
@@ -147,6 +148,8 @@ fn a_host_that_stalls_in_a_storm_is_named_so_that_a_ruling_can_clear_it() {
     (scenario.faults[0].at, scenario.faults[0].lasts) = (START + 7 * SECOND, 2_800 * MS);
     scenario.workload = Workload { visits: (2, 2), span_noise: 10, ..scenario.workload };
     assert_eq!(crate::run(&scenario, None, None).violations, []);
+    // Only with the product's own delay is a closing round so late that its stall lasts until the deadline.
+    scenario.export_delay = backtrail_coordinator::Settings::default().export_delay.as_micros() as Time;
     let mut world = World::new(&scenario, None, None);
     world.run_until(START + 3 * PERIOD);
     let (mut named, mut nameless) = (0, 0);

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub all_calls_direct: bool,
     /// Each trace waits for a new stock SDK, as by default. Otherwise coordinators are told that there is none.
     pub export_wait: bool,
+    /// How long the coordinators then wait. The oracle knows only the simulated SDKs' delay, which is under the product's default.
+    pub export_delay: Time,
     /// Coordinators follow their slots, whatever that costs.
     pub notes: bool,
     /// In place of the default in the coordinators' settings.
@@ -352,6 +354,7 @@ impl Scenario {
             notes: seed % 4 >= 2,
             export_wait: seed % 2 == 1 || (0..services).any(|service| workload.is_exported(service)),
             workload,
+            export_delay: crate::application::ANNOUNCED_EXPORT_DELAY,
             giant_facts: None,
             faults,
         }

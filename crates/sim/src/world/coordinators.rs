@@ -9,7 +9,6 @@ use rand::{Rng, SeedableRng};
 
 use super::{Bottleneck, Drag, Event, World};
 use crate::agenda::{MS, NEVER, Time};
-use crate::application::ANNOUNCED_EXPORT_DELAY;
 use crate::network::{Frame, Link};
 use crate::{KEY, coordinator_identity, service_name};
 
@@ -72,7 +71,7 @@ impl World<'_> {
             identity: coordinator_identity(coordinator),
             cluster_key: KEY,
             sealer: self.rng.random(),
-            export_delay: Duration::from_micros(if self.scenario.export_wait { ANNOUNCED_EXPORT_DELAY } else { 0 }),
+            export_delay: Duration::from_micros(if self.scenario.export_wait { self.scenario.export_delay } else { 0 }),
             all_calls_direct: self.scenario.all_calls_direct,
             notes: if self.scenario.notes { Following::Always } else { Following::Never },
             ..Settings::default()
