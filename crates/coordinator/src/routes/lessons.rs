@@ -95,7 +95,7 @@ mod tests {
         assert!(teaches(&routes, "rare"));
         for between in ["rare", "usual"] {
             call(&mut route, between, &routes, now);
-            now = now + REPEAT_EVERY;
+            now += REPEAT_EVERY;
             call(&mut route, "usual", &routes, now);
             assert_eq!(teaches(&routes, "rare"), between == "rare");
         }
