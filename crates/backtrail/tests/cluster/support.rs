@@ -99,8 +99,10 @@ pub fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
 
+/// A process shows as a zombie once its first thread has ended, but holds its ports and locks until the last has.
 pub fn is_alive(node: &Value) -> bool {
-    std::fs::read_to_string(format!("/proc/{}/stat", node["pid"])).is_ok_and(|stat| !stat.contains(") Z "))
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node["pid"]));
+    status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 pub fn end(node: &Value, signal: Signal) {
