@@ -1,7 +1,7 @@
 //! A revision's fields in JSON, apart from its spans.
 
 use backtrail_model::open_calls::Proximity;
-use backtrail_model::{Basis, Category, Class, Doubt, Gap, GapReason, Site, Text, TriggerNote, Wait};
+use backtrail_model::{Basis, Category, Doubt, Gap, GapReason, Site, Text, TriggerNote, Wait};
 use backtrail_pack::{Evidence, Outline, Verdict};
 use serde::Serialize;
 
@@ -184,7 +184,7 @@ struct ShownGap<'a> {
 #[derive(Serialize)]
 struct ShownTrigger<'a> {
     host: &'a str,
-    class: Class,
+    class: &'static str,
     time: String,
     rule: &'a str,
     service: &'a str,
@@ -208,7 +208,7 @@ impl<'a> Head<'a> {
         };
         let trigger = |note: &'a TriggerNote| ShownTrigger {
             host: &note.host,
-            class: note.class,
+            class: if note.category() == Category::Baseline { Category::Baseline.name() } else { note.class.name() },
             time: time_us(note.unix_us),
             rule: &note.cause.rule,
             service: &note.cause.service,

@@ -76,4 +76,6 @@ async fn distinctive_values_are_those_that_healthy_requests_of_the_same_operatio
     assert_eq!(pairs(&found["distinctive"], ["share", "resource_of"]), json!([[1.0, null], [1.0, "rates"]]));
     assert_eq!(json!([found["usual_from"], found["usual_examined"]]), json!(["baseline", 40]));
     assert_eq!(node.ok("/api/v1/kinds?class=baseline").await["total"], 80);
+    let trace = node.ok(&format!("/api/v1/traces/{:032x}", 100)).await;
+    assert_eq!([&trace["class"], &trace["triggers"][0]["class"]], ["baseline"; 2]);
 }
