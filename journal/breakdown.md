@@ -25,7 +25,7 @@ Among 6,611 replayed traces of 36 spans on two live store nodes, the two forms t
 Healthy requests leave their hosts only when asked, so the first look has no baseline. It compares with the same operation's successes in traces that were kept for trouble elsewhere.
 In the demo those gave the country a usual share of 11% and the version 45%, and a baseline gave 9% and 46%. So one click names both.
 
-A value stands out if its share exceeds the usual one by ten points and by three standard errors. The list is ordered by that excess. A ratio would put a rare value first.
+A value stands out if its share exceeds the usual one by ten points and by more than chance explains. The list is ordered by that excess. A ratio would put a rare value first.
 
 ## What failed on the way
 
@@ -34,5 +34,6 @@ A value stands out if its share exceeds the usual one by ten points and by three
 | Spans are comparable if service and name are equal. | The lab's inner spans share their visit's name. Three attributes stood out at 100% against 0%, with no fault staged. | The span's kind must be equal too. The three went. |
 | A baseline samples each whole pool. | Hosts held 57 s and 82 s. The first had 25% of the requests and 17% of the baseline, and stood out for no reason. | A baseline takes the last 30 s, and older requests only to fill up. |
 | Order by excess alone. | An instance's port and URL came before its host, by a fraction of a point. | The version and the host get 3 and 2.5 points. |
+| Three standard errors rule out chance. | They do not among many rare values. With 20 random keys and 200 usual requests, 150 simulated searches each of 5, 15, 30 and 100 failures showed an innocent value in 82, 95, 49 and 8%. | A G-test whose bar rises with the number of values: 18, 3, 2 and 1%. A value of all 15 failures and half the usual requests is still always found. Two failures now seldom suffice. |
 
 Where one service has several spans of one name and kind in a trace, the first stands for the usual. An attribute that tells them apart then stands out.

@@ -7,9 +7,12 @@ use serde::Serialize;
 
 use super::values::{Place, Values};
 
-/// A value's share must exceed its usual share by this much, and by this many standard errors.
+/// A value's share must exceed its usual share by this much.
 const LEAST_EXCESS: f64 = 0.1;
-const LEAST_ERRORS: f64 = 3.0;
+/// Its likelihood ratio must be at least this, which in a large sample is three standard errors.
+const LEAST_RATIO: f64 = 90.0;
+/// Among many values some differ by chance, so the ratio must also be this much for each value that occurs twice.
+const RATIO_PER_VALUE: f64 = 5.0;
 
 #[derive(Debug, Serialize)]
 pub(super) struct Distinctive<'a> {
@@ -53,6 +56,15 @@ fn sizes(all: &[Values]) -> HashMap<&Place, f64> {
     sizes
 }
 
+/// The logarithm of how much likelier two samples are if their true shares differ than if they are equal, as in a G-test. Each
+/// sample is its size and its share.
+fn log_likelihood_ratio([(size, share), (other_size, other_share)]: [(f64, f64); 2]) -> f64 {
+    let entropy =
+        |share: f64| -> f64 { [share, 1.0 - share].iter().filter(|&&it| it > 0.0).map(|it| -it * it.ln()).sum() };
+    let pooled = entropy((size * share + other_size * other_share) / (size + other_size));
+    size * (pooled - entropy(share)) + other_size * (pooled - entropy(other_share))
+}
+
 /// Returns the most telling values first, and the number of `flagged` traces that had usual ones to be compared with.
 ///
 /// Each usual request is weighted so that both sides have the same mix of operations. Otherwise whatever marks the operation that
@@ -76,12 +88,12 @@ pub(super) fn distinctive<'a>(flagged: &'a [Values], usual: &'a [Values]) -> (Ve
             shares.entry(pair).and_modify(|(_, usual_share)| *usual_share += weight);
         }
     }
-    let mut found = Vec::new();
+    let repeated = shares.values().filter(|(having, usual_share)| having.traces > 1 || *usual_share > 0.0).count();
+    let (least_evidence, mut found) = (LEAST_RATIO.max(RATIO_PER_VALUE * repeated as f64).ln(), Vec::new());
     for ((key, value), (Having { traces, resource_of }, usual_share)) in shares {
         let (share, usual_share) = (traces as f64 / count, usual_share.min(1.0));
-        let pooled = (traces as f64 + usual_share / squared_weights) / (count + 1.0 / squared_weights);
-        let error = (pooled * (1.0 - pooled) * (1.0 / count + squared_weights)).sqrt();
-        if traces > 1 && share - usual_share >= LEAST_EXCESS.max(LEAST_ERRORS * error) {
+        let evidence = || log_likelihood_ratio([(count, share), (1.0 / squared_weights, usual_share)]);
+        if traces > 1 && share - usual_share >= LEAST_EXCESS && evidence() >= least_evidence {
             found.push(Distinctive { key, value, share, usual_share, resource_of });
         }
     }
@@ -95,4 +107,16 @@ pub(super) fn places(flagged: &[Values]) -> (HashSet<Place>, Option<String>) {
     let places = HashSet::from_iter(known.map(|values| values.place.clone()));
     let services = Vec::from_iter(HashSet::from_iter(places.iter().map(|place| place.service.to_string())));
     (places, <[String; 1]>::try_from(services).ok().map(|[service]| service))
+}
+
+#[test]
+fn a_value_that_a_few_failures_share_by_chance_does_not_stand_out() {
+    let request = |host: u32, country: u32| {
+        let held = |value: u32| super::values::Held { texts: vec![value.to_string().into()], is_of_resource: false };
+        Values { by_key: [("host".into(), held(host)), ("country".into(), held(country))].into(), ..Values::default() }
+    };
+    // Of five requests to twenty countries, two go to the same one 42 times in 100.
+    let flagged = Vec::from_iter((0..5).map(|number| request(0, number % 4)));
+    let usual = Vec::from_iter((0..200).map(|number| request(number % 10, number % 20)));
+    assert_eq!(Vec::from_iter(distinctive(&flagged, &usual).0.iter().map(|it| it.key.as_str())), ["host"]);
 }
