@@ -50,10 +50,10 @@ impl Request {
     fn filters(&self) -> Result<Vec<String>, Failure> {
         let exact = |(key, value): (&String, &Value)| match value {
             // A space shields a key's last sign, and would take those around any other value.
-            Value::String(text) if !key.ends_with(|it: char| it.is_ascii_punctuation()) => {
+            Value::String(text) if !key.ends_with(['!', '^', '<', '>', '~', '*', '$']) => {
                 Some(format!("{key}=={text}"))
             }
-            Value::String(text) => Some(format!("{key} =={text}")),
+            Value::String(text) if text.trim() == text => Some(format!("{key} =={text}")),
             Value::Number(_) | Value::Bool(_) => Some(format!("{key} =={value}")),
             _ => None,
         };
@@ -191,6 +191,11 @@ pub(crate) async fn alerts(
         let service = alert.label(&["service", "service_name", "job"]);
         let key = (service, alert.label(&["operation", "span_name"]), alert.label(&["min_duration"]));
         let reason = match &key {
+            (Some(service), operation, _)
+                if service.len() + operation.as_ref().map_or(0, Text::len) > LONGEST_CONDITIONS =>
+            {
+                "its labels are too long"
+            }
             (None, ..) => "it has none of the labels service, service_name and job",
             (.., Some(duration)) if duration_ns(duration).is_none() => "its label min_duration is no duration",
             _ if wanted.len() == MOST_ALERTS && !wanted.contains_key(&key) => "the message needs too many searches",

@@ -62,6 +62,7 @@ async fn a_search_that_makes_no_sense_asks_no_host() {
         json!({"service": "rates", "since": "10s", "until": "20s"}),
         json!({"min_duration": "5"}),
         json!({"attributes": {"a": [1]}}),
+        json!({"attributes": {"save!": " y"}}),
         json!({"attributes": ["a>b"]}),
         json!({"attributes": vec!["a=1"; 17]}),
     ] {
@@ -88,4 +89,19 @@ async fn firing_alerts_start_one_search_for_each_service() {
     assert_eq!(asked, [(Some("rates".into()), Some(1_000_000_000), 7)]);
     assert_eq!(node.store.state().kept[0].cause.rule, "alert:Slow");
     assert_eq!(post(&node, "alerts", json!({})).await.0, 400);
+}
+
+#[tokio::test]
+async fn an_alert_that_cannot_be_searched_for_does_not_stop_the_others() {
+    let (node, _searches) = with_coordinators().await;
+    let alerts = json!({"alerts": [
+        {"labels": {"alertname": "Long", "service": "rates", "operation": "x".repeat(5000)}},
+        {"labels": {"alertname": "Bare", "service": "rates", "min_duration": "5"}},
+        {"labels": {"alertname": "Slow", "service": "rates"}},
+    ]});
+    let (status, answer) = post(&node, "alerts", alerts.clone()).await;
+    assert_eq!(status, 202, "{answer}");
+    let names = ["kept", "skipped"].map(|list| Vec::from_iter(items(&answer[list]).map(|it| &it["alert"])));
+    assert_eq!(json!(names), json!([["Slow"], ["Long", "Bare"]]));
+    assert_eq!(post(&node, "alerts?limit=1001", alerts).await.0, 400);
 }
