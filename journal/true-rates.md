@@ -43,3 +43,8 @@ The lab replayed 330,000 requests through three services, 6,611 of them failing.
 - With a stock SDK, every service seems to be an entry. Only the sum with no filter is affected.
 
 Counts are not in the pool's journal, since that would cost each transaction. An agent that restarts loses what it had not reported, and that time is marked.
+
+## A step of the store's clock
+
+A step forward shortened one interval, and a step back put two intervals' requests into one. Both read as complete, so agents now mark them.
+After a step back of minutes the coordinators have forgotten the first passage, and a store node keeps its own version, which has as many reports. Telling the two apart needs a mark of the passage in each report and slice, which has not been built.

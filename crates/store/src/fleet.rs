@@ -629,6 +629,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "KNOWN ISSUE: a baseline counts as slow")]
+    fn known_issue_the_ledger_counts_no_baseline_as_slow() {
+        let (mut fleet, cause) = (Fleet::default(), Cause { rule: Cause::baseline_rule("search"), ..Cause::default() });
+        fleet
+            .keep(&backtrail_wire::inquiry::Keep { traces: vec![1.into()], class: Class::Slow, cause, sequence: 7 }, 0);
+        assert_eq!(fleet.triggered().count(), 1);
+        assert_eq!(fleet.api[Class::Slow as usize].fired, 0, "KNOWN ISSUE: a baseline counts as slow");
+    }
+
+    #[test]
     fn one_entry_dates_the_last_of_the_departed_hosts_that_are_no_longer_listed() {
         let mut fleet = Fleet::default();
         fleet.sync(&register(1), 0);

@@ -29,6 +29,8 @@ const STALL_MS: u64 = 3_000;
 const CLOCK_TRUSTED_MS: u64 = 60_000;
 /// An interval that would end sooner than this after it opens is passed over, since only a new reading has brought it back.
 const SHORTEST_MS: u64 = 500;
+/// After the store's clock has gone back, intervals are marked as repeated for this long at most. Coordinators keep none longer.
+const LONGEST_REPEAT_MS: i64 = 180_000;
 const LONGEST_NS: u64 = 86_400_000_000_000;
 const KIND_INTERNAL: u8 = 1;
 
@@ -41,6 +43,8 @@ pub struct Rates {
     /// The host's count when `open` began.
     dropped_records: u64,
     ends_ms: u64,
+    /// A step of the store's clock has shortened or repeated the intervals that begin before this time.
+    steady_from_ms: u64,
     /// The place of each row of `open`.
     places: Map<Text, Map<(OperationKey, bool), usize>>,
     /// By a source's generation, whether the request is an entry, and the hash of a template or a name.
@@ -87,6 +91,8 @@ impl Rates {
             }
             self.open.is_whole = false;
             self.date_open_interval(now_ms);
+        } else if shift_ms.unsigned_abs() > STALL_MS {
+            self.steady_from_ms = self.ends_ms + shift_ms.clamp(-LONGEST_REPEAT_MS, -1).unsigned_abs();
         }
     }
 
@@ -192,7 +198,8 @@ impl Agent {
         let (rates, now_ms) = (&mut self.rates, self.now.ms);
         let (id, is_on_time) = (rates.open.id, now_ms < rates.ends_ms + STALL_MS);
         let id = ReportId { sequence: id.sequence + 1, ..id };
-        let mut report = std::mem::replace(&mut rates.open, RateReport { id, is_whole: is_on_time, ..<_>::default() });
+        let is_whole = is_on_time && rates.ends_ms >= rates.steady_from_ms;
+        let mut report = std::mem::replace(&mut rates.open, RateReport { id, is_whole, ..<_>::default() });
         report.is_whole &= is_on_time && self.totals.dropped_records == rates.dropped_records;
         report.rows.retain(|row| row.requests.count + row.requests.failed > 0);
         for row in report.rows.iter_mut().filter(|row| row.is_entry) {

@@ -13,9 +13,13 @@ const BOOT_UNIX_MS: u64 = 1_800_000_000_000;
 
 impl Rig {
     fn reports(&mut self, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
+        self.reports_at(BOOT_UNIX_MS, after)
+    }
+
+    fn reports_at(&mut self, boot_unix_ms: u64, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
         self.receive(
             0,
-            ToAgent::Question(HostQuestion::Rates { store_unix_ms: BOOT_UNIX_MS + self.now.ms, after }.into()),
+            ToAgent::Question(HostQuestion::Rates { store_unix_ms: boot_unix_ms + self.now.ms, after }.into()),
         );
         let pick = |_, message: &_| match message {
             ToCoordinator::Answer(answer) if let HostAnswer::Rates(reports) = &**answer => Some(reports.clone()),
@@ -74,4 +78,23 @@ fn names_with_ids_in_them_share_a_row_and_are_all_counted() {
     rig.wait(10_000);
     let rows = rig.reports(None)[0].rows.clone();
     assert_eq!((rows.len(), rows.iter().map(|row| row.requests.count).sum()), (257, 10_000));
+}
+
+#[test]
+fn an_interval_that_a_step_of_the_stores_clock_shortens_or_repeats_is_not_whole() {
+    for (step_ms, expected) in
+        [(25_000, [(100, true), (130, false), (140, true)]), (-8_000, [(100, true), (100, false), (110, true)])]
+    {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let first = |rig: &mut Rig| rig.reports(None).first().map(|report| report.id);
+        assert_eq!(first(&mut rig), None);
+        rig.wait(40_000);
+        let after = first(&mut rig).map(|id| ReportId { sequence: 9, ..id });
+        rig.wait(64_000);
+        rig.reports_at(BOOT_UNIX_MS.saturating_add_signed(step_ms), None);
+        rig.wait(40_000);
+        let reports = rig.reports_at(BOOT_UNIX_MS.saturating_add_signed(step_ms), after);
+        let intervals = reports.iter().map(|it| ((it.start_unix_ms - BOOT_UNIX_MS) / 1000, it.is_whole));
+        assert_eq!(Vec::from_iter(intervals), expected);
+    }
 }
