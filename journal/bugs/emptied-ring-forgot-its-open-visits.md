@@ -12,4 +12,9 @@ Having each plug-in list its visits again would have cost nothing, and left the 
 fired `outcome_lost`, though its process lived. The writer now keeps the old ring's lock, and its memory, until 10 s after the last of those visits. At a real death both rings end together, so the agent
 closes a ruined one an audit later, after the one with the table.
 
-**Tests.** `a_spool_that_is_harmed_is_replaced` in `plugins/cases`, now for five languages, and `a_replaced_ring_ends_only_after_the_visits_that_began_in_it`.
+**After a restart.** The next agent could not find a removed ring, and fired `outcome_lost` for a live process's visits, whose death then fired no `crash`. Node's spool of 0.5.0 had kept its name.
+Once no agent reads the old ring and its records have been moved, the writer now puts an empty, locked ring under the old name. Any sooner, that ring would hide the loss of those records.
+
+**What is left.** An agent that is back within the writer's 0.2 s still fires `outcome_lost`. After a truncation and a restart, a death can fire `outcome_lost` beside its `crash`.
+
+**Tests.** `a_spool_that_is_harmed_is_replaced` in `plugins/cases`, now for five languages, `the_next_agent_finds_a_removed_ring_until_its_visits_have_ended`, and `a_replaced_ring_ends_only_after_the_visits_that_began_in_it`.

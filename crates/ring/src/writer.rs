@@ -70,7 +70,37 @@ struct Upkeep {
 struct RingFile {
     file: Descriptor,
     path: PathBuf,
-    _life: LifeLock,
+    life: LifeLock,
+}
+
+impl RingFile {
+    /// The ring gets its name only once it is locked and whole, so the agent never sees it half made.
+    fn create(path: PathBuf, fill: impl FnOnce(&File) -> io::Result<Mapping>) -> io::Result<(Self, Mapping)> {
+        let folder = path.parent().expect("a ring is in a folder");
+        let unfinished = path.with_extension(UNFINISHED_EXTENSION);
+        let make = || {
+            make_folder(folder)?;
+            let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&unfinished)?;
+            // A set-group-ID folder is how an operator lets in an agent that runs as another user.
+            let folder = fs::metadata(folder)?;
+            if folder.mode() & libc::S_ISGID != 0 {
+                file.set_permissions(fs::Permissions::from_mode(0o660))?;
+            } else if folder.uid() != 0 && file.metadata()?.uid() == 0 {
+                // The agent owns the folder, and could not read root's ring.
+                std::os::unix::fs::fchown(&file, Some(folder.uid()), None)?;
+            }
+            let life = LifeLock::take(&unfinished)?;
+            let mapping = fill(&file)?;
+            let file = Descriptor::new(file)?;
+            fs::rename(&unfinished, &path)?;
+            Ok((file, life, mapping))
+        };
+        let (file, life, mapping) = make().map_err(|error: io::Error| {
+            let _ = fs::remove_file(&unfinished);
+            io::Error::new(error.kind(), format!("cannot make a ring in {}: {error}", folder.display()))
+        })?;
+        Ok((Self { file, path, life }, mapping))
+    }
 }
 
 struct Retired {
@@ -80,6 +110,26 @@ struct Retired {
     visits: HashSet<(TraceId, u64)>,
     /// When it was replaced, or one of those was last open.
     since: Instant,
+    /// The locks of the empty rings that have had its name. An agent may be watching any of them.
+    stand_ins: Vec<LifeLock>,
+}
+
+impl Retired {
+    /// Puts an empty ring in a removed one's place, since the next agent would take its absence for a death.
+    fn keep_name(&mut self, sources: &[u8]) {
+        let fill = |file: &File| {
+            let mapping = Mapping::create(file, Geometry::new(64 << 10).expect("it is the least size"))?;
+            mapping.write_table(Table::Sources, sources, 0);
+            mapping.header().magic.store(MAGIC, Ordering::Release);
+            Ok(mapping)
+        };
+        // After an error, the next call tries again.
+        if !self.ring.path.exists()
+            && let Ok((stand_in, _)) = RingFile::create(self.ring.path.clone(), fill)
+        {
+            self.stand_ins.push(stand_in.life);
+        }
+    }
 }
 
 impl Writer {
@@ -320,16 +370,21 @@ impl Writer {
             }
             let visits = HashSet::from_iter(self.slot_owners.open_visits());
             if !is_lost || !visits.is_empty() {
-                upkeep.retired.push(Retired { ring, mapping: old, visits, since: now });
+                upkeep.retired.push(Retired { ring, mapping: old, visits, since: now, stand_ins: Vec::new() });
             }
         }
-        upkeep.retired.retain_mut(|retired| {
-            if self.slot_owners.open_visits().any(|visit| retired.visits.contains(&visit)) {
+        let Upkeep { retired, sources, .. } = &mut *upkeep;
+        retired.retain_mut(|retired| {
+            let has_visits = self.slot_owners.open_visits().any(|visit| retired.visits.contains(&visit));
+            if has_visits {
                 retired.since = now;
             }
             // While an agent still has the old ring open, it reads the rest itself.
             if retired.mapping.is_intact() && retired.ring.file.get().is_some_and(lock_for_reading) {
                 self.take_over(&retired.mapping);
+                if has_visits {
+                    retired.keep_name(sources);
+                }
             }
             let keep = now.saturating_duration_since(retired.since) < RETIRED_FOR;
             if !keep {
@@ -458,35 +513,16 @@ impl Upkeep {
         Ok(old)
     }
 
-    /// The ring gets its name only once it is locked and whole, so the agent never sees it half made.
     fn make_ring(&mut self) -> io::Result<*mut Mapping> {
         // The thread's generator would give each forked child the same name.
         let path = ring_path(&self.folder, RingId(OsRng.try_next_u64().map_err(io::Error::other)?));
-        let unfinished = path.with_extension(UNFINISHED_EXTENSION);
-        let make = || {
-            make_folder(&self.folder)?;
-            let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&unfinished)?;
-            // A set-group-ID folder is how an operator lets in an agent that runs as another user.
-            let folder = fs::metadata(&self.folder)?;
-            if folder.mode() & libc::S_ISGID != 0 {
-                file.set_permissions(fs::Permissions::from_mode(0o660))?;
-            } else if folder.uid() != 0 && file.metadata()?.uid() == 0 {
-                // The agent owns the folder, and could not read root's ring.
-                std::os::unix::fs::fchown(&file, Some(folder.uid()), None)?;
-            }
-            let life = LifeLock::take(&unfinished)?;
-            let mapping = (self.map)(&file, self.geometry)?;
-            self.fill(&mapping)?;
-            let file = Descriptor::new(file)?;
-            fs::rename(&unfinished, &path)?;
-            Ok((file, life, Arc::new(mapping)))
-        };
-        let (file, life, mapping) = make().map_err(|error: io::Error| {
-            let _ = fs::remove_file(&unfinished);
-            io::Error::new(error.kind(), format!("cannot make a ring in {}: {error}", self.folder.display()))
+        let (file, mapping) = RingFile::create(path, |file| {
+            let mapping = (self.map)(file, self.geometry)?;
+            self.fill(&mapping).map(|()| mapping)
         })?;
+        let mapping = Arc::new(mapping);
         let ring = Arc::as_ptr(&mapping).cast_mut();
-        self.file = Some(RingFile { file, path, _life: life });
+        self.file = Some(file);
         self.mappings.push(mapping);
         Ok(ring)
     }

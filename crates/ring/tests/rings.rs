@@ -276,6 +276,28 @@ fn a_replaced_ring_ends_only_after_the_visits_that_began_in_it() {
     }
 }
 
+/// An agent that starts takes a ring that has vanished for the death of the visits that began in it.
+#[test]
+fn the_next_agent_finds_a_removed_ring_until_its_visits_have_ended() {
+    let (folder, start) = (tempdir().unwrap(), Instant::now());
+    let writer = writer(folder.path(), 1 << 20);
+    let (slot, ring) = (writer.take_visit_slot().unwrap(), ring_files(folder.path()).remove(0));
+    writer.open_visit(&slot, 7.into(), 1);
+    let remove = || {
+        fs::remove_file(&ring).unwrap();
+        writer.maintain(start).unwrap();
+        assert!(ring.exists());
+    };
+    append(&writer, &Lane::default(), 1, 10);
+    remove();
+    let mut agent = Agent::new(folder.path(), 1, 0);
+    remove();
+    assert_eq!(agent.audit(), Seen { records: vec![1], ..Seen::default() });
+    writer.end_visit(&slot);
+    writer.maintain(start + Duration::from_secs(60)).unwrap();
+    assert_eq!((agent.audit(), ring.exists()), (Seen { closed: 1, ..Seen::default() }, false));
+}
+
 #[test]
 fn what_was_unread_when_the_folder_was_removed_reaches_the_next_agent() {
     for old_agent_lives in [false, true] {

@@ -148,9 +148,12 @@ async fn a_death_fires_for_a_quiet_visit_though_the_agents_folder_was_emptied() 
     let data_dir = PathBuf::from(cluster.field("host-0", "data_dir"));
     std::fs::remove_file(data_dir.join("pool")).unwrap();
     let files = || std::fs::read_dir(data_dir.join("rings")).unwrap().map(|entry| entry.unwrap().path());
-    Vec::from_iter(files()).into_iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    let removed = Vec::from_iter(files());
+    removed.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    // An empty ring also takes each old name.
     let spools = || {
         files()
+            .filter(|path| !removed.contains(path))
             .filter(|path| path.extension().is_some_and(|extension| extension == "spool" || extension == "ring"))
             .count()
     };
