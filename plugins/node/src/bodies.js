@@ -19,7 +19,10 @@ const LEFT_TO_PROXY = /\r\nx-[\w-]*(send-?file|accel-redirect|litespeed-location
  * @returns {Body} It is filled in as the response is sent.
  */
 function watchBody({ response, socket }) {
-  const [stockSend, earlierBytes] = [Reflect.get(response, "_send"), socket.bytesWritten];
+  const stockSend = Reflect.get(response, "_send");
+  let earlierBytes = socket.bytesWritten;
+  // A pipelined response gets the socket once those before it have been sent.
+  if (!response.socket) response.once("socket", () => (earlierBytes = socket.bytesWritten));
   /** @type {Body} */
   const body = {};
   let sent = 0;

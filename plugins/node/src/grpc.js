@@ -30,7 +30,7 @@ const leftUnanswered = new WeakSet();
 /** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted before their first message, and whether a reset followed. */
 const abortedUnanswered = new WeakMap();
 
-/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number, respond(headers: object, options?: object): void}}} Transport The call beneath a handler's, or an interceptor's. */
+/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number, closed?: boolean, destroyed?: boolean, respond(headers: object, options?: object): void}}} Transport The call beneath a handler's, or an interceptor's. */
 /** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport, metadata?: Metadata}} Call */
 /** @typedef {{get(key: string): unknown[]}} Metadata */
 /** @typedef {{onReceiveMetadata(metadata: Metadata): void, onReceiveMessage(message: unknown): void, onReceiveStatus(status: {metadata?: Metadata}): void}} Listener */
@@ -59,7 +59,8 @@ function watchEncoding(call, onInternal) {
   const stockSend = base?.sendStatus;
   if (!base || !stockSend) return;
   base.sendStatus = function (status) {
-    if (status.code === INTERNAL) onInternal();
+    // From Node 22 on it also does so when its client has left during a write.
+    if (status.code === INTERNAL && !base.stream?.closed && !base.stream?.destroyed) onInternal();
     stockSend.call(this, status);
   };
 }

@@ -3,6 +3,7 @@
 
 const channels = require("node:diagnostics_channel");
 const { errorMonitor } = require("node:events");
+const { SpanStatusCode } = require("@opentelemetry/api");
 const { watchBody } = require("./bodies.js");
 const native = require("./native.js");
 
@@ -54,6 +55,32 @@ function takeExchange() {
   return exchange;
 }
 
+/** @type {WeakMap<import("node:net").Socket, Map<Exchange["response"], import("@opentelemetry/api").Span>>} */
+const pipelined = new WeakMap();
+
+/**
+ * Ends a pipelined request's span with its connection. Before Node 24, a response that waits behind another is never closed.
+ * @param {Exchange} exchange
+ * @param {import("@opentelemetry/api").Span} span
+ */
+function endWithConnection({ response, socket }, span) {
+  if (response.socket) return;
+  const waiting = pipelined.get(socket) ?? new Map();
+  if (!pipelined.has(socket)) socket.once("close", () => setImmediate(() => waiting.forEach(endUnsent)));
+  pipelined.set(socket, waiting.set(response, span));
+  response.once("close", () => waiting.delete(response));
+}
+
+/**
+ * @param {import("@opentelemetry/api").Span} span
+ * @param {Exchange["response"]} response
+ */
+function endUnsent(span, { statusCode }) {
+  if (!span.isRecording()) return;
+  if (statusCode >= 500) span.setStatus({ code: SpanStatusCode.ERROR });
+  span.setAttribute("http.response.status_code", statusCode).end();
+}
+
 /**
  * Gives the response a trail, if its request has earned one.
  * @param {Exchange} exchange
@@ -87,4 +114,4 @@ function keepTrail(exchange) {
   exchange.trail = () => trail;
 }
 
-module.exports = { REPLY_HEADER, answerTrail, endedHere, errorOrigins, keepTrail, noteCalleesError, takeExchange, watchRequests };
+module.exports = { REPLY_HEADER, answerTrail, endWithConnection, endedHere, errorOrigins, keepTrail, noteCalleesError, takeExchange, watchRequests };

@@ -60,8 +60,10 @@ function isAnswered(span) {
 function httpFailure({ socket, response, body }) {
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
   if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return undefined;
+  // Node 24 gives this error to each response that waits behind another when their connection closes.
+  const isDropped = !response.socket && socket.destroyed && response.errored?.message === "aborted";
   /** @type {(NodeJS.ErrnoException | null)[]} */
-  const [own, sockets] = [response.errored, socket.errored];
+  const [own, sockets] = [isDropped ? null : response.errored, socket.errored];
   // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.
   const isCallees = sockets && (errorOrigins.get(sockets) === "callee" || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
   const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;

@@ -60,7 +60,7 @@ class Placed extends Extension {
 
   /** @param {object | undefined} spanContext */
   static placeOf(spanContext) {
-    return spanContext && #place in spanContext ? spanContext.#place : undefined;
+    return typeof spanContext === "object" && spanContext && #place in spanContext ? spanContext.#place : undefined;
   }
 }
 

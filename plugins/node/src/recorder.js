@@ -4,7 +4,7 @@
 const { ROOT_CONTEXT, SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const { abortedUnanswered } = require("./grpc.js");
 const { guarded } = require("./guard.js");
-const { answerTrail, keepTrail, takeExchange } = require("./http.js");
+const { answerTrail, endWithConnection, keepTrail, takeExchange } = require("./http.js");
 const { describeLasting } = require("./lasting.js");
 const { applyLimit } = require("./links.js");
 const { STAMP_KEY, message } = require("./message.js");
@@ -73,6 +73,7 @@ class Recorder {
     if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate))) {
       place.exchange = takeExchange();
       place.response = place.exchange?.response;
+      if (place.exchange && takesRequest) endWithConnection(place.exchange, span);
       if (place.exchange && inbound.tracestate) answerTrail(place.exchange, place, inbound.tracestate);
     }
     return place;

@@ -88,6 +88,14 @@ for (const [kind, fail] of [
   });
 }
 
+test("a gRPC stream whose write fails since its client has left has not failed", async () => {
+  let [base] = await leftCall(true);
+  while (base.call ?? base.nextCall) base = base.call ?? base.nextCall;
+  // The server does this from Node 22 on, where a write that is cut off gets an error.
+  base.sendStatus({ code: 13 });
+  assert.deepEqual(outlines().at(-1), ["cancelled", "end 1"]);
+});
+
 for (const [name, error] of [["an answer", null], ["an error", { code: 5 }]]) {
   test(`a gRPC server answers a stray trail with ${name}`, async () => {
     const replies = [];

@@ -41,6 +41,15 @@ test("a hook of the application's and a metric reader still get every request", 
   assert.equal((await runAlone(program)).stdout, "hook,hook,hook,hook,metric,metric,metric,metric");
 });
 
+test("a parent that is no span context throws nothing", async () => {
+  const program = `
+    require("../src/register.js");
+    const { ROOT_CONTEXT, trace } = require("@opentelemetry/api");
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false }).start();
+    for (const name of ["stock", "quick"]) trace.getTracer("").startSpan(name, {}, trace.setSpanContext(ROOT_CONTEXT, "a header's text")).end();`;
+  assert.deepEqual((await runAlone(program)).lines.flatMap((span) => span.name ?? []), ["stock", "quick"]);
+});
+
 test("a quick span is one of the SDK's, with its times, limits and events", async () => {
   const program = `
     require("../src/register.js");

@@ -3,7 +3,7 @@
 const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const { test } = require("node:test");
-const { exchange, outlines, recorded, running, stamps } = require("./sdk.js");
+const { exchange, listen, outlines, recorded, running, stamps } = require("./sdk.js");
 
 const ENDINGS = {
   "its socket is destroyed midway": [(request, response) => response.write("row", () => request.socket.destroy()), "entry", 2],
@@ -121,4 +121,30 @@ test("a response whose client resets its connection has not failed, though it pa
   };
   await exchange(proxy, {}, (socket) => socket.once("data", () => socket.resetAndDestroy()));
   assert.equal(recorded().at(-1).status.code, 0);
+});
+
+/** Sends a request for each path at once on one connection. Gives each one's role and status once all have ended. */
+async function pipeline(paths, onResponses) {
+  const responses = [];
+  const own = await listen((_, response) => responses.push(response) === paths.length && onResponses(responses, socket));
+  const socket = require("node:net").connect(own.address().port, "127.0.0.1").resume();
+  socket.write(paths.map((path) => `GET ${path} HTTP/1.1\r\nhost: x\r\n\r\n`).join(""));
+  try {
+    const signal = AbortSignal.timeout(30_000);
+    while (stamps().filter((stamp) => stamp.includes("\nend ")).length < paths.length) await require("node:timers/promises").setTimeout(5, null, { signal });
+  } finally {
+    own.close().closeAllConnections();
+  }
+  const places = paths.map((path) => recorded().findLastIndex((span) => span.attributes.some(({ value }) => value.stringValue === path)));
+  return places.map((place) => [outlines()[place][0], recorded()[place].status.code]);
+}
+
+test("responses that wait behind another end with their connection", async () => {
+  const leave = (responses, socket) => (responses[1].writeHead(503).end(), socket.destroy());
+  assert.deepEqual(await pipeline(["/first", "/failed", "/waiting"], leave), [["cancelled", 0], ["entry", 2], ["cancelled", 0]]);
+});
+
+test("a short response has failed, though it waited behind another", async () => {
+  const answer = ([first, short]) => (short.writeHead(200, { "content-length": 9 }).end("x"), first.end());
+  assert.deepEqual(await pipeline(["/first", "/short"], answer), [["entry", 0], ["entry", 2]]);
 });
