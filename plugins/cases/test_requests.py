@@ -83,6 +83,13 @@ def test_a_java_handler_that_copies_headers_passes_no_trail_on(running, peer, ou
     assert stray.headers.get_all("backtrail-trail") == [f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only servlets and Netty have a hook")
+@pytest.mark.xdist_group("java")
+def test_known_issue_the_jdks_server_passes_no_copied_trail_on(running, peer):
+    relay = get(f"{running('java')}/jdk-relay/{peer}").body
+    assert "backtrail-trail" not in get(relay).headers
+
+
 def test_a_consumers_failure_brings_its_producer(fleet, service, peer):
     for producer, consumer in [(service, peer), (peer, service)]:
         request = get(f"{producer}/publish")

@@ -1,8 +1,10 @@
 package cases;
 
+import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.api.GlobalOpenTelemetry;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.context.event.ContextClosedEvent;
@@ -71,14 +74,29 @@ public class SpringService {
     }
 
     @GetMapping("/relay/{address}")
-    void relay(@PathVariable("address") String address, HttpServletResponse response)
-            throws IOException, InterruptedException {
+    void relay(@PathVariable("address") String address, HttpServletResponse response) {
+        copyHeaders(address, response::setHeader);
+    }
+
+    @GetMapping("/jdk-relay/{address}")
+    String startJdkRelay(@PathVariable("address") String address) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        server.createContext("/", exchange -> {
+            copyHeaders(address, exchange.getResponseHeaders()::set);
+            exchange.sendResponseHeaders(200, -1);
+        });
+        server.start();
+        return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private void copyHeaders(String address, BiConsumer<String, String> setHeader) {
         var request =
                 HttpRequest.newBuilder(URI.create("http://" + address + "/ok")).build();
-        client.send(request, HttpResponse.BodyHandlers.discarding())
+        client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .join()
                 .headers()
                 .map()
-                .forEach((name, values) -> response.setHeader(name, values.get(0)));
+                .forEach((name, values) -> setHeader.accept(name, values.get(0)));
     }
 
     private Plans.Answer call(String target) {
