@@ -47,6 +47,7 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
 
 In a cluster of three, B's deciding witness is the node that it heard last. If that very node falls silent within half a second of B's death, or while B is down, B waits for it. No rule avoids that: B's files are the same whichever of A and C
 falls silent, and if they let it go on with either, a snapshot of them does so with both. From four nodes on, any one may fall silent at any time. Two voters that restart together beside a silent third wait too.
+A known issue's test shows the stall, and stores its traces once the rule of witnesses is switched off. Only a third witness from outside the store, such as a coordinator, could break the tie. That has not been built.
 
 A *reboot* beside a silent voter still waits, since it cannot be told from a machine that was restored from a snapshot. So does a pod that is replaced, as opposed to a container that is
 restarted. A clean shutdown first has the silent node lose its vote, so this takes a loss of power in the 30 s before that happens by itself.

@@ -31,6 +31,21 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.check(&[2], &writer.stored).await;
 }
 
+/// Of three nodes, the one that the killed one heard last is its deciding witness. Node 0's short silence makes that node 2.
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: writes have stalled")]
+async fn known_issue_one_of_three_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    silence(&cluster, &mut writer, 0).await;
+    cluster.cut(2, true);
+    cluster.crash(1).await;
+    cluster.cut(0, false);
+    cluster.run(1);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
+    assert!(stored.is_ok(), "KNOWN ISSUE: writes have stalled");
+}
+
 /// Whichever node falls silent, two of the killed one's three witnesses are left. The killed one and the silent one each lead a group.
 #[tokio::test]
 async fn one_of_four_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
