@@ -25,6 +25,9 @@ A storm on one machine showed more. The lab polls 50 times a second, each poll t
 
 A lease would have made reads free. But a takeover disregards leases, and they trust clocks. A filter of every stored ID would spare the first probe too, but takes 64 to 640 MB a replica for three days.
 
+Counting votes first took the last *applied* entry as a read's position. But an entry's keys can be read a moment before it counts as applied, so a search could miss a trace that a read had just found.
+A pause of 100 ms at that moment showed it at once. A leader now also waits for the entry that it is applying.
+
 ## Measurements
 
 **These went in together, and their gains were mostly not measured apart.** The rows for the status and for hurried polls came after this pair.

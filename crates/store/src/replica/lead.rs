@@ -37,7 +37,7 @@ const STEP_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Leading {
     /// The last barrier, and when it began.
     barrier: tokio::sync::Mutex<Option<(Instant, LogId)>>,
-    /// The last position that a follower has been told is committed. Readers may have seen it there.
+    /// The last position that readers may have seen: a follower has been told that it is committed, or this replica has begun to apply it.
     pub(super) announced: AtomicU64,
     /// What was applied at each recent tick.
     applied: Mutex<VecDeque<(Instant, Option<u64>)>>,

@@ -207,6 +207,7 @@ impl Replica {
 
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
+        self.leading.announced.fetch_max(entry.log_id.index, Relaxed);
         if let Some(command) = Command::of(entry) {
             let note = command.read_note()?;
             if self.index.is_none() {

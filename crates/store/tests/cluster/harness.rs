@@ -275,14 +275,16 @@ impl Cluster {
     /// The first binary status must be right about every stored trace, and may be unsure only of an absent one, while its
     /// shard elects a leader.
     pub async fn check_status(&self, node: usize, traces: &[TraceId], expected: &[u8]) {
-        until("the status is certain", async || {
-            let status = self.status(node, traces).await;
-            for (got, wanted) in status.chunks(2).zip(expected.chunks(2)) {
-                assert!(got == wanted || (got == CANNOT_KNOW && wanted == [0, 0]), "{got:?} is not {wanted:?}");
-            }
-            status == expected
-        })
-        .await;
+        until("the status is certain", async || self.has_certain_status(node, traces, expected).await).await;
+    }
+
+    /// It fails on any difference but doubt about an absent trace.
+    pub async fn has_certain_status(&self, node: usize, traces: &[TraceId], expected: &[u8]) -> bool {
+        let status = self.status(node, traces).await;
+        for (got, wanted) in status.chunks(2).zip(expected.chunks(2)) {
+            assert!(got == wanted || (got == CANNOT_KNOW && wanted == [0, 0]), "{got:?} is not {wanted:?}");
+        }
+        status == expected
     }
 
     /// Fires a manual trigger, and returns the number of tries. One that got 503 may have left a trigger too.

@@ -181,9 +181,13 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
         assert_eq!(writer.commit(seal).await, SealResult::Committed);
     }
     cluster.settle().await;
-    for node in 0..3 {
-        assert_eq!(cluster.status(node, &ids).await, expected);
-    }
+    // A busy machine can hold a leader up for longer than the 0.4 s that a status waits for it.
+    let mut in_a_row = 0;
+    until("thirty statuses in a row are certain", async || {
+        in_a_row = if cluster.has_certain_status(in_a_row % 3, &ids, &expected).await { in_a_row + 1 } else { 0 };
+        in_a_row == 30
+    })
+    .await;
     cluster.crash(2).await;
     for node in 0..2 {
         cluster.check_status(node, &ids, &expected).await;
@@ -279,5 +283,23 @@ async fn a_filling_disk_refuses_slow_traces_first_and_deletes_nothing() {
     assert!(files(&cluster.data(0)).iter().flat_map(|file| file.metadata()).map(|it| it.len()).sum::<u64>() < 8 << 20);
     for trace in kept {
         assert_eq!(cluster.read(1, trace, "1").await.unwrap(), ["kept"]);
+    }
+}
+
+/// A lone leader announces its commits to nobody, and a trace can be read before its entry counts as applied.
+#[tokio::test]
+async fn a_search_finds_each_trace_that_a_read_has_just_found() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    for count in 1..=10 {
+        let seal = writer.seal();
+        let trace = seal.trace;
+        let searching = async {
+            while cluster.status(0, &[trace]).await[0] == 0 {}
+            cluster.answer(0, "/api/v1/traces?limit=20").await.1
+        };
+        let storing = async { assert_eq!(writer.commit(seal).await, SealResult::Committed) };
+        let ((), found) = tokio::join!(storing, searching);
+        assert_eq!(found["traces"].as_array().unwrap().len(), count, "{found}");
     }
 }
