@@ -35,8 +35,9 @@ impl Rota {
         Self((0..hosts).map(of).collect())
     }
 
-    /// Moves each visit whose host is absent at any time at which the plan could have it running.
-    pub(super) fn reroute(&self, visits: &mut [Visit], topology: &Topology, due_us: u64) {
+    /// Moves each visit whose host is absent at any time at which the plan could have it running. The `preferred` hosts
+    /// come before those of its service.
+    pub(super) fn reroute(&self, visits: &mut [Visit], topology: &Topology, preferred: &[u32], due_us: u64) {
         if self.0.is_empty() {
             return;
         }
@@ -49,7 +50,9 @@ impl Rota {
             let is_present = |&host: &u32| {
                 !self.0.get(host as usize).into_iter().flatten().any(|absence| absence.overlaps(from_us, until_us))
             };
-            visit.process = topology.stand_ins(visit.process).find(is_present).expect("some host always serves");
+            let mut hosts =
+                [visit.process].into_iter().chain(preferred.iter().copied()).chain(topology.stand_ins(visit.process));
+            visit.process = hosts.find(is_present).expect("some host always serves");
             visit.operation = topology.operation(visit.process, visit.operation);
         }
     }
@@ -60,7 +63,7 @@ fn a_visit_goes_to_a_peer_only_if_it_could_run_during_its_hosts_absence() {
     let rota = Rota::new(&[Absence { host: 5, from_s: 10.0, until_s: Some(20.0), exits: false }]);
     let host = |due_s: u64, work_us, delay_us| {
         let mut visits = [Visit::default(), Visit { process: 5, work_us, delay_us, ..Visit::default() }];
-        rota.reroute(&mut visits, &Topology::new(20), due_s * 1_000_000);
+        rota.reroute(&mut visits, &Topology::new(20), &[], due_s * 1_000_000);
         visits[1].process
     };
     assert_eq!([host(9, 0, 0), host(15, 0, 0), host(20, 0, 0)], [5, 9, 5]);

@@ -152,7 +152,9 @@ impl Load for Schedule {
             }
         }
         if !matches!(stream.shape, Shape::Fixed(_)) {
-            self.rota.reroute(&mut visits, &self.topology, stream.due_us(key.index()));
+            let must_stay = !stream.tracked && self.share.hosts.len() < self.is_own.len();
+            let preferred = if must_stay { &self.share.hosts[..] } else { &[] };
+            self.rota.reroute(&mut visits, &self.topology, preferred, stream.due_us(key.index()));
         }
         Arc::new(Request::new(self.trace(key), random.bits(), visits))
     }
@@ -273,5 +275,14 @@ mod tests {
         }
         started.sort();
         assert_eq!(started, (0..200).map(|n| Key::new(n / 100, n as u64 % 100)).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn an_untracked_request_stays_on_its_machine_while_a_host_is_absent() {
+        let stream = Stream::flagged("usual", Shape::Mixed(crate::load::Mix::USUAL), (0.0, 1.0), 100.0).unflagged();
+        let schedule = Schedule::new(40, 1, vec![stream])
+            .with_absences(&[Absence { host: 5, from_s: 0.0, until_s: None, exits: false }])
+            .with_share(Share { hosts: vec![5, 6], untracked: Some((0, 1)) });
+        assert!((0..100).all(|index| schedule.request(Key::new(0, index)).visits.iter().all(|it| it.process == 6)));
     }
 }
