@@ -31,6 +31,8 @@ fn leaders_are_elected_where_a_vote_takes_longer_to_save_than_the_election_timeo
     let is_shared = |leads: &Vec<u64>| !leads.contains(&0) && leads.iter().sum::<u64>() == groups;
     until("each node to lead some groups", || Some(leads(&cluster)).filter(is_shared));
 
+    // A replica that has yet to rejoin must hear the node that is about to be killed, whatever its disk.
+    until("every replica to rejoin", || (cluster.ask("cluster", None)["missing_replicas"] == 0).then_some(()));
     std::fs::write(&control, format!("0 {SYNC_MS}")).unwrap();
     stores[1].0.kill().unwrap();
     // Only a shard with a quorum says that it does not have a trace, and these IDs fall in every shard.
