@@ -29,7 +29,7 @@ did not have it would be a guess, and could make a false `complete`.
 **A host that forgets the request's time during the wait is in doubt,** though it said no at the first roll call. Carrying that answer over, as between revisions, does not help: the host has also forgotten the time just after it.
 Its watch could vouch for that time, but an answer does not tell of late work that found no pin and was forgotten. That needs a change to the link, and was not tried.
 
-**A trace that is asked for again during the wait** can have the gap in revision 1, as after an agent's restart. A piece is then dated by its block's last record, up to 1 s late. A tester saw it in 10 to 15% of such traces. No fix was tried.
+**A trace that is asked for again during the wait** can have the gap in revision 1, as after an agent's restart. A piece is then dated by its block's last record, up to 1 s late. A tester saw it in 10 to 15% of such traces. [Whole visits that their recorder has timed](other-traces-dated-a-piece.md) no longer are. Those of Java, Go and 0.5.0 SDKs still are.
 
 **One ordinary fault delays `complete` past the 10 s,** though the spans are stored in time. A tester of the fixes paused an uninvolved host for 2.8 s, and 12 of 120 plain errors were `complete` only after 14.2 s. A stall of 1.4 s gave 6 of 120 the gap in revision 1.
 An orderly restart of a coordinator delayed 43 of 240 longer requests, to at most 15.8 s. The cause is the one behind `known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export`: only 1.6 s lie between the export and the seal's deadline.

@@ -11,15 +11,16 @@ use backtrail_wire::link::SAME_WALL_TIME_US;
 use super::Now;
 use crate::pool::log::LONGEST_OPEN_MS;
 
-/// Records that waited for less are dated by their arrival, which costs nothing to find.
+/// A visit that began less than this before its block's last record is dated by that, which costs nothing to find.
 const LONG_WAIT_MS: u64 = 300;
 
 impl Now {
-    /// When the piece's visits had all ended, if they had waited long for the agent when they came at `came_ms`. Their
-    /// arrival would make the request seem to have run on, and so put off the wait for a first export.
+    /// When the piece's visits had all ended, if they began long before `came_by_ms`, the pool's date for them. That date is
+    /// late by their wait in a ring, and by up to [`LONGEST_OPEN_MS`] in which other traces filled their block. It would
+    /// make the request seem to have run on, and so put off the wait for a first export.
     ///
     /// It is `None` unless each visit is here from its Begin to its End, and its recorder has timed it by this host's clock.
-    pub(super) fn ended_in_ring_by(self, records_of_piece: &[u8], came_ms: u64) -> Option<u64> {
+    pub(super) fn visits_ended_by(self, records_of_piece: &[u8], came_by_ms: u64) -> Option<u64> {
         let (mut starts_ms, mut ended_ms) = (BTreeMap::new(), None);
         for (Record { header, body }, _) in records(records_of_piece).flatten() {
             match body {
@@ -27,7 +28,7 @@ impl Now {
                     // A stamp that disagrees with the wall clock may be of another boot clock, as in a time namespace.
                     let wall_ms = (start_unix_ns / 1_000_000 + self.ms).checked_sub(self.unix_us / 1_000)?;
                     let lead_ms = i64::from(stamp.wrapping_sub(wall_ms as u32) as i32);
-                    let start_ms = wall_ms.checked_add_signed(lead_ms).filter(|ms| ms + LONG_WAIT_MS < came_ms)?;
+                    let start_ms = wall_ms.checked_add_signed(lead_ms).filter(|ms| ms + LONG_WAIT_MS < came_by_ms)?;
                     starts_ms.insert(
                         header.visit,
                         (lead_ms.unsigned_abs() < SAME_WALL_TIME_US / 1_000).then_some(start_ms)?,

@@ -231,8 +231,7 @@ impl Agent {
         } else {
             pin.drop_idle_redactor();
         }
-        let came_ms = pin.records.parts.first().and_then(|part| Some(self.pool.log.extent_ms(part.extent?)));
-        if let Some(ended_ms) = came_ms.and_then(|ms| self.now.ended_in_ring_by(&piece.records, ms)) {
+        if let Some(ended_ms) = newest_at_ms.and_then(|ms| self.now.visits_ended_by(&piece.records, ms)) {
             newest_at_ms = newest_at_ms.min(Some(ended_ms));
         }
         let began_at_ms = pin.learnt.began_at_ms;

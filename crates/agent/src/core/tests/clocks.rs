@@ -204,3 +204,13 @@ fn a_pong_says_when_the_wall_clock_was_stepped_even_after_a_restart() {
     let mut rig = rig.restart();
     assert_eq!(stepped_ms(&mut rig, &[at(8_000, 0)]), 6_000);
 }
+
+#[test]
+fn a_whole_visit_is_not_dated_by_later_records_of_other_traces() {
+    let mut rig = new_pool(at(5_010, LEAD_MS));
+    rig.record(&[begun(1, at(5_000, LEAD_MS)), record(1, 1, lasted::to_flags(5), Body::End { records: 0 })]);
+    rig.now = at(5_990, LEAD_MS);
+    rig.record(&[begun(2, rig.now)]);
+    rig.ask(0, 1, Class::Error);
+    assert_eq!(rig.pieces().pop().unwrap().newest_at_ms, Some(5_100));
+}

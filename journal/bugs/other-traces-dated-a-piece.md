@@ -1,0 +1,22 @@
+# Other traces' records made a request seem to run on
+
+**Found by** the lab's `a_run_across_machines_survives_the_loss_of_two`, which failed once on a crowded machine. Three of 267 requests had the gap for a first export, though each had ended within 40 ms of its trigger.
+
+**Cause.** A piece was dated by the last record of its block in the pool, and a quiet host keeps a block open for a second. If the piece was pulled late, or pulled again, other traces had moved that date by up to a second.
+Over 0.8 s leaves no time for the wait. The three had fired at 22, 1,140 and 1,186 ms, which fits blocks that open once a second. The first guess, that the two dead machines had stalled the closing round, was wrong:
+the seals named those hosts, and came a second before the deadline.
+
+| option | verdict |
+| --- | --- |
+| Have the lab excuse the gap after a machine's death, as it does after a planned fault | It would have hidden this bug, which needs no fault. |
+| Keep the last arrival in the pin | It does not help a pin that is made late, or an agent that restarts. |
+| Close blocks sooner | A quiet host would use several times as many. |
+| **Date a whole visit by its recorder's stamps** | Chosen. The agent [did so already](a-spans-end-shortened-the-wait.md) for a visit that began 300 ms before its block's first record. It now compares with the last. |
+
+With both coordinators paused for 1.2 s early in the same run, the gap came in the one run before the fix, and in neither of two after it.
+
+**Left over.** A visit whose End has no stamp, as from Java or Go, is still dated by its block. So is one that spans two pieces.
+
+**Also found.** Two runs that began in the same second on one machine shared their agents' folders, and both failed. The folder's name now has the machine's address.
+
+**Test:** `a_whole_visit_is_not_dated_by_later_records_of_other_traces`.
