@@ -64,7 +64,9 @@ pub async fn run(args: Args) -> Result<bool> {
         TcpListener::bind(own.bound(0)).await.with_context(|| format!("cannot listen on {}", own.bound(0)))?;
     let role = layout.role(args.index);
     let base = if role == Some(Role::Agent) { &args.memory_dir } else { &args.dir };
-    let dir = std::path::absolute(base)?.join(format!("backtrail-lab-{}-{}", args.start, args.index));
+    // Runs on one machine may begin in the same second, but never share an address.
+    let dir =
+        std::path::absolute(base)?.join(format!("backtrail-lab-{}-{}", args.start, own.dialled(0).replace(':', "-")));
     if role == Some(Role::Agent) {
         // The lab is started again after a loss of power, which no pool survives.
         std::fs::remove_dir_all(&dir).ok();
