@@ -43,7 +43,7 @@ what it has forgotten ahead of its next piece, and the coordinator amends its an
 
 **The simulator hardly tested the watch.** Its requests end early, so no later round lets a host vouch, and a last look made up for any missed note. A planted bug that went unnoticed showed this. `--watching` plays 90 s of requests.
 Of 1,800 such seeds 7 fail, all with an untrue gap, and all 7 fail without notes too. Two are the known gap for a first export. In four, such as 141 and 720000232, a trace with an unmarked ID, in a seed with parents from outside, doubts a host
-for a loss that the oracle thinks too old; shorter seeds could not show that. In 720001097 a whole trace is said to lack a caller. I have not found whether the product or the oracle is wrong in those five.
+for a loss that the oracle thinks too old; shorter seeds could not show that. In 720001097 a whole trace is said to lack a caller. [The oracle was wrong in the four](bugs/an-outside-parent-that-may-be-inside.md), and the fifth is a known issue.
 
 ## Why they are off
 

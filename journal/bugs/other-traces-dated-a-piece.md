@@ -13,7 +13,8 @@ the seals named those hosts, and came a second before the deadline.
 | Close blocks sooner | A quiet host would use several times as many. |
 | **Date a whole visit by its recorder's stamps** | Chosen. The agent [did so already](a-spans-end-shortened-the-wait.md) for a visit that began 300 ms before its block's first record. It now compares with the last. |
 
-With both coordinators paused for 1.2 s early in the same run, the gap came in the one run before the fix, and in neither of two after it.
+With both coordinators paused for 1.2 s early in the same run, the gap came in both runs before the fix, and in neither of two after it. Nor did it with a pause of 2.5 s, or on two shared cores.
+A further run after the fix had one such gap, but it had also lost two agents to the clash below, and was not examined.
 
 **Left over.** A visit whose End has no stamp, as from Java or Go, is still dated by its block. So is one that spans two pieces.
 

@@ -84,7 +84,7 @@ fn every_promise_holds_while_hosts_come_and_go() {
 
 #[test]
 fn every_promise_holds_while_coordinators_watch_by_notes() {
-    holds((0..WATCHING_SEEDS).into_par_iter(), Scenario::watching, "--watching");
+    holds((0..WATCHING_SEEDS).into_par_iter().chain([141, 720000644]), Scenario::watching, "--watching");
 }
 
 #[test]

@@ -227,11 +227,22 @@ impl Case<'_> {
     /// How far back a loss on the host may count against the request. Without its entry, nothing dates a request.
     fn earliest_possible_start(&self, host: usize) -> Time {
         // If the entry itself may be missing, or came through an exporter, the request may be of any age.
-        if !self.trace.visits.first().is_some_and(|entry| self.is_sound(entry) && !entry.loose) {
+        if !self.trace.visits.first().is_some_and(|entry| self.is_sound(entry) && !entry.loose)
+            || self.may_have_inner_parent()
+        {
             return 0;
         }
         let lookback = if self.is_dated() { 0 } else { HORIZON + EXPORT_DELAY - DATING_ERROR };
         self.trace.begun().saturating_sub(lookback + self.dating_error(host))
+    }
+
+    /// Whether nothing tells a parent from outside from a missing caller. A stock SDK marks no span and may drop one, and
+    /// only the host that a forged trail names can deny it.
+    fn may_have_inner_parent(&self) -> bool {
+        let (hosts, Revision { as_of, sealed, sealer, .. }) = (&self.truth.hosts, self.revision());
+        let mut named = self.trace.forged.iter().filter_map(|&host| hosts.get(host));
+        self.trace.is_from_outside && hosts.iter().any(|host| host.has_exporter(*sealed))
+            || named.any(|host| host.was_cut_from(*sealer, *as_of, *sealed))
     }
 
     /// An age is as uncertain as the message that carried it was slow.
