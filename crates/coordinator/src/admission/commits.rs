@@ -16,6 +16,9 @@ const TARGET: Micros = millis(1_200);
 const QUEUEING: Micros = millis(1_700);
 /// One period has only a pack or two, which may all be a slow shard's.
 const MEASURED_OVER: Micros = millis(2_000);
+/// Longer than a trace takes from its beginning to its commit. A window that followed a dip in the commits would begin
+/// fewer traces, and so make the next dip.
+const BEST_OVER: Micros = millis(10_000);
 /// A store that is slow at any load is still given this many traces.
 const LEAST_WINDOW: usize = 4_000;
 
@@ -35,6 +38,8 @@ pub(crate) struct Commits {
     /// Over all of those.
     median: Micros,
     count: usize,
+    /// The recent values of `count` with which the store was delayed.
+    delayed_counts: VecDeque<(Instant, usize)>,
 }
 
 impl Commits {
@@ -53,6 +58,8 @@ impl Commits {
             2 * quicker >= self.count
         });
         self.median = middle.map_or(Micros::ZERO, |period| period.median);
+        self.delayed_counts.extend(self.is_store_delayed().then_some((now, self.count)));
+        self.delayed_counts.retain(|&(counted_at, _)| now - counted_at < BEST_OVER);
         count > 0
     }
 
@@ -67,7 +74,8 @@ impl Commits {
 
     /// The most traces that may have begun and not be stored.
     pub(crate) fn window(&self, export_delay: Micros) -> usize {
-        let in_time = self.count * (export_delay + QUEUEING).0 as usize / MEASURED_OVER.0 as usize;
+        let best = self.delayed_counts.iter().map(|&(_, count)| count).max().unwrap_or(0);
+        let in_time = best * (export_delay + QUEUEING).0 as usize / MEASURED_OVER.0 as usize;
         if self.is_store_delayed() { in_time.max(LEAST_WINDOW) } else { usize::MAX }
     }
 }
@@ -79,11 +87,11 @@ mod tests {
 
     /// A coordinator that could begin 300 traces in a period, each of which reaches the store 58 periods later. Returns
     /// the traces that are committed in the second minute, and their longest commit.
-    fn run(committed_in_a_period: impl Fn(i64) -> usize) -> (usize, Micros) {
+    fn run(least_commit: Micros, committed_in_a_period: impl Fn(i64) -> usize) -> (usize, Micros) {
         let (mut commits, mut begun, mut taken) = (Commits::default(), VecDeque::new(), Vec::new());
         for period in 0..1_200 {
             let now = Instant::START + period * PERIOD;
-            let done = std::iter::from_fn(|| begun.pop_front_if(|sent_at| *sent_at + 3 * PERIOD <= now));
+            let done = std::iter::from_fn(|| begun.pop_front_if(|sent_at| *sent_at + least_commit <= now));
             commits.samples.extend(done.take(committed_in_a_period(period)).map(|sent_at: Instant| now - sent_at));
             taken.extend(commits.samples.iter().copied().filter(|_| period >= 600));
             commits.end_period(now);
@@ -95,12 +103,20 @@ mod tests {
 
     #[test]
     fn a_store_that_is_offered_three_times_too_much_stays_busy_and_in_time() {
-        let (committed, longest) = run(|_| 100);
+        let (committed, longest) = run(millis(300), |_| 100);
         assert!(committed == 60_000 && longest < millis(3_000), "{committed} {longest:?}");
     }
 
     #[test]
+    fn a_store_that_is_slow_at_any_load_is_given_the_whole_load() {
+        for ms in [1_300, 1_600, 2_000] {
+            let (committed, _) = run(millis(ms), |_| usize::MAX);
+            assert!(committed >= 175_000, "{committed} of 180,000 with commits of {ms} ms");
+        }
+    }
+
+    #[test]
     fn a_store_that_stalls_for_a_second_now_and_then_holds_nothing_back() {
-        assert_eq!(run(|period| if period % 50 < 10 { 0 } else { 450 }).0, 180_000);
+        assert_eq!(run(millis(300), |period| if period % 50 < 10 { 0 } else { 450 }).0, 180_000);
     }
 }
