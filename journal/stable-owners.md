@@ -12,7 +12,7 @@ The rules for [leaving a slow coordinator](busy-coordinators.md) were made when 
 
 | option | verdict |
 | --- | --- |
-| **A trace that is begun, and called or 2 s old, moves only from an owner with no weight** | Built. Queued traces still move, since nothing has been spent on them. |
+| **A trace that is begun, and called or 2 s old, moves only from an owner with no weight** | Built, and [later eased](#a-narrow-link-with-the-wait) to a weight under 25. Queued traces still move, since nothing has been spent on them. |
 | **A further trigger goes to the coordinator that is collecting its trace, even a busy one** | Built. |
 | **No second offer between two full coordinators** | Built. |
 | The old owner must agree to a move | Not built. A slow coordinator is slow to agree, and the pins cannot wait. |
@@ -41,3 +41,17 @@ At full size, on 7cdb0fe3, there were no conflicts, refusals or late pins. That 
 
 Counting a short delay as 1 s made a narrow link keep its weight for 4 s. `coordinator-slow-at-peak` (40 hosts, bandwidth) has no wait for a first export, and its p99 rose to 3.4 s against a gate of 2.
 The floor now applies only where that wait hides the delay. The p99 was then 1.7 s, beside 2.2 s for 64dd4f9f. Each is one run on a crowded machine, and none had the wait.
+
+## A narrow link with the wait
+
+A settling trace costs its owner no CPU, but its seal has yet to cross that owner's link. At a third of the bandwidth, six seconds of seals take eighteen.
+The weight fell to between 5 and 17 within 2 s, and reached 0 only after 7 or 8, when the oldest traces were already late.
+
+| `coordinator-slow-at-peak --hosts 30 --slowness bandwidth --export-wait true`, on a crowded machine | Traces not complete in 10 s, in each run |
+| --- | --- |
+| 64dd4f9f, where traces leave under a weight of 50 | 0; 0 |
+| They leave only at 0 | 924; 1,846 |
+| **They leave under 25** | 27; 0, with an unoptimised build |
+
+A quarter is just under the weight of 28 that moved a whole coordinator's traces at full size. No other threshold was tried.
+In the run with 27, the weight stayed at 5 to 10 for three seconds. The late traces were probably the few that such a weight still owns.

@@ -18,6 +18,9 @@ const PING_SUBSCRIBER_AFTER_MS: u64 = 1_000;
 pub const SILENT_AFTER_MS: u64 = 400;
 /// A starting agent waits this long for a trace's owner to connect before it turns to the next coordinator.
 const STARTING_MS: u64 = 300;
+/// With less weight than this, a coordinator's link may be too narrow to take its waiting seals to the store in time.
+/// See journal/stable-owners.md.
+const KEEPS_ITS_TRACES: u8 = FULL_WEIGHT / 4;
 /// A dead coordinator's heir takes over at least the seals that are younger than this.
 const INHERITED_FOR_MS: u64 = 240_000;
 
@@ -185,12 +188,12 @@ impl Links {
         self.has_lost(link, trace) || offered_for_ms < MOVABLE_FOR_MS && self.spills(link, trace)
     }
 
-    /// Whether the coordinator has pulled and pinned the trace, and can store it. Such a trace spends seconds in the wait for a
-    /// first export, where it costs that coordinator nothing, and moving it would double its whole cost.
+    /// Whether the coordinator has pulled and pinned the trace, and can store it in time. Such a trace spends seconds in the
+    /// wait for a first export, and moving it would double its whole cost.
     pub fn is_well_into(&self, place: usize, pin: &Pin, was_called: bool, now_ms: u64) -> bool {
         let has_begun = pin.subscription(place).is_some_and(|at| pin.subscriptions[at].ticket != Subscription::QUEUED);
         let is_old = pin.asked.is_some_and(|asked| now_ms >= asked.since_ms + MOVABLE_FOR_MS);
-        has_begun && self[place].weight > 0 && (is_old || was_called)
+        has_begun && self[place].weight >= KEEPS_ITS_TRACES && (is_old || was_called)
     }
 
     /// It has under half its weight, and the trace belongs to a coordinator with more. A smaller cut moves only new

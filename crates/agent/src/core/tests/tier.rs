@@ -114,9 +114,9 @@ fn a_young_trace_is_withdrawn_from_a_busy_coordinator_once_and_an_old_one_stays(
 }
 
 #[test]
-fn a_trace_that_only_waits_for_a_first_export_leaves_no_coordinator_that_has_some_weight() {
+fn a_trace_that_waits_for_a_first_export_leaves_only_a_coordinator_with_under_a_quarter_of_its_weight() {
     let [first, second, third] = choices(1);
-    for (age_ms, is_called) in [(900, true), (2_500, false)] {
+    for (age_ms, is_called, last_weight) in [(900, true, 0), (2_500, false, 0), (900, true, 24), (2_500, false, 6)] {
         let (mut rig, mut weights) = (rig(), [100; LINKS]);
         rig.receive(0, table(1, weights));
         rig.fire(1, Class::Error);
@@ -125,12 +125,12 @@ fn a_trace_that_only_waits_for_a_first_export_leaves_no_coordinator_that_has_som
             rig.call_roll(first, &[1]);
         }
         rig.wait(age_ms);
-        (weights[first], weights[third]) = (1, 0);
+        (weights[first], weights[third]) = (25, 0);
         rig.receive(0, table(2, weights));
         rig.receive(first, ToAgent::Busy(true));
         rig.wait(1_000);
         assert_eq!(rig.offered_to(), [first]);
-        weights[first] = 0;
+        weights[first] = last_weight;
         rig.receive(0, table(3, weights));
         rig.wait(1_000);
         assert_eq!(rig.offered_to(), [second]);
