@@ -75,6 +75,25 @@ Errors now have four times the room once nothing lower waits. A unit test shows 
 - **Count unanswered offers as the window.** It needs no new message. But an agent forgets an offer when its link falls silent, so each silence would open a new window, and a trace that waits for a retry would hold a place.
 - **Let agents shed errors too.** Shedding by hash alone would refuse a rare kind of error as readily as the flood. The queue knows the kinds, so errors stay with it.
 
+## The window was not enough for several coordinators
+
+In the simulator, three coordinators that took 3 ms over each message were offered 2,040 traces in 8 s, which is three times their capacity. After 140 s they had stored one.
+Each read 2,000 to 5,000 offers in every ten seconds, and little else. Whichever had just answered a ping was offered the whole backlog again, which silenced it for 6 s, by when another had answered.
+The window bounds that for one link, but every host has a window of its own. The tests had one slow coordinator, which keeps its offers while no other is live.
+
+A pin now remembers which connections have had all its offers, and returns to one of those without a message. A new trigger, a release, a withdrawal or a new connection ends that, and the retry timer still repeats an offer that has no answer.
+
+| Of the 2,040, stored after | 40 s | 80 s | 100 s |
+| --- | --- | --- | --- |
+| Before | 1 | 1 | 1 |
+| Remembering the offers of triggers | 600 | 1,553 | Not run |
+| And those of late work | 1,048 | 1,796 | All |
+
+Late work matters because a coordinator that still queues a stored trace renews its hold, and the hosts then offer its records as late work.
+All three coordinators still queue and collect most traces, so the backlog drains at about a quarter of the capacity. Ten other loads of up to eight times the capacity ended within 240 s.
+The largest, 12,000 traces at 1 ms a message, had stored only 5,305 by then and none in its last minute, so **such an overload can still outlast its load**.
+There the coordinators' late syncs took each weight to 0 in turn, and agents withdrew the whole backlog and offered it again. The next things to try are to withdraw nothing from a silent coordinator, and to withdraw a stored trace from the other queues. None of this was run on processes.
+
 ## What is left
 
 The overload now ends, but it is not yet held well. Up to 4% of the errors are late, a few pins took just over 2 s on a crowded machine, and the limit still swings. The lab's `fleet-overload` measures those.

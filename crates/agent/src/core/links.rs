@@ -339,6 +339,7 @@ impl Agent {
             for pin in self.pins.all.values_mut() {
                 pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
                 pin.offered.take_if(|offered| usize::from(offered.link) == link);
+                pin.informed.remove(link);
                 pin.revisions.late_loss.forget_offer(link);
             }
             self.reports.link_lost(link);

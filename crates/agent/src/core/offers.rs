@@ -151,14 +151,26 @@ impl Agent {
             }
             return self.links.starting_until_ms(now_ms);
         };
-        if !self.links[owner].window.has_room(pin.rank) {
+        // Coordinators that are behind fall silent in turn. Offering each its whole queue again would keep them so for ever.
+        let has_it_already = pin.informed.has(owner)
+            && (!is_late_work || pin.revisions.late_loss == LateLoss::None)
+            && pin.pending.iter().all(|pending| pending.offered)
+            && pin.offered.is_none_or(|offered| usize::from(offered.link) != owner);
+        if !has_it_already && !self.links[owner].window.has_room(pin.rank) {
             self.links[owner].window.wait(pin.rank, pin.pending.first().map_or(0, |first| first.since_ms), hash);
             return None;
         }
         if let Some(former) = leaves.filter(|&former| former != owner) {
             self.links[former].out.push(ToCoordinator::Withdrawn { trace });
+            pin.informed.remove(former);
         }
-        self.send_offers(hash, owner, matches!(standing, Standing::Stands { link, .. } if link == owner));
+        if has_it_already {
+            let (repeats, answered) = (pin.offered.map_or(0, |it| it.repeats), pin.subscription(owner).is_some());
+            let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered };
+            self.links.set_offered(pin, Some(offered), now_ms);
+        } else {
+            self.send_offers(hash, owner, matches!(standing, Standing::Stands { link, .. } if link == owner));
+        }
         second_ms.or(self.pins.get(hash)?.due_ms(Timer::Retry))
     }
 
@@ -166,6 +178,10 @@ impl Agent {
     fn send_offers(&mut self, hash: u64, owner: usize, has_earlier: bool) {
         let (pin, now_ms) = (self.pins.get_mut(hash).expect("only a pin is offered"), self.now.ms);
         pin.read_up(&mut self.pool, self.now);
+        if pin.pending.iter().any(|pending| !pending.offered) {
+            pin.informed.clear();
+        }
+        pin.informed.add(owner);
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
             let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.learnt.crumbs[..].into() };

@@ -40,6 +40,7 @@ impl Agent {
             return;
         }
         self.links[link].outstanding -= usize::from(ended.is_some());
+        pin.informed.clear();
         if pin.late.released_ms.is_some() || matches!(outcome, Outcome::Stored { .. } | Outcome::Refused { .. }) {
             pin.late.released_ms = Some(self.now.ms);
         }

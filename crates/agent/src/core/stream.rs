@@ -64,6 +64,9 @@ impl Agent {
         }
         // An upgrade must not wait for its turn in the lower rank.
         subscription.queued &= trigger.is_none_or(|trigger| trigger.rank() <= pin.rank);
+        if pin.is_late_work() && trigger.is_some() {
+            pin.informed.clear();
+        }
         let since_ms = pin.asked.map_or(self.now.ms, |asked| asked.since_ms);
         (pin.asked, pin.ending, pin.held) = (trigger.map(|trigger| Asked::new(trigger, since_ms)), false, None);
         if let Some(offered) = pin.offered.filter(|offered| usize::from(offered.link) == link) {

@@ -62,6 +62,29 @@ pub struct Offered {
     pub answered: bool,
 }
 
+/// The links whose coordinators have been sent all of a pin's offers, and have released nothing since. Links past the 64th
+/// are never among them, which costs only a repeated offer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Informed(u64);
+
+impl Informed {
+    pub fn has(self, link: usize) -> bool {
+        self.0.unbounded_shr(link as u32) & 1 == 1
+    }
+
+    pub fn add(&mut self, link: usize) {
+        self.0 |= 1u64.unbounded_shl(link as u32);
+    }
+
+    pub fn remove(&mut self, link: usize) {
+        self.0 &= !1u64.unbounded_shl(link as u32);
+    }
+
+    pub fn clear(&mut self) {
+        self.0 = 0;
+    }
+}
+
 /// A coordinator has taken the trace up, and has not released it.
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
@@ -147,6 +170,7 @@ pub struct Pin {
     /// It is kept only until its last subscription ends.
     pub ending: bool,
     pub offered: Option<Offered>,
+    pub informed: Informed,
     pub late: LateOffers,
     pub listing: Listing,
 }
@@ -170,6 +194,7 @@ impl Pin {
             revisions: Revisions::default(),
             ending: false,
             offered: None,
+            informed: Informed::default(),
             late: LateOffers::default(),
             listing: Listing::default(),
         }

@@ -36,6 +36,29 @@ fn a_coordinator_that_reads_nothing_is_offered_one_window_however_often_it_falls
 }
 
 #[test]
+fn coordinators_that_fall_silent_in_turn_are_each_offered_a_trigger_once_on_a_connection() {
+    let mut rig = Rig::new(64 << 20);
+    rig.agent.link_down(rig.now, 2);
+    let offers_after_silences = |rig: &mut Rig| {
+        for link in [0, 1].repeat(3) {
+            rig.paused[link] = true;
+            rig.wait(1_500);
+            rig.paused[link] = false;
+            rig.receive(link, ToAgent::Pong);
+            rig.ask(1 - link, 1, Class::Slow);
+        }
+        let offered_to = rig.offered_to();
+        [0, 1].map(|link| offered_to.iter().filter(|&&to| to == link).count())
+    };
+    rig.fire(1, Class::Slow);
+    assert_eq!(offers_after_silences(&mut rig), [1, 1]);
+    rig.agent.link_up(rig.now, 0);
+    assert_eq!(offers_after_silences(&mut rig), [1, 0]);
+    rig.fire(1, Class::Error);
+    assert_eq!(offers_after_silences(&mut rig), [1, 2], "the owner gets the new trigger, and the other gets both");
+}
+
+#[test]
 fn errors_pass_a_window_full_of_slow_traces_and_every_trace_is_offered_as_it_moves() {
     let mut rig = with_one_coordinator();
     fire_all(&mut rig, 1..3_001, Class::Slow);
