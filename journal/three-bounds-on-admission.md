@@ -33,7 +33,13 @@ The store gets a trace 5.8 s after it begins. [Seven traces for eight commits](a
 | Hold slow seals back in the core | Not built. It starves them beside a store that is slow at any load. |
 | **Slow seals yield 4 s in the client's queue, which is ordered by deadline** | Built. It protects errors from the first 6 s of excess, which no window can foresee. |
 
-No real run has had the store as its only bottleneck, so the window is tested in the model and the simulator alone.
+No real run has had the store's throughput as its only bottleneck, so that case is tested in the model and the simulator alone.
+
+**The window first followed the last 2 s of commits, and so throttled a store that was only slow.** A dip in the commits shrank the window, which began fewer traces, which made a deeper dip 7 s later.
+In the model, a store with no limit on its rate and commits of 1.3 s got 55% of the load. The window now takes the best 2 s of the last ten in which the store was delayed, and that store gets all of it.
+With commits of 3 s it gets about 87%. A storm that begins beside a slow store still takes about 20 s to open the window.
+On real processes at 2,500 traces/s, with 1.2 s added to every sync and so commits of 2 to 3.5 s, 106,857 traces missed their 10 s with 64dd4f9f, 20,695 with the first window, and 12 with this one.
+That is one run each of 70 s, on a crowded machine. Where the store's rate is the limit and varies by 40%, the model's longest commits are 4 to 6 s, against 4 to 12 before.
 
 ## The hosts
 
@@ -84,3 +90,13 @@ The last two filled the machine, so their players lagged by up to 4 s. The drive
 Neither refused an error. In the first, each coordinator had a third of a core, of which disk interrupts took a tenth, and round trips reached 1 s with 1 MB in hand. Its three least queues, of 20,000 each, are stored late and explain the 66%.
 Reading offers was 4% of its profile, so that does not explain the lower rate. In the second the player lagged by 5.7 s, and offers swung between 6,000 and 24,000 a second. Either that lag or the agents' shedding made the swing.
 A run on a quiet machine must tell which. If pins are late there too, the next step is to begin fewer traces in a turn that took long.
+
+The simulator shows late pins with three coordinators that each take 3 ms over a message, and can store about 85 traces/s together. The limit's floor of 25 traces, doubled for errors, is then nearly 2 s of pieces ahead of any offer.
+
+| The slowest pin of an error | A floor of 512 kB | 128 kB |
+| --- | --- | --- |
+| 150 traces/s | 4.6 s | 1.9 s |
+| 255 traces/s | 5.0 s | 4.9 s |
+| 75 traces/s, at 10 ms a message | 11.5 s, and the backlog ends in 140 s | 8.3 s, and it ends in 240 s |
+
+The lower floor was not kept: it leaves the pins late at three times the capacity, and it slowed the last case's recovery.

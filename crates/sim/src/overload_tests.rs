@@ -107,11 +107,9 @@ fn known_issue_a_trace_that_ran_only_on_a_host_with_a_narrow_link_is_stored_in_t
     assert!(longest <= 10 * SECOND, "KNOWN ISSUE: an offer waits behind spans, and its trace for {longest} us");
 }
 
-/// The longest that an error waits for its commit, and for its pins, when a small coordinator is suddenly offered three
-/// times too much. It falls so far behind that agents take it for silent now and then.
-static SLOWEST_ERROR: LazyLock<(Time, Time)> = LazyLock::new(|| {
-    let scenario = Scenario { export_wait: true, ..storm(255, FaultKind::SlowCoordinatorCpu { per_message: MS }) };
-    let mut world = World::new(&scenario, None, None);
+/// The longest that an error waits for its commit, and for its pins.
+fn slowest_error(scenario: &Scenario) -> (Time, Time) {
+    let mut world = World::new(scenario, None, None);
     world.run_until(START + 3 * PERIOD);
     let (mut commit, mut pin) = (0, 0);
     for trace in world.truth.traces.iter().filter(|trace| trace.triggers[0].class == Class::Error) {
@@ -123,6 +121,11 @@ static SLOWEST_ERROR: LazyLock<(Time, Time)> = LazyLock::new(|| {
         }
     }
     (commit, pin)
+}
+
+/// A small coordinator is suddenly offered three times too much. It falls so far behind that agents take it for silent now and then.
+static SLOWEST_ERROR: LazyLock<(Time, Time)> = LazyLock::new(|| {
+    slowest_error(&Scenario { export_wait: true, ..storm(255, FaultKind::SlowCoordinatorCpu { per_message: MS }) })
 });
 
 #[test]
@@ -135,6 +138,29 @@ fn errors_are_stored_in_time_though_a_sudden_overload_silences_their_coordinator
 fn errors_are_pinned_in_time_as_a_sudden_overload_begins() {
     let (_, pin) = *SLOWEST_ERROR;
     assert!(pin <= 2 * SECOND, "a pin takes {pin} us");
+}
+
+/// Three coordinators, each so short of CPU that agents take them for silent in turn.
+fn starved_tier(offered_per_s: usize, per_message: Time) -> Scenario {
+    let storm = storm(offered_per_s, FaultKind::SlowCoordinatorCpu { per_message });
+    let faults = (0..3).map(|coordinator| Fault { coordinator, ..storm.faults[0] }).collect();
+    Scenario { export_wait: true, coordinators: 3, faults, ..storm }
+}
+
+#[test]
+fn coordinators_that_fall_silent_in_turn_store_their_backlog_once_the_load_has_ended() {
+    let scenario = starved_tier(255, 3 * MS);
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + 160 * SECOND);
+    assert_eq!(world.oracle.revisions.len(), scenario.workload.requests);
+}
+
+/// The load is about three times what the tier can store.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a pin takes")]
+fn known_issue_errors_are_pinned_in_time_though_every_coordinator_is_starved() {
+    let (_, pin) = slowest_error(&starved_tier(255, 3 * MS));
+    assert!(pin <= 2 * SECOND, "KNOWN ISSUE: a pin takes {pin} us");
 }
 
 #[test]
