@@ -70,6 +70,20 @@ fn a_gap_for_a_first_export_is_lifted_after_an_overload_of_a_minute() {
 }
 
 #[test]
+fn seals_stay_within_the_memory_while_the_store_commits_nothing() {
+    let (mut rig, memory) = (Rig::without_wait(8), 64 << 10);
+    rig.replace_coordinator_with(Settings { memory, parts: 1, ..Settings::default() });
+    rig.held_seals = Some(Vec::new());
+    for trace in 1..=1_000u128 {
+        rig.begin_trace(trace.into());
+        rig.visit(3, 0, "");
+        rig.collect(3, 50);
+        assert!(rig.core.stats().held_bytes <= memory + memory / 16, "{:?}", rig.core.stats());
+    }
+    assert!(rig.held_seals.iter().flatten().count() > 0 && rig.core.stats().backlog > 0, "{:?}", rig.core.stats());
+}
+
+#[test]
 fn a_full_queue_refuses_a_slow_trace_for_good_and_makes_room_for_an_error() {
     let mut rig = finished_request(Settings { max_traces: 8, ..Settings::default() });
     crowd(&mut rig, Class::Slow);
