@@ -25,14 +25,17 @@ fn leaders_are_elected_where_a_vote_takes_longer_to_save_than_the_election_timeo
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
         until("the node's end", || std::net::TcpStream::connect(node["listen"].as_str().unwrap()).err());
         let command: Vec<String> = serde_json::from_value(node["command"].clone()).unwrap();
-        Running(lab("slow-disk").arg(&control).arg("--").args(command).spawn().unwrap())
+        let running = Running(lab("slow-disk").arg(&control).arg("--").args(command).spawn().unwrap());
+        // A replica that has yet to rejoin would wait for the node that the test kills, whatever its disk. Nodes that
+        // start together can begin two generations, and then a replica rejoins twice, so these start in turn.
+        until("the node to be ready", || cluster.is_ready(name).then_some(()));
+        running
     };
     let mut stores = ["store-0", "store-1", "store-2"].map(restart);
+    until("every replica to be current", || (cluster.ask("cluster", None)["missing_replicas"] == 0).then_some(()));
     let is_shared = |leads: &Vec<u64>| !leads.contains(&0) && leads.iter().sum::<u64>() == groups;
     until("each node to lead some groups", || Some(leads(&cluster)).filter(is_shared));
 
-    // A replica that has yet to rejoin must hear the node that is about to be killed, whatever its disk.
-    until("every replica to rejoin", || (cluster.ask("cluster", None)["missing_replicas"] == 0).then_some(()));
     std::fs::write(&control, format!("0 {SYNC_MS}")).unwrap();
     stores[1].0.kill().unwrap();
     // Only a shard with a quorum says that it does not have a trace, and these IDs fall in every shard.

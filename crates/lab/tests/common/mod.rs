@@ -104,6 +104,11 @@ impl Cluster {
         self.manifest["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap()
     }
 
+    pub fn is_ready(&self, name: &str) -> bool {
+        let request = self.client.get(format!("{}/ready", self.node(name)["http"].as_str().unwrap()));
+        self.runtime.block_on(async { request.send().await }).is_ok_and(|response| response.status().is_success())
+    }
+
     /// A GET of the store's API, or a POST of `body`. The answer is null if none came.
     pub fn ask(&self, path: &str, body: Option<Value>) -> Value {
         let url = format!("{}/api/v1/{path}", self.node("store-0")["http"].as_str().unwrap());

@@ -281,6 +281,7 @@ impl Cluster {
     /// It fails on any difference but doubt about an absent trace.
     pub async fn has_certain_status(&self, node: usize, traces: &[TraceId], expected: &[u8]) -> bool {
         let status = self.status(node, traces).await;
+        assert_eq!(status.len(), expected.len());
         for (got, wanted) in status.chunks(2).zip(expected.chunks(2)) {
             assert!(got == wanted || (got == CANNOT_KNOW && wanted == [0, 0]), "{got:?} is not {wanted:?}");
         }
