@@ -168,3 +168,45 @@ For machines like the fleet's, 2,000 hosts and traces of 40 spans. It is worked 
 Allow a coordinator for each 12,000 traces/s and one more. Five good machines carry the storm, but six did not once one was slow and another died. A store node should write no more than a third of what its disk can sync, at
 7 kB a trace a replica. A minute of history takes
 45 MiB of pool for each 1,000 visits/s.
+
+## Version 0.4.0 at a quarter of the size
+
+The *full* size is 2,000 hosts and 75,000 traces/s. The *quarter* size is 500 hosts and 18,750 traces/s, on 20 machines:
+
+| Machines | Cores each | Run |
+| --- | --- | --- |
+| 1 | 4 | The checker |
+| 6 | 4 | Store nodes |
+| 3 | 8 | Coordinators |
+| 10 | 8 | 50 hosts each |
+
+```sh
+backtrail-lab machine … --stores 6 --coordinators 3 --hosts 500 --phases 4,4,30 --unflagged 0.01 --giant-spans 0
+```
+
+`--unflagged 0.01` *thins* the unflagged requests to 1%, so pools do not evict. Faults are injected from outside the lab, about 6 s into the storm.
+
+Each case ran three times, on three sets of machines (commit 797c082, where a trace with only direct calls had no roll call, and none waited for a new stock SDK). The machines were shared, and some lost half their CPU time to other work.
+No run refused a trace or gave a wrong answer, and the slowest pin that was probed took about 1 s. With `--check-seconds 4`, the spans of a few percent of the traces were compared.
+
+| Case | p99 wait in each run, s | Gate held | |
+| --- | --- | --- | --- |
+| Healthy | 0.83, 0.84, 0.84 | 3 of 3 | Version 0.3.0 on the same machines: 0.75, 0.82, 0.93 |
+| Two requests of a million spans | 0.80, 0.88, 1.04 | **2 of 3** | The slower giant took 2.1 to 2.8 s. In one run a machine started 2 s after the load, and 25 traces had calls to it. |
+| A coordinator cut off | 0.99, 1.03, 1.05 | 3 of 3 | |
+| A coordinator held to 200 Mbit/s | 1.11, 1.12, 1.14 | 3 of 3 | |
+| A store node held to 200 Mbit/s | 0.81, 0.82, 0.84 | 3 of 3 | Reads: a p99 of 98 to 124 ms |
+| A store node's disk held to 20 MiB/s | 0.76, 0.88, 0.88 | 3 of 3 | Reads: 41 to 79 ms |
+| A store node loses 5% of what it sends, and delays it 50 ms | 0.83, 0.83, 0.89 | 3 of 3 | Reads: 166 to 197 ms, against a gate of 200 |
+| A slow coordinator, and a store node cut off | 1.15, 1.22, 1.31 | 3 of 3 | |
+| 2% of the hosts cut off for 20 s; a coordinator and a store node lost | 1.04, 1.09, 1.15 on unharmed hosts | 3 of 3 | Of those traces all were whole, and 86% `complete`. The others were readable in 8.5 s. |
+| Twice the storm for 15 s, unthinned | 1.07, 1.10, 4.09 | 3 of 3 | With 20 machines for the hosts, since ten cannot play that load |
+
+Apart from the traces that the table names, every one was complete in 10 s. The healthy storm cost more CPU in 0.4.0 than in 0.3.0. These are the means of the first row's runs:
+
+| | Measured | Ratio to 0.3.0 |
+| --- | --- | --- |
+| Agents | 9.1 cores | 1.19 |
+| Coordinators | 4.2 cores | 1.15 |
+| Store nodes | 2.3 cores | 1.10 |
+| Between nodes | 27 kB a trace | 0.96 |

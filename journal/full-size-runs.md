@@ -169,3 +169,39 @@ The lab's threads for unflagged requests now also give way to the agents. A real
 ## The next runs' question
 
 **Do the other rows hold at this size:** churn with a rolling restart, the loss of a zone, a lost disk, and twice the storm? Each has passed or run on one machine at a fifteenth of the rate or less, where no backlog of corrections can form.
+
+## Six more runs: a healthy tier holds, and a saturated one collapses
+
+All ran on one set of machines, once each, with the code of c6b6401b less a few changes to Node. Only the first and the churn had the whole 150 s of storm. From the second on, the storm began after 20 to 30 s of quiet load.
+Faults were the lab's own signals, so the zone was killed and did not lose power, and the churn restarted the tier without changing its build. Between 0.3 and 2.7% of the traces were read back, with no false `complete`. The churn was cut off before its read-back.
+
+| Case; seconds of storm | Whole; `complete` in 10 s | Stored a second | Error triggers refused | Slowest pin | Cores: agents, coordinators, stores |
+| --- | --- | --- | --- | --- | --- |
+| Healthy; 150 | 99.96%; 99.06% | All | 0 | 1.4 s | 85, 18.6, 8.7 |
+| A store node's disk is lost; 90 | 99.98%; 99.94% | All | 0 | 0.9 s | 89, 16.4, 6.7 |
+| Healthy, with `--notes auto` and marked IDs; 60 | 99.997%; 99.99% | All | 0 | 1.7 s | 79, 19.3, 6.5 |
+| A zone dies after 20; 60 | 44%; 41% | 14,000 to 44,000 afterwards, but for one burst | 570,000 | 3.3 s | 98, 18.5, 9.2 |
+| Churn and a rolling restart; 150 | Not judged | All for 70 s, then 11,000 to 31,000 | 2.3 million | 3.2 s | 110, 23.8, 14.7 |
+| Twice the storm; 60 | 1.5%; 1.3% | 41,000 | 3.9 million | 7.6 s | 126, 25.2, 18.0 |
+
+None passed its gate. The lost disk's replicas were rebuilt in 6 s, though they held only 18 s of the storm. The storms under 120 s leave out the term index.
+
+**Healthy.** Naming a stalled host and the lab's lower priority together took `complete` from 85.6 to 99.06%. Most of the rest fell in the first 35 s, when whole machines stalled, probably on first touching their pools.
+The later runs began their storms later, on memory that had been used. Their misses that we read were requests that ended 1.4 to 4.5 s after their trigger. One giant took 12.5 s.
+
+**Notes** took the bytes for a trace from 33 to about 27 kB, and the agents from 85-89 cores to 79. The coordinators took 0.7 to 2.9 cores more than in the two runs without them. That is close to [the computed figures](notes.md).
+
+**The three failures are one collapse.** A coordinator's machine is 62% busy in the healthy storm, tunnels included, so four have almost no slack. Yet they then stored about half of what they could, with 85% of their CPU in use.
+The churn survived three coordinators' stops, and collapsed at the fourth with all six running. The lab made that run harder than planned: it sent unflagged requests for absent hosts to other machines, and 3.7% of the flagged ones ran on. That is mended.
+The counts show these feedbacks. None has been isolated.
+
+| Feedback | Evidence |
+| --- | --- |
+| Agents offer again to a coordinator that is late. | Up to 409,000 offers a second on one coordinator, where 42,000 were due. |
+| A late closing round reopens the whole settling queue. | 41,856 traces in one second on one coordinator. |
+| Weights swing among coordinators that are all full, which moves queued traces. | 5,000 to 17,000 conflicts and up to 30,000 reads of stored traces a second. |
+| Each waiting trace is held on every host. | 50,000 to 130,000 holds a second. |
+| The limit overshoots, and then stays at zero. | 1.1 GB in hand in the first second, and no room for six. |
+
+Our wrong guess was that an overload which ends with its load is enough. A tier that is below its capacity on average must also recover while the load goes on.
+Three further runs never began, since our script had not cleared the last run's files or processes.

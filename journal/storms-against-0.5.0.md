@@ -103,3 +103,22 @@ The same three rounds played these too:
 | `storm-drafts` at 25,000/s | Shown after a p99 of 4,142, 533 and 619 ms. The first run failed. |
 | `fleet-resets` on ten cores | Passed, with 99.41 to 99.44% whole in 10 s. |
 | `fleet-dead-host` on ten cores | Passed, with 99.2% `remote`. |
+
+## After the work on cost
+
+Commit 5d823352 against 64d19c02, alternately on a machine of 32 cores that ran nothing else, with the same command. Cores are those of coordinators, store nodes and agents.
+
+| Hosts, traces/s | Run | 0.5.0: `complete` in 10 s; cores | 5d823352 |
+| --- | --- | --- | --- |
+| 200, 25,000 | 1 | 34.6%; 6.74, 4.23, 11.81 | 100%; 5.85, 2.05, 7.65 |
+| | 2 | 49.8%; 7.32, 3.99, 7.39 | 100%; 4.91, 1.53, 6.49 |
+| | 3 | 46.0%; 6.72, 4.15, 10.06 | 100%; 5.80, 1.90, 7.47 |
+| 2,000, 7,500 | 1 | 87.0%; 4.70, 2.84, 16.38 | 100%; 3.70, 1.27, 10.12 |
+| | 2 | 95.5%; 3.88, 1.66, 10.77 | 100%; 3.89, 1.41, 10.68 |
+| | 3 | 95.0%; 3.82, 1.66, 10.52 | **11%**; 2.19, 1.30, 10.92 |
+
+Collection at 200 hosts takes 0.70 times what it did, against a target of 0.45. All nodes at 2,000 hosts take 0.93 to 0.98 times, against 0.65. We had expected far more: on the crowded machine the parts' own benchmarks had added up to about 145 µs a trace, and here a trace takes 196 to 234.
+The agents' 0.7 at 400 hosts did not show at 2,000 either.
+
+The new code's second run at 2,000 hosts failed on 63 untrue gaps. In its third, the machine's CPUs waited 1,587 s for their host, and the player fell 10 s behind. That run refused 74,595 traces, and had late pins, 58 traces "neither stored nor refused" and
+13 with "spans of a live host never stored". The checker gave it 30 s to settle, so those may only have been late, but no log was kept to show it. The player of 0.5.0's first run there fell 10 s behind too.

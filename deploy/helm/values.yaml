@@ -28,7 +28,7 @@ store:
   # These two and the retention size the disks. The default triggers flag about 1.1% of the requests.
   tracesPerSecond: 16500
   # For 40 spans of 500 bytes, on all three replicas and with the indexes.
-  bytesPerTrace: 20000
+  bytesPerTrace: 18700
   # Each node's disk, such as 500Gi, in place of that estimate. Kubernetes lets neither change after the install.
   disk: ""
   storageClass: ""
