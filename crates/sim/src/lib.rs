@@ -5,6 +5,8 @@ mod agenda;
 mod application;
 mod bug;
 mod cost;
+#[cfg(test)]
+mod failover_tests;
 mod host;
 mod network;
 mod oracle;

@@ -13,7 +13,7 @@ const SECONDS: usize = 8;
 const PERIOD: Time = SECONDS as Time * SECOND;
 
 /// Requests that are all flagged, beside one node that is slow throughout.
-fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
+pub(crate) fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
     Scenario {
         seed: 1,
         hosts: 12,

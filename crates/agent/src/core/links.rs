@@ -38,6 +38,8 @@ pub struct Link {
     pub id: HostId,
     /// From the table in force; zero if that does not list it.
     weight: u8,
+    /// Since when it has had none, if it had some on this connection.
+    weightless_ms: Option<u64>,
     /// The version of the last table that came on this connection.
     tier_version: u64,
     pub up: bool,
@@ -47,6 +49,8 @@ pub struct Link {
     has_ended: bool,
     /// Since when it has not answered a ping. It outlasts a reconnection, which a paused process also accepts.
     silent_ms: Option<u64>,
+    /// When its last silence ended.
+    pub woke_ms: Option<u64>,
     pub draining: bool,
     /// It has been at its limit lately.
     pub is_busy: bool,
@@ -86,6 +90,17 @@ pub struct Link {
 impl Link {
     pub fn is_live(&self) -> bool {
         self.up && self.silent_ms.is_none()
+    }
+
+    /// Since when it has been silent or has had no weight.
+    pub fn in_doubt_since_ms(&self) -> Option<u64> {
+        self.silent_ms.into_iter().chain(self.weightless_ms).min()
+    }
+
+    fn set_weight(&mut self, weight: u8, now_ms: u64) {
+        if std::mem::replace(&mut self.weight, weight) != weight {
+            self.weightless_ms = (weight == 0).then_some(now_ms);
+        }
     }
 
     fn is_expected(&self) -> bool {
@@ -286,7 +301,7 @@ impl Agent {
     pub fn set_tier(&mut self, tier: Arc<Tier>) {
         if tier != self.links.tier {
             self.links.tier = tier.clone();
-            self.links.iter_mut().for_each(|link| link.weight = tier.weight(link.id));
+            self.links.iter_mut().for_each(|link| link.set_weight(tier.weight(link.id), self.now.ms));
             tier.members.iter().for_each(|(identity, _)| _ = self.link_to(identity.id()));
             self.pins.touch_offered_soon();
         }
@@ -377,6 +392,7 @@ impl Agent {
         if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Full(_) | Shedding(_) | Beat { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
             if link.silent_ms.take().is_some() {
+                link.woke_ms = Some(self.now.ms);
                 self.pins.touch_all();
             }
         }

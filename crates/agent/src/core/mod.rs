@@ -4,6 +4,7 @@
 //! [`Agent::advance`], and sends what [`Agent::output`] then holds. It calls `advance` again by [`Agent::deadline_ms`].
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
+mod backoff;
 mod checkpoints;
 mod clock;
 mod fetching;
@@ -330,7 +331,8 @@ impl Agent {
             }
             ToAgent::Full(is_full) => {
                 self.links[link].is_full = is_full;
-                self.pins.touch_offered_soon();
+                // Orphans that have backed off are on offer to nobody.
+                if is_full { self.pins.touch_offered_soon() } else { self.pins.touch_all() }
             }
             ToAgent::OffersRead(offers) => self.links[link].window.note_read(offers),
             ToAgent::Shedding(from) => self.links[link].shed_from = from,

@@ -17,6 +17,13 @@ impl Pending {
     }
 }
 
+impl Pin {
+    /// Its [`Offered::moves`] once it is offered to `owner`.
+    fn moves_to(&self, owner: usize) -> u8 {
+        self.offered.map_or(0, |last| last.moves.saturating_add(u8::from(usize::from(last.link) != owner)))
+    }
+}
+
 /// What has become of a pin's last offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
@@ -35,7 +42,7 @@ impl Links {
         let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
         let is_leaving = !self.is_well_into(place, pin, was_called, now_ms)
             && self.should_leave(link, pin.trace, now_ms - offered.at_ms);
-        let leaves = is_leaving.then_some(place);
+        let leaves = (is_leaving || !link.is_live() && link.is_overloaded(now_ms)).then_some(place);
         let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
         if is_first
             && !offered.answered
@@ -151,6 +158,14 @@ impl Agent {
             }
             return self.links.starting_until_ms(now_ms);
         };
+        let pin = self.pins.get(hash)?;
+        if self.links[owner].is_overloaded(now_ms)
+            && let Some(until_ms) = self.links.backoff_until_ms(owner, pin, self.was_called(hash))
+            && now_ms < until_ms
+        {
+            return Some(until_ms);
+        }
+        let pin = self.pins.get_mut(hash)?;
         // Coordinators that are behind fall silent in turn. Offering each its whole queue again would keep them so for ever.
         let has_it_already = pin.informed.has(owner)
             && (!is_late_work || pin.revisions.late_loss == LateLoss::None)
@@ -166,7 +181,7 @@ impl Agent {
         }
         if has_it_already {
             let (repeats, answered) = (pin.offered.map_or(0, |it| it.repeats), pin.subscription(owner).is_some());
-            let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered };
+            let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, moves: pin.moves_to(owner), answered };
             self.links.set_offered(pin, Some(offered), now_ms);
         } else {
             self.send_offers(hash, owner, matches!(standing, Standing::Stands { link, .. } if link == owner));
@@ -206,7 +221,10 @@ impl Agent {
         pin.late.is_origin |= pin.is_late_work();
         let unanswered = pin.offered.filter(|offered| !offered.answered && usize::from(offered.link) == owner);
         let repeats = unanswered.map_or(0, |offered| offered.repeats.saturating_add(u8::from(!has_earlier)));
-        let offered = Offered { link: owner as u16, at_ms: now_ms, repeats, answered: false };
+        // Late work gets no answer while it is queued.
+        let repeats = if pin.is_late_work() && self.links[owner].is_overloaded(now_ms) { u8::MAX } else { repeats };
+        let offered =
+            Offered { link: owner as u16, at_ms: now_ms, repeats, moves: pin.moves_to(owner), answered: false };
         self.links.set_offered(pin, Some(offered), now_ms);
     }
 }

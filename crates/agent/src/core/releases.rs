@@ -4,6 +4,7 @@ use backtrail_model::{Class, RefusalReason, Ticket, TraceId, TriggerId};
 use backtrail_wire::link::Outcome;
 
 use super::Agent;
+use super::backoff::FULL_RETRY_MS;
 use super::pin::{Offered, Pending, Pin, Subscription};
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::Ending;
@@ -85,7 +86,7 @@ impl Agent {
             .retain_mut(|it| std::mem::take(&mut it.covered) <= it.repeats && !is_related(it) || it.unsettled() > 0);
         // A store that has no room to list a trigger is not asked again at once.
         let must_wait = taken == 0 && !has_covered && pin.pending.iter().any(|pending| pending.unsettled() == 0);
-        let standing = Offered { link: link as u16, at_ms: now_ms, repeats: 0, answered: false };
+        let standing = Offered { link: link as u16, at_ms: now_ms, repeats: 0, moves: 0, answered: false };
         self.links.set_offered(pin, must_wait.then_some(standing), now_ms);
         // The revision may have been sealed before it heard of an eviction.
         let ending = if pin.revisions.unstored || pin.records.evicted { Ending::Unsure } else { Ending::Stored(class) };
@@ -111,7 +112,7 @@ impl Agent {
         let pin = self.pins.get_mut(hash).expect("a release has a pin");
         let waits = pin.pending.iter().all(|pending| pending.class <= refused);
         pin.pending.iter_mut().for_each(|pending| pending.offered |= waits);
-        let standing = Offered { link: subscriber, at_ms: self.now.ms, repeats: 0, answered: true };
+        let standing = Offered { link: subscriber, at_ms: self.now.ms, repeats: 0, moves: 0, answered: true };
         self.links.set_offered(pin, waits.then_some(standing), self.now.ms);
     }
 
@@ -168,11 +169,15 @@ impl Agent {
             return;
         }
         self.links.set_offered(pin, None, now_ms);
+        let is_full = self.links[release.link].is_overloaded(now_ms);
         if !is_unflagged {
-            pin.late.not_before_ms = now_ms + LATER_RETRY_MS;
+            pin.late.not_before_ms = now_ms + if is_full { FULL_RETRY_MS } else { LATER_RETRY_MS };
         } else if pin.late.denials < UNFLAGGED_RETRIES {
-            pin.late.not_before_ms = now_ms + (UNFLAGGED_RETRY_MS << pin.late.denials);
-            pin.late.denials += 1;
+            // A full coordinator gets only the last two retries, at their usual times. Each costs it a read of the store.
+            let denials = (pin.late.denials + 1).max(if is_full { UNFLAGGED_RETRIES - 1 } else { 0 });
+            pin.late.not_before_ms =
+                now_ms + (UNFLAGGED_RETRY_MS << denials) - (UNFLAGGED_RETRY_MS << pin.late.denials);
+            pin.late.denials = denials;
         } else {
             self.doubt_ending(release.hash);
             self.end_pin(release.hash);

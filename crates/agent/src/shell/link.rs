@@ -33,6 +33,8 @@ pub struct Link {
     pub kept_until_ms: u64,
     /// The coordinator has accepted this agent.
     pub is_welcome: bool,
+    /// It has said that it is stopping.
+    pub is_draining: bool,
     /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
     ponged_ms: u64,
     pinged_ms: Option<u64>,
@@ -57,6 +59,7 @@ impl Link {
             way,
             kept_until_ms: now_ms,
             is_welcome: false,
+            is_draining: false,
             ponged_ms: now_ms,
             pinged_ms: None,
             beat: Beat::default(),
@@ -113,18 +116,20 @@ impl Link {
         mut each: impl FnMut(ToAgent),
     ) -> io::Result<()> {
         let (written, mut beat, mut is_welcome, mut has_pong) = (self.write(context), self.beat, false, false);
+        let mut is_draining = self.is_draining;
         // What a coordinator sent before it closed still counts.
         let read = self.read(context, codec, total, |message| {
             beat.hear(now_ms);
             match message {
                 ToAgent::Welcome => is_welcome = true,
+                ToAgent::Draining => is_draining = true,
                 ToAgent::Pong => has_pong = true,
                 ToAgent::Beat { interval_ms } => beat.interval_ms = interval_ms.into(),
                 _ => {}
             }
             each(message);
         });
-        (self.beat, self.is_welcome) = (beat, self.is_welcome || is_welcome);
+        (self.beat, self.is_welcome, self.is_draining) = (beat, self.is_welcome || is_welcome, is_draining);
         if has_pong {
             (self.ponged_ms, self.pinged_ms) = (now_ms, None);
         }

@@ -30,6 +30,9 @@ const RELAY_EVERY_MS: u64 = 500;
 /// The time between attempts that no trace waits for: a relay to a coordinator with no weight, which is most likely dead
 /// or slow, and the way back from a relay. 2,000 hosts then cost their coordinators 400 handshakes a second at most.
 const UNHURRIED_MS: u64 = 5_000;
+/// A coordinator that stopped cleanly gets this long to restart before it is dialled through a relay. Its direct way worked to
+/// the end, and a whole fleet's handshakes would reach its peers just as they carry its traces.
+const RESTART_MS: u64 = 10_000;
 
 pub enum Event {
     /// A link has opened, and takes the place of any earlier one.
@@ -61,11 +64,14 @@ impl Address {
 }
 
 /// A listed coordinator, and the attempts to reach it through another.
+#[derive(Default)]
 struct Member {
     id: HostId,
     has_weight: bool,
     attempt: Option<(Way, Attempt)>,
     tried_ms: u64,
+    /// Until then it is taken to be restarting, unless it gets a link or its weight back.
+    restarting_until_ms: u64,
     /// Chooses the next relay. It starts at random, so that a fleet spreads over them.
     turn: usize,
 }
@@ -126,8 +132,10 @@ impl Mesh {
             }
             let known = former.iter().position(|member| member.id == id).map(|place| former.swap_remove(place));
             let turn = rand::random::<u16>().into();
-            let member = known.unwrap_or(Member { id, has_weight: false, attempt: None, tried_ms: 0, turn });
-            self.members.push(Member { has_weight: *weight > 0, ..member });
+            let member = known.unwrap_or(Member { id, turn, ..Member::default() });
+            let has_weight = *weight > 0;
+            let restarting_until_ms = if has_weight && !member.has_weight { 0 } else { member.restarting_until_ms };
+            self.members.push(Member { has_weight, restarting_until_ms, ..member });
         }
     }
 
@@ -151,13 +159,17 @@ impl Mesh {
 
     /// Does what it can without waiting, and adds what happened to the events.
     pub fn poll(&mut self, context: &mut Context<'_>, codec: &mut Codec, now_ms: u64) {
-        let Self { links, events, received_bytes, .. } = self;
+        let Self { links, events, received_bytes, members, .. } = self;
         links.retain_mut(|link| {
             let id = link.id;
             let each = |message| events.push((id, Event::Message(message)));
             let Err(error) = link.poll(context, codec, received_bytes, now_ms, each) else { return true };
             throttled!(warn, coordinator = %link.name, %error, "the link to a coordinator ended");
             events.push((id, Event::Down));
+            let has_stopped = link.is_draining && matches!(link.way, Way::Direct(_));
+            if let Some(member) = members.iter_mut().find(|member| member.id == id && has_stopped) {
+                member.restarting_until_ms = now_ms + RESTART_MS;
+            }
             false
         });
         (0..self.addresses.len()).for_each(|place| self.poll_direct(context, place, now_ms));
@@ -205,7 +217,10 @@ impl Mesh {
     fn poll_relayed(&mut self, context: &mut Context<'_>, place: usize, now_ms: u64) {
         let member = &mut self.members[place];
         let link = find(&self.links, member.id);
-        if !is_wanted(link, false, now_ms) {
+        if link.is_some() {
+            member.restarting_until_ms = 0;
+        }
+        if !is_wanted(link, false, now_ms) || now_ms < member.restarting_until_ms {
             member.attempt = None;
             return;
         }
@@ -333,6 +348,28 @@ mod tests {
         rig.relay().await;
         rig.answer(true).await;
         assert_eq!((rig.mesh.links.len(), rig.mesh.relayed()), (1, 0));
+    }
+
+    #[tokio::test]
+    async fn no_relay_is_asked_for_a_coordinator_that_is_restarting_cleanly() {
+        for is_clean in [false, true] {
+            let (mut rig, mut peer, mut codec) = (Rig::new(), Rig::new(), Codec::default());
+            futures::future::join(rig.answer(true), peer.answer(true)).await;
+            peer.mesh.links[0].is_welcome = true;
+            rig.mesh.links.append(&mut peer.mesh.links);
+            let mut last_frame = Vec::new();
+            codec.encode(&[if is_clean { ToAgent::Draining } else { ToAgent::Pong }], false, &mut last_frame);
+            tokio::io::AsyncWriteExt::write_all(&mut rig.ends.remove(0), &last_frame).await.unwrap();
+            for (after_ms, is_asked) in [(0, !is_clean), (RESTART_MS, true)] {
+                let now_ms = UNHURRIED_MS + after_ms;
+                poll_fn(|context| {
+                    rig.mesh.poll(context, &mut codec, now_ms);
+                    if rig.mesh.links.len() == 1 { Poll::Ready(()) } else { Poll::Pending }
+                })
+                .await;
+                assert_eq!(rig.mesh.members[0].attempt.take().is_some(), is_asked);
+            }
+        }
     }
 
     #[tokio::test]

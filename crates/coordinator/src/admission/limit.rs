@@ -111,7 +111,9 @@ impl Limit {
             1.0.. => (1.0, self.bytes),
             _ => (if self.is_near_target() { GROW_NEAR_TARGET } else { GROW }, self.bytes),
         };
-        self.bytes = ((from as f64 * factor.powf(1.0 / periods)) as u64).clamp(least, self.most_bytes);
+        // A cut shows only once the work in hand has come down to it. To cut again meanwhile would leave nothing for afterwards.
+        let deepest = self.bytes.min((load.in_hand_bytes as f64 * SHRINK.0) as u64);
+        self.bytes = ((from as f64 * factor.powf(1.0 / periods)) as u64).max(deepest).clamp(least, self.most_bytes);
     }
 }
 
@@ -152,6 +154,15 @@ mod tests {
         saturate(&mut limit, 200e6, millis(10));
         let (used, _) = saturate(&mut limit, 200e6, millis(600));
         assert!(used > 0.85, "{used}");
+    }
+
+    #[test]
+    fn it_is_not_cut_again_and_again_for_work_that_has_yet_to_drain() {
+        let mut limit = Limit::new(2 << 30);
+        for round_trip in [60].into_iter().chain([2_000; 60]) {
+            limit.end_period(Load { round_trip: Some(millis(round_trip)), in_hand_bytes: 512 << 20 });
+        }
+        assert_eq!(limit.bytes(), 128 << 20);
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod holds;
 mod limit;
 mod offers;
 mod queue;
+mod ramp;
 mod room;
 mod shedding;
 
@@ -22,5 +23,6 @@ pub(crate) use holds::{HOLD_AFTER, Holds, RENEW_HOLDS_EVERY, most_held};
 pub(crate) use limit::{Limit, Load, PERIOD, walk_time};
 pub(crate) use offers::Offers;
 pub(crate) use queue::{Admission, Place, Queue, Seat};
+pub(crate) use ramp::Ramp;
 pub(crate) use room::{Drain, Room};
 pub(crate) use shedding::Shedding;

@@ -157,6 +157,7 @@ impl Turn<'_> {
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
             && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
         let bounds_filled = (stats.in_hand_bytes / self.quota.limit_bytes.max(1))
+            .max((stats.in_hand_bytes - self.budget.bulk_bytes) / self.budget.ramp.bytes(self.memory()))
             .max(self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
             .max((self.table.len() / self.quota.window) as u64)
             .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);

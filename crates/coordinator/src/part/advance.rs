@@ -10,7 +10,7 @@ use crate::trace::{Charge, Collection, Next};
 pub(super) const DECISIONS_PER_TURN: usize = 3000;
 
 impl Turn<'_> {
-    fn memory(&self) -> u64 {
+    pub(super) fn memory(&self) -> u64 {
         self.shared.settings.memory / self.shared.settings.parts as u64
     }
 
@@ -73,6 +73,7 @@ impl Turn<'_> {
     pub(super) fn do_chores(&mut self, has_new_links: bool) {
         self.recently.stored.age(HORIZON / 2, self.shared.now);
         self.recently.refused.age(HORIZON / 4, self.shared.now);
+        self.budget.ramp.end_period(self.shared.stats.in_hand_bytes - self.budget.bulk_bytes);
         let (free, room) = self.room();
         self.budget.slow_share = self.backlog.queue.slow_share(free, room);
         if has_new_links {

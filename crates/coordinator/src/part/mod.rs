@@ -24,7 +24,7 @@ pub(crate) use self::giants::Giant;
 use self::recent::Recent;
 pub(crate) use self::table::MAX_SLOTS;
 use self::table::{FETCHED_AHEAD, Table};
-use crate::admission::{Holds, Offers};
+use crate::admission::{Holds, Offers, Ramp};
 use crate::fleet::{Fleet, Hit, Revisit};
 use crate::ids::HostIndex;
 use crate::intake::Share;
@@ -121,6 +121,7 @@ pub(crate) struct Budget {
     /// Each with the time at which it came.
     offers: Offers<(Sender, Instant)>,
     holds: Holds,
+    ramp: Ramp,
     /// The large traces that wait for a grant.
     line: VecDeque<Ticket>,
     /// The part of `Stats::in_hand_bytes` that is bulk.

@@ -81,8 +81,8 @@ impl World<'_> {
             (0..workload.services).filter(|&service| self.scenario.declares_routes && workload.is_loose(service));
         settings.routes =
             declared.map(|service| Route { service: service_name(service).into(), address: None }).collect();
-        if self.scenario.overloaded {
-            (settings.memory, settings.max_traces) = (128 << 10, 24);
+        if let Some(room) = self.room {
+            (settings.memory, settings.max_traces) = room;
         }
         (state.sealer, state.started, state.tick, state.stops_by) = (settings.sealer, self.now, NEVER, None);
         let rng = state.turn_lengths.insert(SmallRng::seed_from_u64(settings.sealer));

@@ -100,7 +100,9 @@ pub(crate) struct World<'a> {
     agenda: Agenda<Event>,
     applications: Applications,
     pub hosts: Vec<Host>,
-    coordinators: Vec<Sealer>,
+    pub coordinators: Vec<Sealer>,
+    /// Each coordinator's `memory` and `max_traces`, in place of the defaults.
+    room: Option<(u64, usize)>,
     /// By host, then coordinator.
     routes: Vec<Vec<Route>>,
     links: Vec<Link>,
@@ -145,12 +147,22 @@ pub fn run(scenario: &Scenario, bug: Option<Bug>, follow: Option<TraceId>) -> Ou
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, bug: Option<Bug>, follow: Option<TraceId>) -> Self {
+        Self::with_room(scenario, bug, follow, scenario.overloaded.then_some((128 << 10, 24)))
+    }
+
+    pub fn with_room(
+        scenario: &'a Scenario,
+        bug: Option<Bug>,
+        follow: Option<TraceId>,
+        room: Option<(u64, usize)>,
+    ) -> Self {
         let mut rng = SmallRng::seed_from_u64(!scenario.seed);
         let mut world = Self {
             applications: Applications::new(scenario.workload.clone(), scenario.hosts, START, rng.random()),
             hosts: (0..scenario.hosts).map(|_| Host::new()).collect(),
             coordinators: (0..scenario.coordinators).map(|_| Sealer::default()).collect(),
             routes: vec![vec![Route::default(); scenario.coordinators]; scenario.hosts],
+            room,
             scenario,
             bug,
             follow: follow.map(|trace| log::Follow { trace, tickets: Vec::new(), rounds: Vec::new() }),

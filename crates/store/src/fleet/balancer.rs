@@ -22,7 +22,10 @@ const SLACK_MS: f64 = 500.0;
 /// Past this ratio one coordinator is slower than another. Beside peers at a storm's usual 300 ms, that is 700 ms.
 const SLOWER: f64 = 1.5;
 /// The reports of one moment reach the leader up to a round apart, so one slow round proves nothing.
-const SLOW_ROUNDS: u32 = 2;
+/// Long delays swing slowly and widely, so a coordinator must be slower for twice its peers' delay, within these bounds.
+/// A cut for one swing would take a whole coordinator from a tier that has none to spare.
+/// See journal/collapse-after-a-failover.md.
+const SLOW_ROUNDS: (u64, u64) = (2, 16);
 /// A slow coordinator keeps this share of the traces that it is finishing, and works off its queue with the rest.
 const KEPT: f64 = 0.8;
 /// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
@@ -63,7 +66,9 @@ struct Member {
     /// How late its last sync was.
     late_ms: u64,
     heard_ms: u64,
-    slow_rounds: u32,
+    slow_rounds: u64,
+    /// The capacity that its rate has earned, as a mean over the last of those rounds.
+    earned: f64,
     /// The earliest time for the next step up.
     step_ms: u64,
 }
@@ -90,11 +95,13 @@ impl Member {
         let peers_ms = median_delay_ms(peers).unwrap_or(own_ms);
         let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
         self.slow_rounds = if ratio > SLOWER { self.slow_rounds.saturating_add(1) } else { 0 };
-        if self.slow_rounds >= SLOW_ROUNDS {
-            // A sync is a commit, so a loaded store makes every coordinator a little late.
-            let traces_per_s = if self.lateness_ms(clock_ms) < REST_MS / 2 { self.traces_per_s } else { 0 };
-            let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
-            let cut = ((f64::from(self.capacity) / ratio).max(earned) as u8).min(self.capacity);
+        let needed_rounds = (2 * peers_ms / ROUND_MS).clamp(SLOW_ROUNDS.0, SLOW_ROUNDS.1);
+        // A sync is a commit, so a loaded store makes every coordinator a little late.
+        let traces_per_s = if self.lateness_ms(clock_ms) < REST_MS / 2 { self.traces_per_s } else { 0 };
+        let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
+        self.earned += (earned - self.earned) / self.slow_rounds.clamp(1, needed_rounds - 1) as f64;
+        if self.slow_rounds >= needed_rounds {
+            let cut = ((f64::from(self.capacity) / ratio).max(self.earned) as u8).min(self.capacity);
             let are_peers_full = peers.iter().all(|peer| peer.delay_ms >= FULL_FROM_MS);
             let least =
                 if are_peers_full && self.lateness_ms(clock_ms) < REST_MS { STEP.min(self.capacity) } else { 0 };

@@ -59,6 +59,8 @@ pub struct Offered {
     pub at_ms: u64,
     /// How often the offer has been made again to this coordinator for want of an answer.
     pub repeats: u8,
+    /// How often it has left a coordinator whose link was still open.
+    pub moves: u8,
     pub answered: bool,
 }
 

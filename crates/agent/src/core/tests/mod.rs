@@ -1,5 +1,6 @@
 //! The core against a fake clock and scripted coordinators.
 
+mod backoff;
 mod clocks;
 mod history;
 mod kills;

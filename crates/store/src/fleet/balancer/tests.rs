@@ -177,3 +177,18 @@ fn a_new_leader_carries_on_from_the_coordinators_table() {
     assert_eq!((rig.run(1_000), rig.tier.version), (weights, version));
     assert_eq!(weights, [0, 100, 100]);
 }
+
+#[test]
+fn a_coordinator_that_stumbles_beside_loaded_peers_keeps_its_weight() {
+    for (base_ms, stumble_ms) in [(1_000.0, 1_600), (6_000.0, 3_600)] {
+        let mut rig = Rig::new(2_400.0);
+        rig.base_ms = base_ms;
+        rig.run(2_000);
+        for place in 0..3 {
+            (rig.rates[place], rig.extra_ms[place]) = (100.0, base_ms);
+            assert_eq!(rig.run(stumble_ms), [100; 3]);
+            (rig.rates[place], rig.extra_ms[place], rig.backlogs[place]) = (1_000.0, 0.0, 0.0);
+            rig.run(1_000);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Offers that are put off while their coordinator is full.
+//!
+//! A failover, a false silence and a refusal each make more offers, and an overload makes more of all three. So only a new
+//! trigger, which has yet to be pinned on the other hosts, goes to a full coordinator at once.
+//! See journal/collapse-after-a-failover.md.
+
+use backtrail_model::Rank;
+use backtrail_wire::link::MOVABLE_FOR_MS;
+
+use super::links::{Link, Links};
+use super::pin::Pin;
+
+/// How long a pinned trace stays with a full coordinator that is silent or has no weight. An error can still be stored in time
+/// if that coordinator has died.
+const STAY_MS: u64 = 5_000;
+const ERROR_STAY_MS: u64 = 1_500;
+/// A host that was only asked gives the origin's offer this long to get through the queue. It is under the 15 s for which a
+/// coordinator remembers a refusal.
+const ORPHAN_MS: u64 = 12_000;
+/// The wait between one host's offers of the same late work.
+pub const FULL_RETRY_MS: u64 = 16_000;
+/// A coordinator that was silent and has answered again counts as behind for this long.
+const BEHIND_FOR_MS: u64 = 5_000;
+/// It has this long to answer the offers that it had not read.
+const CATCH_UP_MS: u64 = 2_000;
+const MOST_DOUBLINGS: u8 = 3;
+
+impl Link {
+    /// One that is far behind cannot even say that it is full.
+    pub fn is_overloaded(&self, now_ms: u64) -> bool {
+        self.is_full || self.was_behind(now_ms)
+    }
+
+    fn was_behind(&self, at_ms: u64) -> bool {
+        self.woke_ms.is_some_and(|woke_ms| at_ms < woke_ms + BEHIND_FOR_MS)
+    }
+}
+
+impl Links {
+    /// The earliest time at which the pin may be offered to `owner`, which is overloaded.
+    pub(super) fn backoff_until_ms(&self, owner: usize, pin: &Pin, was_called: bool) -> Option<u64> {
+        let is_bystander = pin.pending.is_empty() && !pin.late.is_origin;
+        let orphaned_ms = pin.asked.and_then(|asked| asked.orphaned_ms).filter(|_| is_bystander);
+        orphaned_ms.map(|since_ms| since_ms + ORPHAN_MS).max(self.stays_until_ms(owner, pin, was_called))
+    }
+
+    /// A link loses nothing, so a coordinator that is only behind still has the pin's last offer.
+    fn stays_until_ms(&self, owner: usize, pin: &Pin, was_called: bool) -> Option<u64> {
+        let offered = pin.offered.filter(|_| pin.pending.iter().all(|pending| pending.offered))?;
+        let place = usize::from(offered.link);
+        if offered.answered && pin.subscription(place).is_none() {
+            return None;
+        }
+        if place == owner {
+            return self[place].woke_ms.filter(|&woke_ms| woke_ms > offered.at_ms).map(|woke_ms| woke_ms + CATCH_UP_MS);
+        }
+        let since_ms = self[place].in_doubt_since_ms()?.max(offered.at_ms);
+        let is_young = pin.pending.first().is_some_and(|first| since_ms < first.since_ms + MOVABLE_FOR_MS);
+        let stay_ms = if pin.rank >= Rank::Error { ERROR_STAY_MS } else { STAY_MS };
+        let are_both_behind = self[place].was_behind(since_ms) && self[owner].was_behind(since_ms);
+        (was_called || !is_young || are_both_behind)
+            .then_some(since_ms + (stay_ms << offered.moves.min(MOST_DOUBLINGS)))
+    }
+}

@@ -1,0 +1,48 @@
+//! A tier in a storm loses two of its six coordinators. See journal/collapse-after-a-failover.md.
+
+use backtrail_model::Class;
+
+use crate::agenda::{MS, NEVER, SECOND, Time};
+use crate::overload_tests::storm;
+use crate::scenario::{Fault, FaultKind, START, Scenario};
+use crate::truth::Trace;
+use crate::world::World;
+
+const OFFERED_PER_S: usize = 165;
+const KILLED_AT: Time = START + 10 * SECOND;
+const SECONDS: usize = 30;
+const END: Time = START + SECONDS as Time * SECOND;
+/// A coordinator's `memory` and `max_traces`, which stand to this storm about as the defaults do to a real one.
+const ROOM: (u64, usize) = (9_240_000, 660);
+
+/// The survivors can each store about 40 traces a second, with that `bottleneck`.
+fn check_survivors(bottleneck: FaultKind, least_percent_in_time: usize) {
+    let mut scenario =
+        Scenario { coordinators: 6, export_wait: true, export_delay: 6 * SECOND, ..storm(0, bottleneck) };
+    (scenario.workload.requests, scenario.workload.period) = (OFFERED_PER_S * SECONDS, END - START);
+    let fault = |at, kind| move |coordinator| Fault { at, lasts: NEVER, kind, host: 0, coordinator };
+    scenario.faults =
+        (0..6).map(fault(START, bottleneck)).chain((0..2).map(fault(KILLED_AT, FaultKind::KillCoordinator))).collect();
+    let mut world = World::with_room(&scenario, None, None, Some(ROOM));
+    world.run_until(END);
+    let is_late = |trace: &&Trace| {
+        world.oracle.revisions.get(&trace.id).is_none_or(|it| it[0].committed > trace.flagged + 10 * SECOND)
+    };
+    let due = world.truth.traces.iter().filter(|it| (KILLED_AT - 5 * SECOND..END - 10 * SECOND).contains(&it.flagged));
+    let (count, late) = (due.clone().count(), Vec::from_iter(due.filter(is_late)));
+    assert!(100 * (count - late.len()) >= least_percent_in_time * count, "{} of {count} are late", late.len());
+    assert_eq!(late.iter().filter(|trace| trace.triggers[0].class == Class::Error).count(), 0, "late errors");
+    let offers: u64 = world.coordinators.iter().flat_map(|it| &it.core).map(|core| core.stats().offers).sum();
+    let triggers: usize = world.truth.traces.iter().map(|trace| trace.triggers.len()).sum();
+    assert!(offers as usize <= triggers * 6 / 5, "{offers} offers for {triggers} triggers");
+}
+
+#[test]
+fn survivors_that_are_short_of_cpu_store_nearly_all_in_time() {
+    check_survivors(FaultKind::SlowCoordinatorCpu { per_message: 2 * MS }, 85);
+}
+
+#[test]
+fn survivors_with_narrow_links_store_every_error_in_time() {
+    check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_000_000 }, 80);
+}
