@@ -44,6 +44,14 @@ impl Links {
         orphaned_ms.map(|since_ms| since_ms + ORPHAN_MS).max(self.stays_until_ms(owner, pin, was_called))
     }
 
+    /// Whether a silent coordinator is likely to wake and collect a trace that has moved, in a tier that has no time for that.
+    /// A new owner with no weight may be cut off from the store, so then the silent one keeps the trace.
+    pub(super) fn would_both_collect(&self, former: usize, owner: usize, now_ms: u64) -> bool {
+        let (former, owner) = (&self[former], &self[owner]);
+        let can_store = owner.weight > 0 || former.weight == 0;
+        !former.is_live() && former.is_overloaded(now_ms) && owner.is_overloaded(now_ms) && can_store
+    }
+
     /// A link loses nothing, so a coordinator that is only behind still has the pin's last offer.
     fn stays_until_ms(&self, owner: usize, pin: &Pin, was_called: bool) -> Option<u64> {
         let offered = pin.offered.filter(|_| pin.pending.iter().all(|pending| pending.offered))?;

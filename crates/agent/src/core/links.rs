@@ -37,7 +37,7 @@ pub enum Owed {
 pub struct Link {
     pub id: HostId,
     /// From the table in force; zero if that does not list it.
-    weight: u8,
+    pub weight: u8,
     /// Since when it has had none, if it had some on this connection.
     weightless_ms: Option<u64>,
     /// The version of the last table that came on this connection.

@@ -42,7 +42,7 @@ impl Links {
         let (place, link) = (usize::from(offered.link), &self[usize::from(offered.link)]);
         let is_leaving = !self.is_well_into(place, pin, was_called, now_ms)
             && self.should_leave(link, pin.trace, now_ms - offered.at_ms);
-        let leaves = (is_leaving || !link.is_live() && link.is_overloaded(now_ms)).then_some(place);
+        let leaves = is_leaving.then_some(place);
         let is_first = Some(offered.at_ms) < pin.due_ms(Timer::SecondOffer);
         if is_first
             && !offered.answered
@@ -175,6 +175,8 @@ impl Agent {
             self.links[owner].window.wait(pin.rank, pin.pending.first().map_or(0, |first| first.since_ms), hash);
             return None;
         }
+        let last = pin.offered.map(|offered| usize::from(offered.link));
+        let leaves = leaves.or(last.filter(|&last| self.links.would_both_collect(last, owner, now_ms)));
         if let Some(former) = leaves.filter(|&former| former != owner) {
             self.links[former].out.push(ToCoordinator::Withdrawn { trace });
             pin.informed.remove(former);

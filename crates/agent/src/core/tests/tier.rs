@@ -190,3 +190,16 @@ fn work_that_a_roll_call_awaits_goes_to_its_caller_unless_that_has_lost_half_its
         assert_eq!(rig.offered_to(), [chosen], "weight {weight}");
     }
 }
+
+#[test]
+fn a_trace_is_not_withdrawn_from_a_silent_coordinator_for_one_that_may_be_cut_off_from_the_store() {
+    let mut rig = rig();
+    rig.receive(0, table(1, [100, 0, 0]));
+    rig.agent.link_down(rig.now, 2);
+    (0..2).for_each(|link| rig.receive(link, ToAgent::Full(true)));
+    rig.paused[0] = true;
+    rig.fire(1, Class::Error);
+    rig.wait(1_000);
+    assert_eq!(rig.offered_to(), [0, 1]);
+    assert!(!rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Withdrawn { .. })));
+}
