@@ -22,10 +22,12 @@ const SLACK_MS: f64 = 500.0;
 /// Past this ratio one coordinator is slower than another. Beside peers at a storm's usual 300 ms, that is 700 ms.
 const SLOWER: f64 = 1.5;
 /// The reports of one moment reach the leader up to a round apart, so one slow round proves nothing.
-/// Long delays swing slowly and widely, so a coordinator must be slower for twice its peers' delay, within these bounds.
-/// A cut for one swing would take a whole coordinator from a tier that has none to spare.
-/// See journal/collapse-after-a-failover.md.
-const SLOW_ROUNDS: (u64, u64) = (2, 16);
+const SLOW_ROUNDS: u64 = 2;
+/// Peers with this much delay are *loaded*. Their delays swing slowly and widely, and a cut for one swing would take a whole
+/// coordinator from a tier that has none to spare. So beside them one must be slower for twice their delay, or for
+/// [`MOST_SLOW_ROUNDS`]. See journal/collapse-after-a-failover.md.
+const LOADED_FROM_MS: u64 = 1_250;
+const MOST_SLOW_ROUNDS: u64 = 16;
 /// A slow coordinator keeps this share of the traces that it is finishing, and works off its queue with the rest.
 const KEPT: f64 = 0.8;
 /// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
@@ -95,7 +97,8 @@ impl Member {
         let peers_ms = median_delay_ms(peers).unwrap_or(own_ms);
         let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
         self.slow_rounds = if ratio > SLOWER { self.slow_rounds.saturating_add(1) } else { 0 };
-        let needed_rounds = (2 * peers_ms / ROUND_MS).clamp(SLOW_ROUNDS.0, SLOW_ROUNDS.1);
+        let needed_rounds =
+            if peers_ms < LOADED_FROM_MS { SLOW_ROUNDS } else { MOST_SLOW_ROUNDS.min(2 * peers_ms / ROUND_MS) };
         // A sync is a commit, so a loaded store makes every coordinator a little late.
         let traces_per_s = if self.lateness_ms(clock_ms) < REST_MS / 2 { self.traces_per_s } else { 0 };
         let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);

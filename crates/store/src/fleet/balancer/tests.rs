@@ -180,7 +180,7 @@ fn a_new_leader_carries_on_from_the_coordinators_table() {
 
 #[test]
 fn a_coordinator_that_stumbles_beside_loaded_peers_keeps_its_weight() {
-    for (base_ms, stumble_ms) in [(1_000.0, 1_600), (6_000.0, 3_600)] {
+    for (base_ms, stumble_ms) in [(1_300.0, 1_600), (6_000.0, 3_600)] {
         let mut rig = Rig::new(2_400.0);
         rig.base_ms = base_ms;
         rig.run(2_000);
