@@ -23,9 +23,20 @@ Four can just store that load with the first, and about four fifths of it with t
 
 The CPU model is harsher than a real coordinator. It charges as much for an offer as for a piece, and answers no ping meanwhile. It charges nothing for holds or reads, and twelve hosts make holds cheap on the link too.
 
+## The result
+
+A cell has the traces stored a second after the failure, and the share of errors in 10 s. Before is one seed, in which agents already spare a coordinator an offer that it still has. After is the range of three.
+
+| | CPU, 165/s | CPU, 220/s | Link, 165/s |
+| --- | --- | --- | --- |
+| Before | 11; 1% | 17; 2% | 113; 97% |
+| After | 153 to 161; 100% | 125 to 151; 75 to 99% | 130 to 133; 100% |
+
+At 220/s the tier stores less than at 165, so the work for a trace still rises somewhat in a deep overload.
+
 ## What each change gains
 
-Each row leaves one change out. A cell has the traces stored a second after the failure, the share of errors in 10 s, and the offers. All are of one seed, before the two corrections below.
+Each row leaves one change out. A cell also has the offers. All are of one seed, before the two corrections below.
 
 | | CPU, 165/s | The same with no ramp | CPU, 220/s | Link, 165/s |
 | --- | --- | --- | --- | --- |
@@ -50,7 +61,8 @@ The last row gained nothing here, and is kept for the rows of the real run. So i
 
 **Withdrawing from every silent, overloaded owner** took a trace from the only coordinator that could reach the store (slow seed 45600478). The new owner must now have weight and be overloaded too.
 
-**Putting off every cut in weight** made slow coordinators blame live hosts: 15 of 700 slow seeds failed, against 4. A low weight also makes a coordinator wait longer for its hosts. FLOORTEXT
+**Putting off every cut in weight** made slow coordinators blame live hosts: 15 of 700 slow seeds failed, against 4. A low weight also makes a coordinator wait longer for its hosts. 
+A quick first cut to 50 or 40 still failed 8 of 600, against 5. Cuts now wait only beside peers with 1.25 s of delay, and the same 5 fail as before. So one slow second beside peers with room still takes a whole weight.
 
 ## On real processes
 
@@ -65,7 +77,7 @@ Neither version collapsed at this size, so these runs do not show that the full-
 
 ## What it costs, and what is left
 
-- If a coordinator really hangs or loses power while its peers are overloaded, its pinned traces move 1.5 or 5 s later. Slow ones can then miss their 10 s.
+- If a coordinator really hangs or loses power while its peers are overloaded, its pinned traces move 1.5 or 5 s later, and up to eight times that if they have moved before. They can then miss their 10 s.
 - A trace whose trigger's host died with its coordinator waits up to 12 s while the next one is overloaded.
 - With default memory the ramp begins at 128 MB, which the simulator's small coordinators never reach. With that and an endless queue they stored 52 a second in place of 4, before young traces waited too.
 - A dead coordinator's settling traces are still pulled and held again, and a death still draws every agent's relays until its weight is 0.

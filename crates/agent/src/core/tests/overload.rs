@@ -55,7 +55,17 @@ fn coordinators_that_fall_silent_in_turn_are_each_offered_a_trigger_once_on_a_co
     rig.agent.link_up(rig.now, 0);
     assert_eq!(offers_after_silences(&mut rig), [1, 0]);
     rig.fire(1, Class::Error);
-    assert_eq!(offers_after_silences(&mut rig), [1, 2], "the owner gets the new trigger, and the other gets both");
+    assert_eq!(
+        offers_after_silences(&mut rig),
+        [1, 0],
+        "the owner gets the new trigger, and keeps it through short silences"
+    );
+    rig.paused[0] = true;
+    for _ in 0..13 {
+        rig.wait(1_000);
+        rig.ask(1, 1, Class::Slow);
+    }
+    assert_eq!(rig.offered_to(), [1, 1], "the other gets both once a silence lasts");
 }
 
 #[test]
