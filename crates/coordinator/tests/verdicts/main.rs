@@ -12,6 +12,7 @@ mod giants;
 mod headlines;
 mod inventory;
 mod known_issues;
+mod lateness;
 mod lending;
 mod limits;
 mod losses;

@@ -1,0 +1,64 @@
+//! A trace that has begun costs no more when its coordinator is late.
+
+#[path = "../../benches/parts/request.rs"]
+mod request;
+#[path = "../../benches/parts/storm.rs"]
+mod storm;
+
+use std::time::Duration;
+
+use self::storm::{STEADY_FROM, Storm, Trouble};
+
+/// What a storm cost beyond one verdict and one roll call for each trace.
+#[derive(Debug, Default, PartialEq)]
+struct Waste {
+    verdicts: u64,
+    roll_calls: u64,
+    reopened: u64,
+    reads: u64,
+    seals_with_gaps: u64,
+}
+
+/// The trouble lasts for 6,000 of the storm's 9,500 traces, and until they are all stored.
+fn waste(trouble: Trouble) -> Waste {
+    let mut storm = Storm::new(100, 1);
+    storm.run_until(STEADY_FROM, 500);
+    storm.trouble = Some(trouble);
+    storm.run_until(STEADY_FROM + Duration::from_secs(12), 500);
+    storm.run_until(STEADY_FROM + Duration::from_secs(40), 0);
+    let stats = storm.core.stats();
+    assert_eq!(stats.revisions(), storm.fired);
+    assert!(storm.slowest_seal < Duration::from_secs(9) || trouble == Trouble::TakenOver, "{:?}", storm.slowest_seal);
+    Waste {
+        verdicts: stats.verdicts - storm.fired,
+        roll_calls: stats.rolled - storm.fired,
+        reopened: stats.reopened.iter().sum(),
+        reads: stats.prior_reads,
+        seals_with_gaps: storm.doubted,
+    }
+}
+
+#[test]
+fn settling_traces_wait_for_a_closing_round_that_is_late() {
+    assert_eq!(waste(Trouble::Behind), Waste::default());
+}
+
+#[test]
+fn a_pause_costs_no_verdict_and_reopens_nothing() {
+    assert_eq!(waste(Trouble::Pauses), Waste::default());
+}
+
+#[test]
+fn a_trace_that_begins_during_its_wait_is_judged_once() {
+    assert_eq!(waste(Trouble::Queued), Waste::default());
+}
+
+#[test]
+fn a_trace_that_begins_after_its_wait_is_judged_once() {
+    assert_eq!(waste(Trouble::TakenOver), Waste::default());
+}
+
+#[test]
+fn a_host_that_stalls_has_only_its_own_traces_read_back() {
+    assert_eq!(waste(Trouble::Stalls), Waste::default());
+}
