@@ -64,8 +64,8 @@ impl Coordinator {
         let Stats { traces, backlog, rolled, held, .. } = self.stats;
         let (limit, weight, stored) = (self.limit.bytes(), self.weight, self.stats.revisions());
         tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
-        fleet
-            .set_congestion(self.limit.is_near_target(), if self.tier.version > 0 { self.weight } else { FULL_WEIGHT });
+        let weight = if self.tier.version > 0 { weight } else { FULL_WEIGHT };
+        fleet.set_congestion(self.limit.is_near_target(), weight, traces, *now);
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         rounds.trim(fleet, *now);

@@ -57,6 +57,10 @@ const QUEUED_ANSWER: Micros = millis(400);
 /// A host counts against this coordinator's weight only after so many waits, by when a stall has passed or a relay has
 /// taken over. In a small fleet one late host would otherwise move every trace to another coordinator.
 const WAITS_OUT_OF_REACH: i64 = 3;
+/// So many traces in hand are about 200 a second, which is a tenth of what a coordinator may always judge again.
+const TRACES_IN_A_STORM: u64 = 1000;
+/// In a storm the busiest links stay behind for a while after the round trips of the rest have recovered.
+const STAYS_NEAR_LIMIT: Micros = SILENCE.times(3);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fleet {
@@ -98,6 +102,11 @@ pub(crate) struct Fleet {
     heard_round_trip: Micros,
     /// The waits that a host gets beyond the usual one.
     further_waits: i64,
+    /// See [`Self::is_storm`].
+    is_storm: bool,
+    storm_until: Instant,
+    /// In a storm the coordinator counts as near its limit until then.
+    near_limit_until: Instant,
     /// A link gets at most one frame in this time.
     flush_interval: Micros,
     pub outboxes: Private<outboxes::Outboxes>,
@@ -236,7 +245,16 @@ impl Fleet {
     /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
     /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
     /// it owns, the longer it can afford to wait.
-    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8) {
+    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8, traces: u64, now: Instant) {
+        // A storm's last traces are as late as the rest.
+        if traces >= TRACES_IN_A_STORM {
+            self.storm_until = now + DEADLINE;
+        }
+        self.is_storm = now < self.storm_until;
+        if is_near_limit && self.is_storm {
+            self.near_limit_until = now + STAYS_NEAR_LIMIT;
+        }
+        let is_near_limit = is_near_limit || now < self.near_limit_until;
         let (least, most) = CONGESTED_PATIENCE;
         let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
@@ -244,6 +262,22 @@ impl Fleet {
 
     pub(crate) fn is_congested(&self) -> bool {
         self.further_waits > 0
+    }
+
+    /// Whether it has too many traces to judge them all again.
+    pub(crate) fn is_storm(&self) -> bool {
+        self.is_storm
+    }
+
+    /// Whether it is congested in a storm. A seal that gave up on answers then would be read back and made again, which
+    /// would make the next ones later still. See journal/late-coordinators.md.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.is_storm && self.is_congested()
+    }
+
+    /// When a round stops waiting for a host that has sent nothing since then, however congested this coordinator is.
+    pub(crate) fn given_up_at(&self, quiet_since: Instant) -> Instant {
+        self.after_waits(quiet_since, CONGESTED_PATIENCE.0) + QUEUED_ANSWER
     }
 
     /// Whether the host's answer may only be queued: it is being heard, or this coordinator is congested and has heard it
@@ -269,8 +303,7 @@ impl Fleet {
     /// Whether rounds have waited long enough for a host that sends nothing. Congestion adds little to that wait, which holds
     /// up every trace. A trace that names the host, and a later revision, wait on by themselves.
     fn holds_up_no_round(&self, host: &Host, now: Instant) -> bool {
-        let is_long_ago = |since| now >= self.after_waits(since, CONGESTED_PATIENCE.0) + QUEUED_ANSWER;
-        self.is_silent(host, now) || host.quiet_since().is_some_and(is_long_ago)
+        self.is_silent(host, now) || host.quiet_since().is_some_and(|since| now >= self.given_up_at(since))
     }
 
     /// The hosts that have a link and are within reach. Coordinators are weighed by it, so it leaves out the patience that a low

@@ -14,8 +14,6 @@ use crate::trace::{Batch, BatchId, Fate, Finished, wants_pins_back};
 
 /// A trace leaves for about a quarter of a decision's work.
 const LEAVING_PER_TURN: usize = 4 * DECISIONS_PER_TURN;
-/// About 200 traces a second on the whole coordinator, which is a tenth of what it may judge again.
-const SETTLING_IN_A_STORM: usize = 1000;
 
 #[derive(Debug, Default)]
 pub(super) struct Settling {
@@ -66,10 +64,9 @@ impl Turn<'_> {
 
     fn release_batches(&mut self) {
         let (common, mut room) = (self.shared.common(), LEAVING_PER_TURN);
-        let is_storm = self.table.finished * common.settings.parts >= SETTLING_IN_A_STORM;
         let mut batches = std::mem::take(&mut self.table.settling.batches);
         batches.retain(|&id, batch| {
-            let Some(fate) = (room > 0).then(|| batch.fate(id, is_storm, common)).flatten() else { return true };
+            let Some(fate) = (room > 0).then(|| batch.fate(id, common)).flatten() else { return true };
             let count = room.min(batch.tickets.len());
             room -= count;
             let release = |turn: &mut Self, ticket| turn.release(ticket, id, fate);

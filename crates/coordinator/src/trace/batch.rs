@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::Ticket;
-use backtrail_proof::Closing;
+use backtrail_proof::{Closing, MOST_LISTED};
 
 use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
@@ -58,10 +58,17 @@ impl Batch {
     ///
     /// A host that is still stalled at the deadline may be behind a stalled relay, so its traces are reopened to be sealed
     /// without its name. In a storm that would leave too many to judge again. The seals then name it, and one ruling lifts that.
-    pub(crate) fn fate<'a>(&self, id: BatchId, is_storm: bool, common: &'a Common) -> Option<Fate<'a>> {
+    /// No ruling lifts the gap for more hosts than a seal can name, so a coordinator that is behind waits for those.
+    pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
-            return (*now >= LastCall::since(self.last_call).deadline(true, fleet)).then_some(Fate::Reopened);
+            let awaited = rounds.get(id.closing).and_then(|round| Some(round.tally.as_ref()?.awaited().len()));
+            let may_name_them = fleet.is_storm() && awaited.is_some_and(|count| count <= MOST_LISTED);
+            if *now < LastCall::since(self.last_call).deadline(true, fleet) {
+                return None;
+            } else if !may_name_them {
+                return (!fleet.is_behind()).then_some(Fate::Reopened);
+            }
         }
         let tally = |number| rounds.get(number)?.tally.as_deref().filter(|_| fleet.has_roster());
         let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Some(Fate::Reopened) };
@@ -70,7 +77,7 @@ impl Batch {
             if *now < (self.fired_at + DEADLINE).min(last.asked_at() + STALL) {
                 return None;
             }
-            if fleet.is_mostly_mute(*now) || (*now >= self.fired_at + DEADLINE && !is_storm) {
+            if fleet.is_mostly_mute(*now) || (*now >= self.fired_at + DEADLINE && !fleet.is_storm()) {
                 return Some(Fate::Reopened);
             }
         }

@@ -37,6 +37,13 @@ impl LastCall {
 
     /// A first revision's deadline moves only with this coordinator's own delay.
     pub(super) fn deadline(self, is_first: bool, fleet: &Fleet) -> Instant {
+        match fleet.is_behind() {
+            true => fleet.given_up_at(self.since) + Rounds::interval(fleet),
+            false => self.usual_deadline(is_first, fleet),
+        }
+    }
+
+    fn usual_deadline(self, is_first: bool, fleet: &Fleet) -> Instant {
         let answered_by = if is_first { fleet.last_call_ends(self.since) } else { fleet.after_waits(self.since, 1) };
         answered_by + Rounds::interval(fleet)
     }
@@ -129,8 +136,10 @@ impl Collection {
         let beat = Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL));
         // A named host that has only just fallen silent gets all the time that there is.
         let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
-        if now < times.deadline && findings.iter().any(is_worth_waiting) {
-            return Break(Next::Wait(times.poll));
+        let usual_deadline =
+            self.phase.last_call().map_or(now, |call| call.usual_deadline(self.base.is_none(), &common.fleet));
+        if now < usual_deadline && findings.iter().any(is_worth_waiting) {
+            return Break(Next::Wait(times.poll.min(Timer::Deadline.at(usual_deadline))));
         }
         // A trace that waited for an export has had no earlier roll call in which to wait out a stall.
         if let Some(stall) = judged.wait_ends.and_then(|_| self.stall_ends(judged, times, common)) {
