@@ -311,9 +311,11 @@ impl Rounds {
 
     /// Drops what no trace and no host can need any more.
     pub(crate) fn trim(&mut self, fleet: &mut Fleet, now: Instant) {
+        // A settling trace needs the tally of the round that named it, however late its closing round is.
+        let kept_for = if fleet.is_storm() { 2 * DELIVERY } else { DELIVERY };
         while let Some(round) = self.get_mut(self.tallied_from)
             && round.is_settled
-            && now - round.asked_at > DELIVERY.max(2 * (fleet.overdue_at(now) - now))
+            && now - round.asked_at > kept_for.max(2 * (fleet.overdue_at(now) - now))
         {
             (round.tally, round.tickets, round.named_in) = Default::default();
             self.tallied_from += 1;

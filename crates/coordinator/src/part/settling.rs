@@ -35,6 +35,10 @@ impl Settling {
 impl Turn<'_> {
     /// The turn's hits and pieces must have been taken, since a host's answer to a round vouches only for the rest.
     pub(super) fn advance_settling(&mut self) {
+        // No round proves anything until the roster has been read again, so a reopened trace would only wait too.
+        if !self.shared.fleet.has_roster() {
+            return;
+        }
         self.release_batches();
         let (waiting, now) = (&mut self.table.settling.waiting, self.shared.now);
         let due = waiting.extract_if(..=(now, Ticket(u64::MAX)), |_| true);

@@ -61,6 +61,7 @@ impl Batch {
     /// No ruling lifts the gap for more hosts than a seal can name, so a coordinator that is behind waits for those.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
+        assert!(fleet.has_roster(), "a tally is of the whole fleet only while the roster is fresh");
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
             let awaited = rounds.get(id.closing).and_then(|round| Some(round.tally.as_ref()?.awaited().len()));
             let may_name_them = fleet.is_storm() && awaited.is_some_and(|count| count <= MOST_LISTED);
@@ -70,7 +71,7 @@ impl Batch {
                 return (!fleet.is_behind()).then_some(Fate::Reopened);
             }
         }
-        let tally = |number| rounds.get(number)?.tally.as_deref().filter(|_| fleet.has_roster());
+        let tally = |number| rounds.get(number)?.tally.as_deref();
         let Some((named, last)) = tally(id.named).zip(tally(id.closing)) else { return Some(Fate::Reopened) };
         let mut newly_silent = last.awaited().filter(|&id| !named.awaits(id)).filter_map(|id| fleet.get(id));
         if newly_silent.any(|host| may_be_stalled(host, common)) {

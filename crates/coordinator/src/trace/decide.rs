@@ -36,7 +36,7 @@ use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
 use crate::stats::Skip;
-use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, NEVER, SILENCE, STALL};
+use crate::time::{Instant, LAST_CALL, NEVER, SILENCE, STALL};
 
 #[derive(Debug)]
 pub(crate) enum Next {
@@ -112,6 +112,9 @@ impl Collection {
         self.begin_last_call_if_due(shared);
         let times = self.timetable(shared);
         self.await_pieces(times, shared)?;
+        if shared.fleet.is_storm() && self.is_searched_for(shared) {
+            self.await_roster(shared)?;
+        }
         self.await_change(times, shared)?;
         self.await_first_roll_call(times, shared)
     }
@@ -233,10 +236,7 @@ impl Collection {
         if self.ask_named_hosts(&judged.verdict, shared) && common.now < times.deadline {
             return Break(Next::Work(self.pin_in_time(shared).min(times.poll)));
         }
-        if !common.fleet.has_roster() {
-            let poll = Timer::Poll.at(common.now + LONGEST_ROUND_INTERVAL);
-            return Break(Next::Wait(self.pin_in_time(shared).min(poll)));
-        }
+        self.await_roster(shared)?;
         let awaits_round = roll.is_pending && self.phase.last_call().is_none();
         let awaits_queued = !times.is_out_of_time && roll.tally.is_some_and(|tally| self.awaits_queued(tally, common));
         if awaits_round || awaits_queued { Break(Next::Wait(times.poll)) } else { Continue(()) }

@@ -22,7 +22,7 @@ use super::{Common, Effect, Next, Shared};
 use crate::fleet::Entrant;
 use crate::ids::HostIndex;
 use crate::stats::Reopening;
-use crate::time::{DEADLINE, Instant};
+use crate::time::Instant;
 
 #[derive(Debug)]
 pub(crate) struct Finished {
@@ -192,7 +192,7 @@ impl Finished {
         let common = shared.common();
         self.terms.clearance.as_ref().map_err(|&reason| reason)?;
         let named = self.rolls.named.and_then(|number| common.rounds.get(number));
-        if named.is_none_or(|round| common.now - round.asked_at >= DEADLINE) {
+        if named.is_none_or(|round| round.tally.is_none()) {
             return Err(Reopening::Round);
         }
         shared.defer(Effect::Roll(Entrant {

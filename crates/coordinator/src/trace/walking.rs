@@ -15,9 +15,22 @@ use super::{Common, Next, Shared};
 use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
 
 impl Collection {
+    pub(super) fn is_searched_for(&self, common: &Common) -> bool {
+        self.base.is_none() && !common.settings.all_calls_direct && !self.evidence.is_over_limit
+    }
+
     fn needs_roll_call(&self, common: &Common) -> bool {
-        let is_searched_for = self.base.is_none() && !common.settings.all_calls_direct && !self.evidence.is_over_limit;
-        is_searched_for && self.phase.last_call().is_none() && common.fleet.has_roster()
+        self.is_searched_for(common) && self.phase.last_call().is_none() && common.fleet.has_roster()
+    }
+
+    /// Nothing is sealed without the roster. A verdict meanwhile may name a further host to ask, but in a storm that is left
+    /// to the roll call.
+    pub(super) fn await_roster(&mut self, shared: &mut Shared) -> Step {
+        if shared.fleet.has_roster() {
+            return Continue(());
+        }
+        let poll = Timer::Poll.at(shared.now + LONGEST_ROUND_INTERVAL);
+        Break(Next::Wait(self.pin_in_time(shared).min(poll)))
     }
 
     /// A piece is left unread only if its visits are whole, so nothing but a roll call can be lacking.
