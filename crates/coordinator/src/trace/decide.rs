@@ -36,7 +36,7 @@ use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
 use crate::stats::Skip;
-use crate::time::{Instant, LAST_CALL, NEVER, SILENCE, STALL};
+use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, NEVER, SILENCE, STALL};
 
 #[derive(Debug)]
 pub(crate) enum Next {
@@ -145,7 +145,11 @@ impl Collection {
 
     fn timetable(&self, common: &Common) -> Timetable {
         let (now, is_first) = (common.now, self.base.is_none());
-        let deadline = self.phase.last_call().map_or(NEVER, |call| call.deadline(is_first, &common.fleet));
+        let mut deadline = self.phase.last_call().map_or(NEVER, |call| call.deadline(is_first, &common.fleet));
+        // Cutting short the walk of a trace that is late in any case would only cost a second revision.
+        if common.fleet.is_behind() && deadline > self.dates.fired_at + DELIVERY {
+            deadline = deadline.max(self.dates.started_at + DEADLINE);
+        }
         let milestone =
             Timer::LastCall.at(self.dates.last_call()).after(now).min(Timer::Deadline.at(deadline).after(now));
         // Late work that has arrived has a deadline too. That gives way while this coordinator is congested, since the

@@ -17,7 +17,7 @@ use super::verdict::Judged;
 use super::walk::Stream;
 use super::walking::running_visit;
 use super::{Common, Next, Shared};
-use crate::fleet::{Fleet, Host, Rounds};
+use crate::fleet::{Fleet, Host, Round, Rounds};
 use crate::stats::Skip;
 use crate::time::{
     DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, SILENCE, STALL, millis, next_beat,
@@ -65,9 +65,17 @@ impl Collection {
         // For a trace that was settling at its last call, the closing round was that call.
         self.phase = Phase::LastCall(LastCall::since(closing_since.map_or(shared.now, |since| since.max(due_at))));
         self.walk.iter_mut().filter(|stream| stream.owes()).for_each(Stream::make_due);
-        if closing_since.is_none() {
+        if closing_since.is_none() && !self.has_roll_for_last_call(shared.common()) {
             self.call_roll(shared);
         }
+    }
+
+    /// In a storm, a trace that began late makes do with the roll call that it has, unless that misses a record or an export.
+    fn has_roll_for_last_call(&self, common: &Common) -> bool {
+        let will_do = |round: &Round| {
+            round.asked_at >= self.dates.fired_at + LAST_CALL || (common.fleet.is_behind() && !round.is_settled)
+        };
+        common.fleet.is_storm() && self.base.is_none() && self.rolls.last_round(common).is_some_and(will_do)
     }
 
     pub(super) fn conclude_last_call(&mut self, judged: Judged<'_>, times: Timetable, shared: &mut Shared) -> Next {

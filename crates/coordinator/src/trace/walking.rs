@@ -47,12 +47,14 @@ impl Collection {
     }
 
     /// No verdict can seal a first revision while a visit runs, or without a roll call that has followed its last record.
-    /// Those two waits need no verdict either.
+    /// Those two waits need no verdict either. A coordinator that is behind keeps to the second past the last call.
     pub(super) fn await_roll_call(&mut self, roll: Roll<'_>, times: Timetable, shared: &mut Shared) -> Step {
-        if !self.needs_roll_call(shared) {
+        let is_walking = self.needs_roll_call(shared);
+        let has_time_left = shared.fleet.is_behind() && self.is_searched_for(shared) && shared.now < times.deadline;
+        if !(is_walking || has_time_left) {
             return Continue(());
         }
-        if let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {
+        if is_walking && let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {
             let until = self.pin_in_time(shared).min(times.poll);
             return Break(self.rest(until, Some(visit), shared.now));
         }
