@@ -87,7 +87,9 @@ impl Collection {
         if let Break(next) = self.await_late_hosts(&judged, &findings, times, common) {
             return next;
         }
-        match judged.roll.tally.filter(|_| self.is_closing_stalled(judged.roll, common)) {
+        // As for a [batch](super::Batch::fate), a storm's seals name a host that has stalled.
+        let may_name = common.fleet.is_storm() && !common.fleet.is_mostly_mute(common.now);
+        match judged.roll.tally.filter(|_| !may_name && self.is_closing_stalled(judged.roll, common)) {
             Some(closing) => self.seal_without(closing, times, shared),
             None => self.seal(judged, shared),
         }
@@ -165,7 +167,8 @@ impl Collection {
 
     /// Until when a revision that has time waits on for hosts that a round gave up on just as they fell silent.
     pub(super) fn stall_ends(&self, judged: &Judged<'_>, times: Timetable, common: &Common) -> Option<Alarm> {
-        let (tally, dates) = (judged.roll.tally?, &self.dates);
+        // The rounds of a coordinator that is behind have waited out a stall already.
+        let (tally, dates) = (judged.roll.tally.filter(|_| !common.fleet.is_behind())?, &self.dates);
         let stalled_until = tally.awaited().filter_map(|id| common.fleet.get(id)?.stalled_until()).max()?;
         let mut until = stalled_until.min(tally.asked_at() + STALL).min(dates.fired_at + DEADLINE);
         // A trace that is taken over late in its wait has a deadline of its own. The fault that moved it may also have
