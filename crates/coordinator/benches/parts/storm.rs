@@ -24,13 +24,13 @@ pub const STEADY_FROM: Duration = Duration::from_secs(19);
 /// A way in which the coordinator is late. The busy hosts are the quarter that has half of the visits.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Trouble {
-    /// The busy hosts' answers take 1.5 s
+    /// The busy hosts' answers fall 1.5 s behind within 3 s
     Behind,
     /// It stops for 0.6 s in every 3 s
     Pauses,
-    /// Triggers are up to 6 s old, and the busy hosts' answers take 0.4 s
+    /// Triggers are up to 6 s old, and the busy hosts' answers take 0.2 s
     Queued,
-    /// The same, with triggers that are 6 to 9 s old
+    /// Triggers are 6 to 9 s old, and the busy hosts' answers take 0.4 s
     TakenOver,
     /// As `queued`, and the quietest host stops for 4 s in every 10 s
     Stalls,
@@ -122,11 +122,12 @@ impl Storm {
     fn read_at(&self, host: usize) -> Duration {
         let is_busy = host < self.links.len() / 4;
         let delay_ms = match self.trouble {
-            Some(Trouble::Behind) if is_busy => 1500,
+            Some(Trouble::Behind) if is_busy => ((self.now - STEADY_FROM).as_millis() as u64 / 2).min(1500),
             Some(Trouble::Stalls) if host + 1 == self.links.len() => {
                 4000u64.saturating_sub(self.now.as_millis() as u64 % 10_000)
             }
-            Some(Trouble::Stalls | Trouble::Queued | Trouble::TakenOver) if is_busy => 400,
+            Some(Trouble::Stalls | Trouble::Queued) if is_busy => 200,
+            Some(Trouble::TakenOver) if is_busy => 400,
             _ => 0,
         };
         self.now + Duration::from_millis(delay_ms)
