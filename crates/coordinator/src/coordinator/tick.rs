@@ -65,7 +65,9 @@ impl Coordinator {
         let (limit, weight, stored) = (self.limit.bytes(), self.weight, self.stats.revisions());
         tracing::debug!(?load, limit, weight, traces, backlog, stored, rolled, held, "reviewed the limit");
         let weight = if self.tier.version > 0 { weight } else { FULL_WEIGHT };
-        fleet.set_congestion(self.limit.is_near_target(), weight, traces, *now);
+        let is_late = self.limit.is_near_target() || self.crowding.has_standing_backlog(*now);
+        fleet.note_load(traces, is_late, load.round_trip, *now);
+        fleet.set_congestion(self.limit.is_near_target(), weight, *now);
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         rounds.trim(fleet, *now);

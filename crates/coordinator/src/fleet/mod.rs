@@ -242,18 +242,23 @@ impl Fleet {
         SILENCE.max(OUTLIER * self.heard_round_trip)
     }
 
-    /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
-    /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
-    /// it owns, the longer it can afford to wait.
-    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8, traces: u64, now: Instant) {
+    /// A storm that is late counts as congestion. So do slow round trips by themselves, since a limit that has reached its
+    /// floor takes them for the network's own.
+    pub(crate) fn note_load(&mut self, traces: u64, is_late: bool, round_trip: Option<Micros>, now: Instant) {
         // A storm's last traces are as late as the rest.
         if traces >= TRACES_IN_A_STORM {
             self.storm_until = now + DEADLINE;
         }
         self.is_storm = now < self.storm_until;
-        if is_near_limit && self.is_storm {
+        if self.is_storm && (is_late || round_trip >= Some(PROMPT)) {
             self.near_limit_until = now + STAYS_NEAR_LIMIT;
         }
+    }
+
+    /// On a narrow link the busiest hosts queue behind their own bytes, and lose packets, while the others are still
+    /// quick. So a coordinator that is near its limit or slower than its peers suspects itself first. The fewer traces
+    /// it owns, the longer it can afford to wait.
+    pub(crate) fn set_congestion(&mut self, is_near_limit: bool, weight: u8, now: Instant) {
         let is_near_limit = is_near_limit || now < self.near_limit_until;
         let (least, most) = CONGESTED_PATIENCE;
         let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
