@@ -5,11 +5,14 @@ use backtrail_model::trail::began_inside;
 use backtrail_proof::RollCall;
 
 use super::collection::Collection;
+use super::dates::Dates;
 use super::timer::{Alarm, Timer};
 use super::{Common, Effect, Shared};
 use crate::admission::HOLD_AFTER;
 use crate::fleet::{Entrant, Fleet, Host, Round, Rounds};
-use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis};
+use crate::time::{
+    DEADLINE, HORIZON, Instant, LAST_CALL, LONG_AGO, LONGEST_ROUND_INTERVAL, Micros, SILENCE, WALK_LIMIT, millis,
+};
 
 /// The most that a new link can hold a seal past its deadline: a prompt answer's 250 ms, and a tick to read it.
 const OVERTIME: Micros = millis(270);
@@ -136,8 +139,9 @@ impl Collection {
 
     /// Calls the roll for a trace whose walk is slow, which pins it on every host.
     pub(super) fn pin_in_time(&mut self, shared: &mut Shared) -> Alarm {
-        // A trace that was held has its pins already.
-        let pin_at = if self.rolls.is_held { self.dates.started_at } else { self.dates.fired_at } + WALK_LIMIT;
+        // A trace that was held has its pins already. So has one whose stored revision called the roll after its trigger.
+        let is_pinned = self.rolls.is_held || self.dates.fired_at < self.stored_search_ends();
+        let pin_at = if is_pinned { self.dates.started_at } else { self.dates.fired_at } + WALK_LIMIT;
         if self.rolls.last.is_none() && shared.now >= pin_at {
             self.call_roll(shared);
         }
@@ -149,7 +153,10 @@ impl Collection {
         if self.triggers.notes.is_empty() && self.triggers.unplaced.is_empty() {
             return Alarm::NONE;
         }
-        let due_at = self.rolls.hold_at.max(self.dates.fired_at + HOLD_AFTER);
+        // So old a trigger of a stored trace is probably offered again, and a prompt read will show that it needs no pins.
+        let Dates { fired_at, started_at, .. } = self.dates;
+        let is_repeated = self.history.is_known_stored && started_at - fired_at >= LAST_CALL;
+        let due_at = self.rolls.hold_at.max(if is_repeated { started_at } else { fired_at } + HOLD_AFTER);
         if shared.now < due_at {
             return Timer::Hold.at(due_at);
         }

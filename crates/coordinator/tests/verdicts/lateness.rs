@@ -7,7 +7,10 @@ mod storm;
 
 use std::time::Duration;
 
+use backtrail_model::Class;
+
 use self::storm::{STEADY_FROM, Storm, Trouble};
+use crate::rig::{Rig, Via};
 
 /// What a storm cost beyond one verdict and one roll call for each trace.
 #[derive(Debug, Default, PartialEq)]
@@ -61,4 +64,16 @@ fn a_trace_that_begins_after_its_wait_is_judged_once() {
 #[test]
 fn a_host_that_stalls_has_only_its_own_traces_read_back() {
     assert_eq!(waste(Trouble::Stalls), Waste::default());
+}
+
+#[test]
+fn a_trigger_that_is_offered_again_after_its_trace_was_stored_calls_no_roll() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Proxy);
+    assert_eq!(rig.collect(0, 7000), ["2 spans"]);
+    rig.hosts[1].delay_ms = 100;
+    rig.fire_late(1, Class::Error, 7000);
+    rig.run(3000);
+    assert_eq!(rig.revisions.last().unwrap().1.triggers.len(), 2);
+    assert_eq!((rig.hosts[3].rolls_heard, rig.hosts[3].holds_heard), (1, 0));
 }
