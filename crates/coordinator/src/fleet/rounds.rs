@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Class, Fingerprint, Rank, Ticket, TraceId};
-use backtrail_proof::{Answer, RollCall as Tally};
+use backtrail_proof::{Answer, MOST_LISTED, RollCall as Tally};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{Cursor, HOLD_MS, RollAnswer, RollCall, ToAgent};
 
@@ -101,6 +101,11 @@ pub(crate) struct Round {
 }
 
 impl Round {
+    /// Whether a seal can name each host that has yet to answer. No ruling lifts the gap that stands for more.
+    pub(crate) fn awaits_few(&self) -> bool {
+        self.tally.as_ref().is_some_and(|tally| tally.awaited().len() <= MOST_LISTED)
+    }
+
     pub(super) fn fingerprint_bytes(&self) -> usize {
         self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Fingerprints::size).sum()
     }

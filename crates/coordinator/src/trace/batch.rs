@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::Ticket;
-use backtrail_proof::{Closing, MOST_LISTED};
+use backtrail_proof::Closing;
 
 use super::collection::{Collection, LastCall};
 use super::finished::{Finished, Stage, has_only_bystanders};
@@ -11,6 +11,7 @@ use super::last_call::may_be_stalled;
 use super::rolls::Roll;
 use super::skeleton::Head;
 use super::{Common, Shared};
+use crate::fleet::Round;
 use crate::time::{DEADLINE, Instant, NEVER, STALL};
 
 /// A batch's two rounds.
@@ -58,13 +59,12 @@ impl Batch {
     ///
     /// A host that is still stalled at the deadline may be behind a stalled relay, so its traces are reopened to be sealed
     /// without its name. In a storm that would leave too many to judge again. The seals then name it, and one ruling lifts that.
-    /// No ruling lifts the gap for more hosts than a seal can name, so a coordinator that is behind waits for those.
+    /// A coordinator that is behind waits on while too many hosts are late to be named.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
         assert!(fleet.has_roster(), "a tally is of the whole fleet only while the roster is fresh");
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
-            let awaited = rounds.get(id.closing).and_then(|round| Some(round.tally.as_ref()?.awaited().len()));
-            let may_name_them = fleet.is_storm() && awaited.is_some_and(|count| count <= MOST_LISTED);
+            let may_name_them = fleet.is_storm() && rounds.get(id.closing).is_some_and(Round::awaits_few);
             if *now < LastCall::since(self.last_call).deadline(true, fleet) {
                 return None;
             } else if !may_name_them {

@@ -112,7 +112,7 @@ impl Collection {
         self.begin_last_call_if_due(shared);
         let times = self.timetable(shared);
         self.await_pieces(times, shared)?;
-        if shared.fleet.is_storm() && self.is_searched_for(shared) {
+        if shared.fleet.is_storm() {
             self.await_roster(shared)?;
         }
         self.await_change(times, shared)?;

@@ -122,7 +122,11 @@ impl Collection {
         // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
         let has_time = now < deadline || self.base.is_some();
         // An answer wakes no trace, and the round may be held up by hosts that this seal has waited for already.
-        let poll = if has_time { poll } else { poll.min(Timer::Poll.at(next_beat(now, LATE_BEAT))) };
+        let poll = if has_time || common.fleet.is_behind() {
+            poll
+        } else {
+            poll.min(Timer::Poll.at(next_beat(now, LATE_BEAT)))
+        };
         let needs_roll = roll.tally.is_none() || (running_visit(findings).is_none() && !roll.covers(must_cover));
         let round = self.rolls.last_round(common);
         let is_asked = roll.is_pending && round.is_none_or(|round| round.asked_at >= must_cover);

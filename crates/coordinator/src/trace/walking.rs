@@ -15,7 +15,7 @@ use super::{Common, Next, Shared};
 use crate::time::{Instant, LONG_AGO, LONGEST_ROUND_INTERVAL, next_beat};
 
 impl Collection {
-    pub(super) fn is_searched_for(&self, common: &Common) -> bool {
+    fn is_searched_for(&self, common: &Common) -> bool {
         self.base.is_none() && !common.settings.all_calls_direct && !self.evidence.is_over_limit
     }
 
@@ -50,8 +50,7 @@ impl Collection {
     /// Those two waits need no verdict either. A coordinator that is behind keeps to the second past the last call.
     pub(super) fn await_roll_call(&mut self, roll: Roll<'_>, times: Timetable, shared: &mut Shared) -> Step {
         let is_walking = self.needs_roll_call(shared);
-        let has_time_left = shared.fleet.is_behind() && self.is_searched_for(shared) && shared.now < times.deadline;
-        if !(is_walking || has_time_left) {
+        if !(is_walking || (shared.fleet.is_behind() && self.is_searched_for(shared))) {
             return Continue(());
         }
         if is_walking && let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {
@@ -62,8 +61,8 @@ impl Collection {
             return Continue(());
         }
         if !roll.is_pending {
-            // Only a verdict can tell whether any other open visit is worth waiting for.
-            if self.evidence.facts.best_visits().iter().any(is_open) {
+            // Only a verdict can tell whether any other open visit is worth waiting for, or a roll call past the deadline.
+            if shared.now >= times.deadline || self.evidence.facts.best_visits().iter().any(is_open) {
                 return Continue(());
             }
             self.call_roll(shared);
