@@ -58,12 +58,26 @@ fn main() {
         (resident_bytes() - idle_bytes - own_bytes as u64) / stats.traces,
         stats.traces,
     );
+    if args.trouble.is_some() {
+        storm.run_until(STEADY_FROM + Duration::from_secs(args.seconds + 20), 0);
+        print_totals(&storm);
+    }
+}
+
+fn print_totals(storm: &Storm) {
+    let stats = storm.core.stats();
+    let each = |count: u64| count as f64 / stats.revisions() as f64;
     println!(
-        "for each {:.2} roll calls, {:.2} reopenings, {:.3} seals with a gap and {:.3} reads; the slowest took {:.1?}",
-        (stats.rolled - before.rolled) as f64 / stored,
-        (stats.reopened.iter().sum::<u64>() - before.reopened.iter().sum::<u64>()) as f64 / stored,
-        storm.doubted as f64 / stored,
-        stats.prior_reads as f64 / stored,
+        "{} of {} in all; for each {:.0} µs, {:.2} verdicts, {:.2} roll calls, {:.2} reopenings, {:.3} seals with a gap \
+         and {:.3} reads; the slowest took {:.1?}",
+        stats.revisions(),
+        storm.fired,
+        each(storm.spent.as_micros() as u64),
+        each(stats.verdicts),
+        each(stats.rolled),
+        each(stats.reopened.iter().sum()),
+        each(storm.doubted),
+        each(stats.prior_reads),
         storm.slowest_seal,
     );
 }

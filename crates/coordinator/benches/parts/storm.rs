@@ -1,13 +1,13 @@
 //! A storm on one coordinator, among scripted hosts on a simulated clock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use backtrail_coordinator::{Coordinator, Intake, Job, LinkAction, LinkId, Settings};
 use backtrail_model::{
-    Cause, Class, ClusterKey, Epoch, HostInfo, RosterEntry, Source, Ticket, TraceId, Trigger, TriggerId,
+    Cause, Class, ClusterKey, Epoch, Fingerprint, HostInfo, RosterEntry, Source, Ticket, TraceId, Trigger, TriggerId,
 };
-use backtrail_wire::link::{Hello, Offer, OfferReason, Piece, RollAnswer, ToAgent, ToCoordinator};
+use backtrail_wire::link::{Hello, Offer, OfferReason, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator};
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Synced};
 use cpu_time::ThreadTime;
 use foldhash::HashMap;
@@ -51,6 +51,8 @@ pub struct Storm {
     pub trouble: Option<Trouble>,
     /// Each host's frames that it has yet to read, with the time at which it will.
     unread: Vec<VecDeque<(Duration, Vec<ToAgent>)>>,
+    /// For each host, the traces that it holds and has not been asked for.
+    unasked: Vec<BTreeSet<Fingerprint>>,
     /// The seals that had a gap.
     pub doubted: u64,
     /// From a trigger to its commit.
@@ -76,6 +78,7 @@ impl Storm {
             spent: Duration::ZERO,
             trouble: None,
             unread: vec![VecDeque::new(); hosts],
+            unasked: vec![BTreeSet::new(); hosts],
             doubted: 0,
             slowest_seal: Duration::ZERO,
         };
@@ -160,6 +163,7 @@ impl Storm {
         let class = if self.random.random() { Class::Error } else { Class::Slow };
         self.fired += 1;
         for (place, visit) in request.visits.iter().enumerate() {
+            self.unasked[visit.host].insert(ClusterKey::default().fingerprint(request.trace));
             if place > 0 && self.random.random_bool(0.9) {
                 continue;
             }
@@ -183,6 +187,7 @@ impl Storm {
             ToAgent::Ask { trace, ticket, .. } => ToCoordinator::Piece(self.piece(host, trace, ticket)?),
             ToAgent::RollCall(call) => ToCoordinator::RollAnswer(RollAnswer {
                 round: call.round,
+                hits: self.hits(host, &call),
                 watch_ms: 60_000,
                 has_kept_watches: true,
                 ..RollAnswer::default()
@@ -195,11 +200,17 @@ impl Storm {
         })
     }
 
+    fn hits(&self, host: usize, call: &RollCall) -> Vec<u32> {
+        let asked = (0..).zip(call.asked.iter().flat_map(|batch| batch.to_vec()));
+        asked.filter(|(_, fingerprint)| self.unasked[host].contains(fingerprint)).map(|(place, _)| place).collect()
+    }
+
     /// `None` if the trace was sealed without it.
     fn piece(&mut self, host: usize, trace: TraceId, ticket: Ticket) -> Option<Piece> {
         let request = self.requests.get_mut(&trace)?;
         let place = request.visits.iter().position(|visit| visit.host == host).expect("only its hosts are asked");
         request.visits[place].asks += 1;
+        self.unasked[host].remove(&ClusterKey::default().fingerprint(trace));
         let (asks, at_ms) = (request.visits[place].asks, Some(request.at_ms));
         let records = if asks == 1 { request.records(place) } else { Vec::new() };
         Some(Piece { ticket, asks, records, began_at_ms: at_ms, newest_at_ms: at_ms, ..Piece::default() })

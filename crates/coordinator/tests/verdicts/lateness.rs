@@ -7,7 +7,7 @@ mod storm;
 
 use std::time::Duration;
 
-use backtrail_model::Class;
+use backtrail_model::{Class, Seal, TraceId};
 
 use self::storm::{STEADY_FROM, Storm, Trouble};
 use crate::rig::{Rig, Via};
@@ -76,4 +76,29 @@ fn a_trigger_that_is_offered_again_after_its_trace_was_stored_calls_no_roll() {
     rig.run(3000);
     assert_eq!(rig.revisions.last().unwrap().1.triggers.len(), 2);
     assert_eq!((rig.hosts[3].rolls_heard, rig.hosts[3].holds_heard), (1, 0));
+}
+
+#[test]
+fn a_request_that_runs_on_is_complete_in_time_beside_a_backlog_of_revisits() {
+    let run_on = |rig: &mut Rig| {
+        let entry = rig.begin(0, 0, "");
+        rig.collect(0, 3000);
+        rig.end(&[entry], 0);
+        rig.run(4000);
+        assert_eq!(rig.verdicts(), ["1 spans, ? unverified"]);
+    };
+    let mut rig = Rig::on_defaults(4);
+    run_on(&mut rig);
+    rig.lost_traces = (1..=60_000).map(TraceId::from).collect();
+    let (at_ms, seal) = rig.revisions[0].clone();
+    rig.other_seals = rig.lost_traces.iter().map(|&trace| (at_ms, Seal { trace, ..seal.clone() })).collect();
+    rig.begin_trace(TraceId([8; 16]));
+    rig.replace_coordinator();
+    rig.run(5000);
+    rig.inherit(&[]);
+    run_on(&mut rig);
+    rig.run(1500);
+    assert_eq!(rig.verdicts()[1..], ["1 spans"]);
+    let revisits = rig.core.stats().revisits;
+    assert!((40_000..60_000).contains(&revisits), "{revisits} revisits in 8.5 s");
 }

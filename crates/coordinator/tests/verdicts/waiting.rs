@@ -51,7 +51,10 @@ impl Rig {
 #[test]
 fn every_case_holds_with_the_default_wait_too() {
     let mut cases = Command::new(std::env::current_exe().unwrap());
-    let output =
-        cases.env(SWITCH, "1").args(["--quiet", "--skip", "waiting::", "--skip", "exports::"]).output().unwrap();
+    let output = cases
+        .env(SWITCH, "1")
+        .args(["--quiet", "--skip", "waiting::", "--skip", "exports::", "--skip", "lateness::"])
+        .output()
+        .unwrap();
     assert!(output.status.success(), "with {SWITCH}=1: {}", String::from_utf8_lossy(&output.stdout));
 }

@@ -5,7 +5,7 @@ mod faults;
 mod requests;
 mod store;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub struct Rig {
     pub shard: Shard,
     /// Those of other traces, which only an heir reads.
     pub other_seals: Vec<(u64, Seal)>,
+    /// The store has lost the revisions of these traces.
+    pub lost_traces: BTreeSet<TraceId>,
     pub roster: Vec<RosterEntry>,
     pub roster_version: u64,
     pub is_store_down: bool,
@@ -101,6 +103,7 @@ impl Rig {
             revisions,
             shard: Shard::default(),
             other_seals: Vec::new(),
+            lost_traces: BTreeSet::new(),
             roster,
             roster_version: 1,
             is_store_down: false,
