@@ -13,11 +13,14 @@ use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
 use crate::stats::Stats;
-use crate::time::DELIVERY;
+use crate::time::{DELIVERY, LONG_AGO, Micros, SILENCE, millis};
 use crate::trace::Common;
 
 /// Stored traces that are judged again in one period, while nothing else waits: about a tenth of a core's work.
-const REVISITS: usize = 200;
+/// The second figure is for while the hosts and the store are both quick.
+const REVISITS: (usize, usize) = (200, 600);
+/// A store that commits sooner has time for more reads.
+const EASY_COMMIT: Micros = millis(600);
 
 impl Coordinator {
     /// Call it after each batch of input, and at least every [`MAX_TICK_INTERVAL`](super::MAX_TICK_INTERVAL).
@@ -84,22 +87,29 @@ impl Coordinator {
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
+        self.make_revisits(is_blocked);
+    }
+
+    fn make_revisits(&mut self, is_blocked: bool) {
+        let Common { settings, fleet, rounds, now, .. } = &mut self.common;
         let has_room =
             !is_blocked && !self.commits.is_store_delayed() && !self.limit.is_near_target() && !self.is_draining;
+        let has_slack = has_room && !fleet.is_congested() && self.commits.median() < EASY_COMMIT;
         // A request that ran on has its 10 s to keep, so its revisit gives way only to an overload.
         let is_overloaded = self.crowding.has_standing_backlog(*now) || self.commits.is_store_delayed();
-        let most = REVISITS.min(settings.max_traces.div_ceil(16));
-        let room = if has_room { most } else { 0 };
+        let most = if has_slack { REVISITS.1 } else { REVISITS.0 }.min(settings.max_traces.div_ceil(16));
         // Hosts forget in a few minutes, after which nothing can lift the gap. So an overload only slows these revisits.
         let (export_room, due_by) = if is_overloaded { (most.div_ceil(4), *now - DELIVERY) } else { (most, *now) };
+        let export_room = if self.is_draining { 0 } else { export_room };
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
-        let mut due = self.absences.take_due(fleet, *now, room);
+        // Those that have only just fallen due can still be in time, so no backlog keeps them from half of the room.
+        let mut due = Vec::from_iter(self.absences.take_exported(due_by.min(*now - SILENCE)..due_by, export_room / 2));
+        let room = if has_room { most } else { due.len() };
+        due.extend(self.absences.take_due(fleet, *now, room - due.len()));
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
-        let exported = self
-            .absences
-            .take_exported(due_by, if self.is_draining { 0 } else { export_room.saturating_sub(due.len()) });
-        for (trace, revisit) in due.into_iter().chain(exported.map(|trace| (trace, Revisit::Silent))) {
+        due.extend(self.absences.take_exported(LONG_AGO..due_by, export_room.saturating_sub(due.len())));
+        for (trace, revisit) in due {
             self.parts[part_of_trace(trace, settings.parts)].input.errands.push(Errand::Revisit(trace, revisit));
         }
     }

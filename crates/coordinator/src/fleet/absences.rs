@@ -4,6 +4,7 @@
 //! has evicted the trace, and its pieces of older traces. They take the room that no other trace wants.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::{Awaits, Crumb, Doubt, HostId, RosterEntry, TraceId};
@@ -50,7 +51,7 @@ pub(crate) struct Absences {
     timed: VecDeque<(Instant, TraceId, Revisit)>,
     len: usize,
     /// The traces that were sealed before a first export was due, by when they are to be judged again. Their gap is true, so
-    /// they come last and are not counted in `len`.
+    /// they are not counted in `len`.
     unwaited: BTreeSet<(Instant, TraceId)>,
     /// By host and epoch tag, the latest traces that were sealed with a visit running in that pool.
     running: BTreeMap<(HostId, u32), VecDeque<TraceId>>,
@@ -109,10 +110,15 @@ impl Absences {
         }
     }
 
-    /// Takes up to `most` traces that were to be judged again before `time`.
-    pub(crate) fn take_exported(&mut self, time: Instant, most: usize) -> impl Iterator<Item = TraceId> {
-        let due = self.unwaited.extract_if(..(time, TraceId::default()), |_| true);
-        due.take(most).map(|(_, trace)| trace)
+    /// Takes up to `most` traces that were to be judged again during that time, oldest first.
+    pub(crate) fn take_exported(
+        &mut self,
+        during: Range<Instant>,
+        most: usize,
+    ) -> impl Iterator<Item = (TraceId, Revisit)> {
+        let due =
+            self.unwaited.extract_if((during.start, TraceId::default())..(during.end, TraceId::default()), |_| true);
+        due.take(most).map(|(_, trace)| (trace, Revisit::Silent))
     }
 
     /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
