@@ -167,12 +167,19 @@ impl Collection {
     /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
     fn pull(&mut self, is_out_of_time: bool, shared: &mut Shared) -> Option<Alarm> {
         let (Common { fleet, now, .. }, is_first) = (shared.common(), self.base.is_none());
+        // The piece of a host that is being heard is probably queued here, if this coordinator is behind.
+        let may_be_queued = |stream: &Stream| {
+            let is_heard = || fleet[stream.host].quiet_since().is_none_or(|since| *now - since < SILENCE);
+            fleet.is_behind() && *now < self.dates.started_at + DELIVERY && is_heard()
+        };
         // A later revision also waits for a piece that has not begun to come: past its time, only for one that its host has claimed.
         let is_awaited = |stream: &&Stream| match (self.phase.last_call(), is_out_of_time) {
             _ if self.evidence.is_over_limit => false,
             (None, _) => stream.owes(),
             (Some(_), false) if is_first => stream.owes() && stream.is_due(),
-            (Some(_), true) if is_first => stream.is_streaming_due(),
+            (Some(_), true) if is_first => {
+                stream.is_streaming_due() || (stream.owes() && stream.is_due() && may_be_queued(stream))
+            }
             (Some(_), true) if stream.lead.unread().is_none() => false,
             (Some(_), _) => stream.owes() && (stream.is_due() || stream.is_unopened()),
         };
