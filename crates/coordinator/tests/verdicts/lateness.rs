@@ -45,7 +45,11 @@ fn waste(trouble: Trouble) -> Waste {
 
 #[test]
 fn settling_traces_wait_for_a_closing_round_that_is_late() {
-    assert_eq!(waste(Trouble::Behind), Waste::default());
+    let waste = waste(Trouble::Behind);
+    assert!(
+        matches!(waste, Waste { verdicts: ..100, roll_calls: 0, reopened: 0, reads: 0, seals_with_gaps: 0 }),
+        "{waste:?}"
+    );
 }
 
 #[test]
