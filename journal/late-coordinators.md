@@ -40,7 +40,7 @@ In the other four columns the change in CPU was within this shared machine's noi
 ## What it costs
 
 A coordinator that is behind seals by 8.4 s in place of 7, which leaves 1.6 s for the commit. It takes longer while answers are still arriving. Under `behind`, the slowest first revision took 13.8 s for 11.2, but had no gap.
-The simulator's ordinary seeds are too small to be a storm. With the storm, or the storm and the lateness, forced on, 8,400 runs failed only checks of time: 81 on the 7 s, and one on a needless wait. That was before row 8.
+The simulator's ordinary seeds are too small to be a storm. With the storm, or the storm and the lateness, forced on, 8,400 runs failed only checks of time: 80 on the deadline, and one on a needless wait. After row 8, 62 of 1,600 more failed on the deadline, and none otherwise.
 
 ## Revisits
 
