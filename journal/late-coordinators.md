@@ -42,6 +42,9 @@ In the other four columns the change in CPU was within this shared machine's noi
 A coordinator that is behind seals by 8.4 s in place of 7, which leaves 1.6 s for the commit. It takes longer while answers are still arriving. Under `behind`, the slowest first revision took 13.8 s for 11.2, but had no gap.
 The simulator's ordinary seeds are too small to be a storm. With the storm, or the storm and the lateness, forced on, 8,400 runs failed only checks of time: 80 on the deadline, and one on a needless wait. After row 8, 62 of 1,600 more failed on the deadline, and none otherwise.
 
+A real storm of 4,000 traces/s from 120 hosts failed once at a load average of 145: 12,913 traces were late, and the lab did not ask for some of them for 9 s. We did not find the cause.
+In three alternating pairs after it, both builds had all traces `complete` in 10 s, with a p99 of 6.2 to 6.4 s.
+
 ## Revisits
 
 Revisits for a first export went last and oldest first, so after a stall none was in time. Those that fell due in the last second now have half of the room. The rate rises from 2,000 to 6,000 a second while nothing queues and
