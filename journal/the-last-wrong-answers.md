@@ -63,7 +63,7 @@ seldom fills a table any more, and a unit test covers that.
 
 ## What is left
 
-Of fresh seeds, 8 in 30,000 plain ones fail, 3 in 15,000 harsh, 1 in 4,000 stalling and 9 in 3,000 slow ([the list](../docs/simulator.md#seeds-that-still-fail)). The goal was none in a million.
+Of fresh seeds, 8 in 30,000 plain ones fail, 3 in 15,000 harsh, 1 in 4,000 stalling and 9 in 3,000 slow ([the list](../crates/sim/README.md#seeds-that-still-fail)). The goal was none in a million.
 
 Most that I read come from one question that a coordinator cannot answer alone: is the slow link its own or the host's? If it blames the host, a gap is untrue. If it suspects itself, the seal is late, and
 with four of five hosts silent at once it waited 13 to 16 s. On one range of 3,000 slow seeds, 24 failed at the start and 11 at the end.

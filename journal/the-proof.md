@@ -55,7 +55,7 @@ added an exception to "complete means no open obligation". But these were real:
 
 ## A million seeds
 
-The first million fresh seeds (9a4a2b7) had one false `complete`, and six traces that left out a host ([the list](../docs/simulator.md#seeds-that-still-fail)).
+The first million fresh seeds (9a4a2b7) had one false `complete`, and six traces that left out a host ([the list](../crates/sim/README.md#seeds-that-still-fail)).
 
 **The false `complete`.** A host joined late, served a request's entry, and lost its pool before the roster had it. It came back with a new pool, which the cluster took for its first.
 A host's first pool has lost nothing, so its "no" disowned the old crumb, and the request seemed to have come from outside.

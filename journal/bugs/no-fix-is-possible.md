@@ -12,7 +12,7 @@
 | A host with no agent is in no verdict. | Its replies are those of an outside API, and nothing else tells of it. | `complete` speaks of the hosts that `GET /api/v1/fleet` lists. | [Where the promises stop](../../docs/promises.md#where-the-promises-stop) |
 | Work that begins after the seal is not in revision 1, and after the watch in no revision. | A message may be delivered again at any time, and a revision never changes. | Each read has `as_of`, `watched_until` and `latest_revision`. | [Revisions](../../docs/promises.md#revisions) |
 | Past the ledger's bounds, a refusal is counted without its ID. | Refusals have no bound, and memory has. | It stays counted, even if its trace is stored later, and [`unknown` says so](unknown-said-too-much.md). | [The store's limits](../../docs/store.md#limits), [the ledger](../../docs/api.md#ledger) |
-| One gap stands for many hosts, and past 4 million traces a gap outlasts its host's return. | Naming each would grow every trace with the fleet's history. | The trace keeps a gap, and is not `complete`. | [Gaps](../../docs/promises.md#gaps), [Bounds](../../docs/coordinator.md#bounds) |
+| One gap stands for many hosts, and past 4 million traces a gap outlasts its host's return. | Naming each would grow every trace with the fleet's history. | The trace keeps a gap, and is not `complete`. | [Gaps](../../docs/promises.md#gaps), [Bounds](../../crates/coordinator/README.md#bounds) |
 | A count or a search can be inexact, or run out of time. | An exact answer may have to read every trace. | `unconfirmed`, `short_by`, `truncated` and `searched_back_to`, and warnings for Jaeger. | [Search](../../docs/api.md#search), [Jaeger](../../docs/integrations.md#jaeger) |
 | Writes stall when one store node is gone and another is killed. | The restarted node cannot show that its disk is current, and the other may hold the only copy of a trace. | Nothing is acknowledged. Stored traces are served, other IDs get 503, and `BacktrailShardStalled` pages. | [When writes stall](../../docs/store.md#when-writes-stall) |
 | Forwarding can deliver a span twice. | A sender that dies cannot know whether its last request arrived, and OTLP has no way to ask. | It is sent again with the same IDs, and not lost. | [Delivery](../../docs/integrations.md#delivery) |

@@ -1,4 +1,4 @@
-//! Load, faults and checking for Backtrail. `docs/lab.md` is the manual.
+//! Load, faults and checking for Backtrail. `crates/lab/README.md` is the manual.
 
 mod api;
 mod check;

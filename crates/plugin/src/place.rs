@@ -11,7 +11,7 @@ use backtrail_sdk::{Attributes, Kind, Route, Value};
 use crate::visit::{FindOutlet, Visit, Work};
 use crate::{Origin, lock};
 
-/// The roles of docs/opentelemetry.md.
+/// The roles of plugins/README.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {
     #[default]

@@ -1,5 +1,5 @@
 //! A ring's records as stamped OTLP spans, for a process that cannot reach the agent's folder.
-//! docs/opentelemetry.md specifies the stamps.
+//! plugins/README.md specifies the stamps.
 
 use std::io;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Splicing the text of trails, as docs/trail-format.md specifies. Nothing here decodes a crumb.
+//! Splicing the text of trails, as plugins/trail-format.md specifies. Nothing here decodes a crumb.
 
 use std::net::SocketAddr;
 

@@ -1,4 +1,4 @@
-//! The figures of a run. `docs/lab.md` explains each field.
+//! The figures of a run. `crates/lab/README.md` explains each field.
 
 mod text;
 

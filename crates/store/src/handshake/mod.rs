@@ -8,7 +8,7 @@
 //! node that its settings or its layout name. A cluster of one takes in only a node that its settings name, so one of those
 //! knows of any growth.
 //!
-//! `model` checks the rule, and docs/store.md says how it departs from the Raft library's advice.
+//! `model` checks the rule, and crates/store/README.md says how it departs from the Raft library's advice.
 
 #[cfg(test)]
 mod model;

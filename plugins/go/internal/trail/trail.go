@@ -1,4 +1,4 @@
-// Package trail reads and writes the text of trails, as docs/trail-format.md specifies. It never decodes a crumb.
+// Package trail reads and writes the text of trails, as plugins/trail-format.md specifies. It never decodes a crumb.
 package trail
 
 import (

@@ -15,7 +15,7 @@ import (
 	"backtrail/internal/trail"
 )
 
-// The roles of a span in its visit, as docs/opentelemetry.md gives them.
+// The roles of a span in its visit, as plugins/README.md gives them.
 const (
 	roleEntry     = "entry"
 	roleCancelled = "cancelled"

@@ -1,4 +1,4 @@
-"""The response headers that the plug-in reads. docs/trail-format.md specifies them."""
+"""The response headers that the plug-in reads. plugins/trail-format.md specifies them."""
 
 REPLY_HEADER = "backtrail-trail"
 #: A response with one of these came through a proxy.

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 
 /**
- * A request's trail, as docs/trail-format.md specifies. Crumbs are spliced, never decoded.
+ * A request's trail, as plugins/trail-format.md specifies. Crumbs are spliced, never decoded.
  *
  * @param text the trail without its signature
  */

@@ -25,7 +25,7 @@ final class Visit {
     private int calls;
     private int records;
 
-    /** A span's part in its visit, as docs/opentelemetry.md gives it. */
+    /** A span's part in its visit, as plugins/README.md gives it. */
     enum Role {
         ENTRY,
         CANCELLED,
