@@ -156,8 +156,11 @@ impl Turn<'_> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
             && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
-        let bounds_filled = (stats.in_hand_bytes / self.quota.limit_bytes.max(1))
-            .max((stats.in_hand_bytes - self.budget.bulk_bytes) / self.budget.ramp.bytes(self.memory()))
+        // Among many parts a giant may have more than half of its part's limit, since few parts have one at once.
+        let small_bytes = stats.in_hand_bytes - self.budget.bulk_bytes;
+        let counted_bytes = small_bytes + self.budget.bulk_bytes.min(self.quota.limit_bytes / 2);
+        let bounds_filled = (counted_bytes / self.quota.limit_bytes.max(1))
+            .max(small_bytes / self.budget.ramp.bytes(self.memory()))
             .max(self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
             .max((self.table.len() / self.quota.window) as u64)
             .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);

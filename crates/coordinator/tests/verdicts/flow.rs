@@ -110,6 +110,17 @@ fn a_large_piece_gets_half_of_its_parts_limit_ahead_of_it() {
 }
 
 #[test]
+fn a_large_piece_keeps_no_slow_trace_of_its_part_waiting() {
+    for parts in [4, 8, 16] {
+        let mut rig = finished_request(Settings { parts, ..Settings::default() });
+        rig.hosts[1].left = 1 << 30;
+        rig.collect(0, 50);
+        crowd(&mut rig, Class::Slow);
+        assert_eq!(rig.core.stats().backlog, 0, "with {parts} parts");
+    }
+}
+
+#[test]
 fn an_error_starts_though_slow_traces_have_taken_the_whole_limit() {
     let mut rig = finished_request(Settings { memory: 8 << 20, ..Settings::default() });
     crowd(&mut rig, Class::Slow);
