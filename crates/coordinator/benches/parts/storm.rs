@@ -34,6 +34,8 @@ pub enum Trouble {
     TakenOver,
     /// As `queued`, and the quietest host stops for 4 s in every 10 s
     Stalls,
+    /// As `stalls`, but triggers are fresh
+    StallsInTime,
 }
 
 pub struct Storm {
@@ -57,6 +59,8 @@ pub struct Storm {
     pub doubted: u64,
     /// From a trigger to its commit.
     pub slowest_seal: Duration,
+    /// From a trigger to its seal, leaving out the triggers of the host that may stall.
+    pub latest_seal: Duration,
 }
 
 impl Storm {
@@ -81,6 +85,7 @@ impl Storm {
             unasked: vec![BTreeSet::new(); hosts],
             doubted: 0,
             slowest_seal: Duration::ZERO,
+            latest_seal: Duration::ZERO,
         };
         for (host, RosterEntry { info, .. }) in storm.roster.clone().into_iter().enumerate() {
             let source = Source { host: info.name.clone(), service: info.services[0].clone(), ..Source::default() };
@@ -126,10 +131,10 @@ impl Storm {
         let is_busy = host < self.links.len() / 4;
         let delay_ms = match self.trouble {
             Some(Trouble::Behind) if is_busy => ((self.now - STEADY_FROM).as_millis() as u64 / 2).min(1500),
-            Some(Trouble::Stalls) if host + 1 == self.links.len() => {
+            Some(Trouble::Stalls | Trouble::StallsInTime) if host + 1 == self.links.len() => {
                 4000u64.saturating_sub(self.now.as_millis() as u64 % 10_000)
             }
-            Some(Trouble::Stalls | Trouble::Queued) if is_busy => 200,
+            Some(Trouble::Stalls | Trouble::StallsInTime | Trouble::Queued) if is_busy => 200,
             Some(Trouble::TakenOver) if is_busy => 400,
             _ => 0,
         };
@@ -220,7 +225,11 @@ impl Storm {
         let reply = match request {
             StoreRequest::Seal(seal) => {
                 let request = self.requests.remove(&seal.trace).expect("a trace is sealed once");
-                self.slowest_seal = self.slowest_seal.max(self.now - Duration::from_millis(request.at_ms));
+                let age = self.now - Duration::from_millis(request.at_ms);
+                self.slowest_seal = self.slowest_seal.max(age);
+                if request.visits[0].host + 1 < self.links.len() {
+                    self.latest_seal = self.latest_seal.max(age - COMMIT_TAKES);
+                }
                 match seal.gaps[..] {
                     [] => assert_eq!(seal.headline.hosts as usize, request.visits.len()),
                     _ => self.doubted += 1,

@@ -32,6 +32,10 @@ impl Crowding {
         ]
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.full_until.is_some()
+    }
+
     pub(crate) fn has_standing_backlog(&self, now: Instant) -> bool {
         self.backlog_since.is_some_and(|since| now - since >= HOLD_AFTER)
     }

@@ -103,8 +103,8 @@ impl Coordinator {
         let export_room = if self.is_draining { 0 } else { export_room };
         let lossy = rounds.evicted.drain(..).chain(self.inherited.doubted.drain(..));
         lossy.for_each(|trace| self.absences.put_off(trace, Revisit::Search, *now));
-        // Those that have only just fallen due can still be in time, so no backlog keeps them from half of the room.
-        let mut due = Vec::from_iter(self.absences.take_exported(due_by.min(*now - SILENCE)..due_by, export_room / 2));
+        // Those that have only just fallen due can still be in time, so no backlog or overload keeps them from half of the room.
+        let mut due = Vec::from_iter(self.absences.take_exported(*now - SILENCE..*now, export_room / 2));
         let room = if has_room { most } else { due.len() };
         due.extend(self.absences.take_due(fleet, *now, room - due.len()));
         due.extend(rounds.rulings.unfiled.take_due(room - due.len()).map(|trace| (trace, Revisit::Search)));
@@ -117,6 +117,7 @@ impl Coordinator {
     fn announce_load(&mut self) {
         let news = self.crowding.end_period(self.limit.are_hosts_delayed(), self.stats.backlog > 0, self.common.now);
         news.iter().flatten().for_each(|message| self.common.fleet.broadcast(message));
+        self.common.fleet.note_full(self.crowding.is_full(), self.common.now);
     }
 
     fn announce_shedding(&mut self) {

@@ -13,7 +13,7 @@ use super::inherited::Replay;
 use super::looks::Watching;
 use super::narrowing::Scope;
 use crate::ids::LinkId;
-use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, STALL, millis};
+use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, SILENCE, STALL, millis};
 
 /// How long a stock SDK stays in doubt after a shutdown's goodbye. Nothing shows that it has exited, and an idle one may serve
 /// until its machine is off. That takes up to two minutes, and a trigger may come a [`HORIZON`](crate::time::HORIZON) later.
@@ -173,6 +173,11 @@ impl Host {
             Some(link) => link.pings.front().map(|&sent| sent.max(link.heard_at)),
             None => Some(self.down_since),
         }
+    }
+
+    /// Whether its answers keep coming, however late they are.
+    pub(crate) fn is_heard(&self, now: Instant) -> bool {
+        self.link.is_some() && self.quiet_since().is_none_or(|since| now - since < SILENCE)
     }
 
     /// When it last lost or replaced its link, as a host does that goes to a relay or back.

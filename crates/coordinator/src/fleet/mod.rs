@@ -105,6 +105,9 @@ pub(crate) struct Fleet {
     /// See [`Self::is_storm`].
     is_storm: bool,
     storm_until: Instant,
+    /// See [`Self::is_overloaded`].
+    is_overloaded: bool,
+    overloaded_until: Instant,
     /// In a storm the coordinator counts as near its limit until then.
     near_limit_until: Instant,
     /// A link gets at most one frame in this time.
@@ -274,10 +277,24 @@ impl Fleet {
         self.is_storm
     }
 
-    /// Whether it is congested in a storm. A seal that gave up on answers then would be read back and made again, which
-    /// would make the next ones later still. See journal/late-coordinators.md.
+    /// Whether it is congested in a storm, and so spares itself every verdict and roll call that it can. That delays no seal.
     pub(crate) fn is_behind(&self) -> bool {
         self.is_storm && self.is_congested()
+    }
+
+    /// An overload lasts until the traces that began in it have had their time.
+    pub(crate) fn note_full(&mut self, is_full: bool, now: Instant) {
+        if is_full && self.is_storm {
+            self.overloaded_until = now + DEADLINE;
+        }
+        self.is_overloaded = now < self.overloaded_until;
+    }
+
+    /// Whether it has lately told agents that it is [full](ToAgent::Full), in a storm.
+    /// A seal that gave up on answers then would be read back and made again, which would make the next ones later still.
+    /// See journal/late-coordinators.md.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     /// When a round stops waiting for a host that has sent nothing since then, however congested this coordinator is.

@@ -106,6 +106,14 @@ impl Round {
         self.tally.as_ref().is_some_and(|tally| tally.awaited().len() <= MOST_LISTED)
     }
 
+    /// Whether the answers that it lacks are probably held up by this coordinator's overload. A few hosts that send nothing are
+    /// to blame themselves, and delay no seal.
+    pub(crate) fn is_held_up_here(&self, fleet: &Fleet, now: Instant) -> bool {
+        let mut awaited = self.tally.iter().flat_map(|tally| tally.awaited()).filter_map(|id| fleet.get(id));
+        fleet.is_overloaded()
+            && (!self.awaits_few() || (now < fleet.given_up_at(self.asked_at) && awaited.any(|it| it.is_heard(now))))
+    }
+
     pub(super) fn fingerprint_bytes(&self) -> usize {
         self.call.asked.iter().chain(&self.call.held).chain([&self.unasked]).map(Fingerprints::size).sum()
     }

@@ -59,16 +59,18 @@ impl Batch {
     ///
     /// A host that is still stalled at the deadline may be behind a stalled relay, so its traces are reopened to be sealed
     /// without its name. In a storm that would leave too many to judge again. The seals then name it, and one ruling lifts that.
-    /// A coordinator that is behind waits on while too many hosts are late to be named.
+    /// Only answers that this coordinator's own overload holds up are waited for past the deadline.
     pub(crate) fn fate<'a>(&self, id: BatchId, common: &'a Common) -> Option<Fate<'a>> {
         let Common { fleet, rounds, now, .. } = common;
         assert!(fleet.has_roster(), "a tally is of the whole fleet only while the roster is fresh");
         if id.closing == rounds.next_number() || rounds.get(id.closing).is_some_and(|round| !round.is_settled) {
-            let may_name_them = fleet.is_storm() && rounds.get(id.closing).is_some_and(Round::awaits_few);
-            if *now < LastCall::since(self.last_call).deadline(true, fleet) {
+            let closing = rounds.get(id.closing);
+            if *now < LastCall::since(self.last_call).deadline(true, fleet)
+                || closing.map_or(fleet.is_overloaded(), |round| round.is_held_up_here(fleet, *now))
+            {
                 return None;
-            } else if !may_name_them {
-                return (!fleet.is_behind()).then_some(Fate::Reopened);
+            } else if !(fleet.is_storm() && closing.is_some_and(Round::awaits_few)) {
+                return Some(Fate::Reopened);
             }
         }
         let tally = |number| rounds.get(number)?.tally.as_deref();

@@ -36,7 +36,7 @@ use super::walk::Stream;
 use super::{Common, Effect, Shared};
 use crate::ids::HostIndex;
 use crate::stats::Skip;
-use crate::time::{DEADLINE, DELIVERY, Instant, LAST_CALL, NEVER, SILENCE, STALL};
+use crate::time::{DELIVERY, Instant, LAST_CALL, NEVER, SILENCE, STALL};
 
 #[derive(Debug)]
 pub(crate) enum Next {
@@ -145,11 +145,7 @@ impl Collection {
 
     fn timetable(&self, common: &Common) -> Timetable {
         let (now, is_first) = (common.now, self.base.is_none());
-        let mut deadline = self.phase.last_call().map_or(NEVER, |call| call.deadline(is_first, &common.fleet));
-        // Cutting short the walk of a trace that is late in any case would only cost a second revision.
-        if common.fleet.is_behind() && deadline > self.dates.fired_at + DELIVERY {
-            deadline = deadline.max(self.dates.started_at + DEADLINE);
-        }
+        let deadline = self.deadline(&common.fleet);
         let milestone =
             Timer::LastCall.at(self.dates.last_call()).after(now).min(Timer::Deadline.at(deadline).after(now));
         // Late work that has arrived has a deadline too. That gives way while this coordinator is congested, since the
@@ -167,10 +163,9 @@ impl Collection {
     /// If a host that answers owes records that the seal waits for, returns when it may have fallen silent.
     fn pull(&mut self, is_out_of_time: bool, shared: &mut Shared) -> Option<Alarm> {
         let (Common { fleet, now, .. }, is_first) = (shared.common(), self.base.is_none());
-        // The piece of a host that is being heard is probably queued here, if this coordinator is behind.
+        // The piece of a host that is being heard is probably queued here, if this coordinator is overloaded.
         let may_be_queued = |stream: &Stream| {
-            let is_heard = || fleet[stream.host].quiet_since().is_none_or(|since| *now - since < SILENCE);
-            fleet.is_behind() && *now < self.dates.started_at + DELIVERY && is_heard()
+            fleet.is_overloaded() && *now < self.dates.started_at + DELIVERY && fleet[stream.host].is_heard(*now)
         };
         // A later revision also waits for a piece that has not begun to come: past its time, only for one that its host has claimed.
         let is_awaited = |stream: &&Stream| match (self.phase.last_call(), is_out_of_time) {

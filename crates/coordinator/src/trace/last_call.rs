@@ -20,7 +20,7 @@ use super::{Common, Next, Shared};
 use crate::fleet::{Fleet, Host, Round, Rounds};
 use crate::stats::Skip;
 use crate::time::{
-    DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, SILENCE, STALL, millis, next_beat,
+    DEADLINE, DELIVERY, Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, NEVER, SILENCE, STALL, millis, next_beat,
 };
 
 /// A first revision that is past its deadline is looked at this often.
@@ -37,19 +37,25 @@ impl LastCall {
 
     /// A first revision's deadline moves only with this coordinator's own delay.
     pub(super) fn deadline(self, is_first: bool, fleet: &Fleet) -> Instant {
-        match fleet.is_behind() {
-            true => fleet.given_up_at(self.since) + Rounds::interval(fleet),
-            false => self.usual_deadline(is_first, fleet),
-        }
-    }
-
-    fn usual_deadline(self, is_first: bool, fleet: &Fleet) -> Instant {
         let answered_by = if is_first { fleet.last_call_ends(self.since) } else { fleet.after_waits(self.since, 1) };
         answered_by + Rounds::interval(fleet)
     }
 }
 
 impl Collection {
+    /// A trace that an overload kept waiting gets that time back: as much of it as a late round needs, or all of it if the trace
+    /// is late in any case. To cut it short would only cost a second revision.
+    pub(super) fn deadline(&self, fleet: &Fleet) -> Instant {
+        let Some(call) = self.phase.last_call() else { return NEVER };
+        let usual = call.deadline(self.base.is_none(), fleet);
+        if !fleet.is_overloaded() {
+            return usual;
+        }
+        let answered_by = fleet.given_up_at(call.since) + Rounds::interval(fleet);
+        let wanted = if answered_by > self.dates.fired_at + DELIVERY { NEVER } else { answered_by };
+        usual.max(wanted.min(self.dates.started_at + DEADLINE))
+    }
+
     pub(super) fn begin_last_call_if_due(&mut self, shared: &mut Shared) {
         // A trace that turns up on a host which was silent gets the time for its walk.
         let has_any = |stream: &Stream| stream.lead.unread().is_some() || stream.received > 0;
@@ -122,7 +128,7 @@ impl Collection {
         // Only a first revision has a time to keep, so a later one waits for the roll call that is under way.
         let has_time = now < deadline || self.base.is_some();
         // An answer wakes no trace, and the round may be held up by hosts that this seal has waited for already.
-        let poll = if has_time || common.fleet.is_behind() {
+        let poll = if has_time || common.fleet.is_overloaded() {
             poll
         } else {
             poll.min(Timer::Poll.at(next_beat(now, LATE_BEAT)))
@@ -151,7 +157,7 @@ impl Collection {
         // A named host that has only just fallen silent gets all the time that there is.
         let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
         let usual_deadline =
-            self.phase.last_call().map_or(now, |call| call.usual_deadline(self.base.is_none(), &common.fleet));
+            self.phase.last_call().map_or(now, |call| call.deadline(self.base.is_none(), &common.fleet));
         if now < usual_deadline && findings.iter().any(is_worth_waiting) {
             return Break(Next::Wait(times.poll.min(Timer::Deadline.at(usual_deadline))));
         }

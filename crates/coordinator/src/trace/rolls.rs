@@ -188,9 +188,7 @@ impl Collection {
             && tally.map_or(common.fleet.is_mostly_mute(common.now), |tally| tally.asked_at() < must_cover);
         let has_had_time =
             |round: &&Round| common.now >= deadline && common.now >= round_answered_by(round, deadline, common);
-        let is_own_fault = |round: &Round| {
-            common.fleet.is_behind() && (!round.awaits_few() || common.now < common.fleet.given_up_at(round.asked_at))
-        };
+        let is_own_fault = |round: &Round| round.is_held_up_here(&common.fleet, common.now);
         match pending.filter(|round| is_stale && !is_own_fault(round) && has_had_time(round)) {
             Some(round) => Roll { tally: round.tally.as_deref(), is_pending: false },
             None => Roll { tally, is_pending: pending.is_some() || last == Some(common.rounds.next_number()) },

@@ -50,7 +50,8 @@ impl Collection {
     /// Those two waits need no verdict either. A coordinator that is behind keeps to the second past the last call.
     pub(super) fn await_roll_call(&mut self, roll: Roll<'_>, times: Timetable, shared: &mut Shared) -> Step {
         let is_walking = self.needs_roll_call(shared);
-        if !(is_walking || (shared.fleet.is_behind() && self.is_searched_for(shared))) {
+        let is_sparing = shared.fleet.is_overloaded() || (shared.fleet.is_behind() && shared.now < times.deadline);
+        if !(is_walking || (is_sparing && self.is_searched_for(shared))) {
             return Continue(());
         }
         if is_walking && let Some(visit) = self.visit_running_on_live_host(roll, shared.common()) {

@@ -7,9 +7,11 @@ mod storm;
 
 use std::time::Duration;
 
+use backtrail_coordinator::Settings;
 use backtrail_model::{Class, Seal, TraceId};
 
 use self::storm::{STEADY_FROM, Storm, Trouble};
+use crate::flow::{crowd, withdraw_crowd};
 use crate::rig::{Rig, Via};
 
 /// What a storm cost beyond one verdict and one roll call for each trace.
@@ -23,14 +25,19 @@ struct Waste {
 }
 
 /// The trouble lasts for 6,000 of the storm's 9,500 traces, and until they are all stored.
-fn waste(trouble: Trouble) -> Waste {
+fn play(trouble: Trouble) -> Storm {
     let mut storm = Storm::new(100, 1);
     storm.run_until(STEADY_FROM, 500);
     storm.trouble = Some(trouble);
     storm.run_until(STEADY_FROM + Duration::from_secs(12), 500);
     storm.run_until(STEADY_FROM + Duration::from_secs(40), 0);
+    assert_eq!(storm.core.stats().revisions(), storm.fired);
+    storm
+}
+
+fn waste(trouble: Trouble) -> Waste {
+    let storm = play(trouble);
     let stats = storm.core.stats();
-    assert_eq!(stats.revisions(), storm.fired);
     // The other two make traces queue.
     let is_in_time = storm.slowest_seal < Duration::from_secs(10);
     assert!(is_in_time || matches!(trouble, Trouble::Behind | Trouble::TakenOver), "{:?}", storm.slowest_seal);
@@ -78,6 +85,14 @@ fn a_host_that_stalls_has_only_its_own_traces_read_back() {
 }
 
 #[test]
+fn a_host_that_stalls_beside_slow_ones_takes_no_seal_past_its_deadline() {
+    let storm = play(Trouble::StallsInTime);
+    assert!(storm.latest_seal < Duration::from_millis(7300), "{:?}", storm.latest_seal);
+    let reads = storm.core.stats().prior_reads;
+    assert!(reads < storm.doubted / 10, "{reads} of {}", storm.doubted);
+}
+
+#[test]
 fn a_trigger_that_is_offered_again_after_its_trace_was_stored_calls_no_roll() {
     let mut rig = Rig::on_defaults(4);
     rig.pair(Via::Proxy);
@@ -112,4 +127,21 @@ fn a_request_that_runs_on_is_complete_in_time_beside_a_backlog_of_revisits() {
     assert_eq!(rig.verdicts()[1..], ["1 spans"]);
     let revisits = rig.core.stats().revisits;
     assert!((40_000..60_000).contains(&revisits), "{revisits} revisits in 8.5 s");
+}
+
+#[test]
+fn a_request_that_runs_on_is_complete_in_time_after_a_queue_that_stood_as_it_fell_due() {
+    let mut rig = Rig::on_defaults(8);
+    rig.replace_coordinator_with(Settings { memory: 1 << 20, ..Settings::default() });
+    let entry = rig.begin(0, 0, "");
+    rig.collect(0, 3000);
+    rig.end(&[entry], 0);
+    rig.run(4800);
+    crowd(&mut rig, Class::Slow);
+    rig.run(900);
+    let stats = rig.core.stats();
+    assert!(stats.backlog > 0 && stats.revisits == 1, "{stats:?}");
+    withdraw_crowd(&mut rig);
+    rig.run(300);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unverified", "1 spans"]);
 }
