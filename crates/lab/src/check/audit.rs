@@ -1,6 +1,6 @@
 //! Reads tracked requests back from the store nodes, and judges them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -178,8 +178,14 @@ impl Audit {
         Ok(revisions)
     }
 
-    /// Judges `keys`, which are in order. Also returns those whose findings may yet go away.
-    pub(super) async fn examine(&self, keys: &[Key], look: Look) -> Result<(Audited, Vec<Key>)> {
+    /// Judges `keys`, which are in order. Also returns those whose findings may yet go away. `faulted` has the keys
+    /// whose lasting findings an earlier look has reported.
+    pub(super) async fn examine(
+        &self,
+        keys: &[Key],
+        look: Look,
+        faulted: &mut BTreeSet<Key>,
+    ) -> Result<(Audited, Vec<Key>)> {
         let Look { store, compare, is_last, .. } = look;
         let requests: Vec<_> = keys.iter().map(|&key| self.subject.schedule.request(key)).collect();
         let cases = self.cases(keys, &requests);
@@ -205,16 +211,19 @@ impl Audit {
                 passing.extend(elsewhere.iter().find_map(|others| self.differs(key, first, &others[place])));
             }
             lasting.extend(reads.iter().filter(|read| read.key == key).find_map(|read| self.misread(read, first)));
-            if !passing.is_empty() && !is_last && lasting.is_empty() {
+            if !lasting.is_empty() && faulted.insert(key) {
+                audited.findings.extend(lasting);
+            }
+            if !passing.is_empty() && !is_last {
                 unsettled.push(key);
                 continue;
             }
-            audited.findings.extend(lasting.into_iter().chain(passing));
+            audited.findings.extend(passing);
             self.count(&mut audited, key, case, fate, [first, latest.as_ref().unwrap_or(first)]);
             // The gap for a first export is counted apart, so that it cannot pass for the sign of a fault.
             let reasons =
                 first.head.gaps.iter().map(|gap| if gap.awaits_export() { "first_export" } else { &gap.reason });
-            for reason in std::collections::BTreeSet::from_iter(reasons) {
+            for reason in BTreeSet::from_iter(reasons) {
                 *audited.gaps.entry(reason.into()).or_default() += 1;
             }
             audited.compared_on_every_store += u64::from(compare && fate == Fate::Stored);
@@ -284,6 +293,7 @@ impl Audit {
             "refused" => (Fate::Refused, Some((Promise::Scenario, "refused"))),
             // Refused IDs are kept only within a budget. The ledger must still have counted this one.
             "unknown" if self.circumstances.refuses => (Fate::Refused, None),
+            "pending" if is_owed => (Fate::Missing, Some((Promise::Counted, "still pending after the time to settle"))),
             _ if is_owed => (Fate::Missing, Some((Promise::Counted, "neither stored nor refused"))),
             _ if case.must_fire_by_crash() => (Fate::Missing, Some((Promise::Scenario, "crash did not fire"))),
             _ => (Fate::Missing, None),

@@ -199,7 +199,11 @@ fn compare(
         let refused = audited.outcomes.iter().filter(is_refused).count() as u64;
         require(counts.refused >= refused, "refusals not counted", format!("{refused} {class:?} traces were refused"));
         let may_refuse = audit.circumstances.refuses || harms().any(|harm| harm.loses_data());
-        require(may_refuse || counts.refused == 0, "refusals without cause", format!("no {class:?} may be refused"));
+        require(
+            may_refuse || counts.refused == 0,
+            "refusals in a load that should fit",
+            format!("no {class:?} may be refused"),
+        );
     }
     if audited.is_whole {
         let (stored, others): (Vec<&Outcome>, Vec<_>) = audited.outcomes.iter().partition(is_stored);

@@ -114,11 +114,11 @@ impl Audit {
     async fn settle(self: Arc<Self>, mut keys: Vec<Key>, first: Look, first_seat: OwnedSemaphorePermit) -> Audited {
         let (seats, mut audited) = (first_seat.semaphore().clone(), Audited::default());
         let looking = async {
-            let mut held = first_seat;
+            let (mut held, mut faulted) = (first_seat, Default::default());
             for number in 1.. {
                 let is_last = number >= LEAST_LOOKS && Instant::now() > self.limits.settle_until;
-                match self.examine(&keys, Look { store: first.store + number as usize, number, is_last, ..first }).await
-                {
+                let look = Look { store: first.store + number as usize, number, is_last, ..first };
+                match self.examine(&keys, look, &mut faulted).await {
                     Ok((examined, unsettled)) => {
                         audited.merge(examined);
                         keys = unsettled;
