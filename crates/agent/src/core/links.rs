@@ -130,6 +130,7 @@ pub struct Links {
     links: Vec<Link>,
     tier: Arc<Tier>,
     pub started_ms: u64,
+    unread_for_ms: u64,
 }
 
 impl Deref for Links {
@@ -149,7 +150,7 @@ impl DerefMut for Links {
 impl Links {
     pub fn new(coordinators: &[HostId], now_ms: u64) -> Self {
         let links = coordinators.iter().map(|&id| Link { id, ..Link::default() }).collect();
-        Self { links, tier: Arc::default(), started_ms: now_ms }
+        Self { links, tier: Arc::default(), started_ms: now_ms, unread_for_ms: 0 }
     }
 
     pub fn starting_until_ms(&self, now_ms: u64) -> Option<u64> {
@@ -399,10 +400,21 @@ impl Agent {
         link.up
     }
 
+    /// Says how long before the next [`Agent::advance`] the links were last read. No coordinator is silent for that time.
+    pub fn set_unread_for(&mut self, ms: u64) {
+        self.links.unread_for_ms = ms;
+    }
+
+    /// The last [`Agent::advance`] took until then, and its pings could leave no sooner.
+    pub fn note_pings_left(&mut self, at_ms: u64) {
+        let pings = self.links.iter_mut().flat_map(|link| &mut link.pinged_ms);
+        pings.filter(|pinged_ms| **pinged_ms == self.now.ms).for_each(|pinged_ms| *pinged_ms = at_ms);
+    }
+
     pub(super) fn check_silence(&mut self) {
-        let now_ms = self.now.ms;
+        let (now_ms, read_ms) = (self.now.ms, self.now.ms - self.links.unread_for_ms);
         for (place, link) in self.links.iter_mut().enumerate() {
-            if link.silence_due_ms().is_none_or(|due_ms| now_ms < due_ms) {
+            if link.silence_due_ms().is_none_or(|due_ms| read_ms < due_ms) {
                 continue;
             }
             if link.pinged_ms.is_none() {

@@ -82,9 +82,7 @@ impl Agent {
     #[inline]
     fn has_news(&self, link: usize, called: Fingerprint, since_ms: u64) -> bool {
         let is_news = |hash| match self.pins.get(hash) {
-            Some(pin) => {
-                pin.subscription(link).is_none_or(|place| pin.subscriptions[place].caught_up != pin.records.version)
-            }
+            Some(pin) => !pin.has_told_all(link),
             None => !matches!(self.ending(hash), Some(Ending::Stored(_) | Ending::Closed)),
         };
         let log = &self.pool.log;

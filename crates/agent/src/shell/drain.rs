@@ -25,6 +25,10 @@ const SLICE_BYTES: usize = 128 << 10;
 /// How often a host with no ring looks for one.
 const NO_RINGS_MS: u64 = 100;
 
+/// It is read for each batch once that has been copied. A drain can stall for seconds, and a loss or a record that was dated by
+/// its start would pass for older than the requests which began meanwhile.
+pub type Clock<'a> = &'a dyn Fn() -> Now;
+
 pub struct Drain {
     rings: Rings,
     spools: Spools,
@@ -34,9 +38,16 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn open(data_dir: &Path, name: &str, key: TrailKey, agent: &mut Agent, now: Now) -> std::io::Result<Self> {
+    pub fn open(
+        data_dir: &Path,
+        name: &str,
+        key: TrailKey,
+        agent: &mut Agent,
+        clock: Clock<'_>,
+    ) -> std::io::Result<Self> {
         let rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
-        let spools = Spools::open(data_dir.join(RINGS_FOLDER), key, agent, now)?;
+        let spools = Spools::open(data_dir.join(RINGS_FOLDER), key, agent, clock)?;
+        let now = clock();
         // A file that was removed while no agent ran may have held records.
         let has_vanished = |&process: &u64| !rings.contains(RingId(process)) && !spools.contains(process);
         for process in agent.processes().into_iter().filter(has_vanished) {
@@ -66,30 +77,30 @@ impl Drain {
             && wanted_ms(now_ms - self.last_ms, self.rings.backlog()) >= turn_ms.saturating_sub(self.last_ms)
     }
 
-    /// Afterwards the pool holds every record and trigger that was committed before the call.
-    pub fn run(&mut self, agent: &mut Agent, now: Now) {
-        let listings = self.rings.listings();
-        let drained = self.once(agent, now);
+    /// Afterwards the pool holds every record and trigger that was committed before the call. The agent's time has moved on.
+    pub fn run(&mut self, agent: &mut Agent, clock: Clock<'_>) {
+        let (now, listings) = (clock(), self.rings.listings());
+        let drained = self.once(agent, clock);
         if drained.again {
-            self.once(agent, now);
+            self.once(agent, clock);
         }
-        self.bytes += self.spools.drain(agent, now, self.rings.listings() != listings) as u64;
+        self.bytes += self.spools.drain(agent, clock, self.rings.listings() != listings) as u64;
         let longest_ms = if self.rings() == 0 { NO_RINGS_MS } else { LONGEST_MS };
         // It speeds up at once and slows down by steps, since bursts come in groups.
         self.interval_ms = wanted_ms(now.ms - self.last_ms, drained).min(2 * self.interval_ms + 1).clamp(1, longest_ms);
         self.last_ms = now.ms;
     }
 
-    fn once(&mut self, agent: &mut Agent, now: Now) -> Drained {
-        let mut all = self.slice(agent, now);
+    fn once(&mut self, agent: &mut Agent, clock: Clock<'_>) -> Drained {
+        let mut all = self.slice(agent, clock);
         while all.partway {
-            let Drained { bytes, fullest, partway, .. } = self.slice(agent, now);
+            let Drained { bytes, fullest, partway, .. } = self.slice(agent, clock);
             all = Drained { bytes: all.bytes + bytes, fullest: all.fullest + fullest, partway, ..all };
         }
         all
     }
 
-    fn slice(&mut self, agent: &mut Agent, now: Now) -> Drained {
+    fn slice(&mut self, agent: &mut Agent, clock: Clock<'_>) -> Drained {
         let (sequence, mut found) = (agent.receipt() + 1, false);
         let drained = self.rings.drain_slice(Instant::now(), sequence, SLICE_BYTES, |batch| {
             found = true;
@@ -108,7 +119,7 @@ impl Drain {
                 closed: batch.closed,
                 open_visits: batch.open_visits,
             };
-            agent.ingest(now, &batch);
+            agent.ingest(clock(), &batch);
         });
         if found {
             agent.set_receipt(sequence);
@@ -129,7 +140,48 @@ fn wanted_ms(elapsed_ms: u64, drained: Drained) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use backtrail_model::record::{Body, Header, Record};
+    use backtrail_model::{ClusterKey, Epoch, HostId, Source};
+    use backtrail_ring::{Lane, Writer};
+    use backtrail_wire::link::{ToAgent, ToCoordinator};
+
     use super::*;
+    use crate::{Memory, Settings};
+
+    #[test]
+    fn a_record_that_is_dropped_while_a_drain_stalls_is_dated_no_earlier() {
+        let (folder, key, at) = (tempfile::tempdir().unwrap(), ClusterKey(7), |ms| Now { ms, unix_us: ms * 1_000 });
+        let settings = Settings {
+            name: "host".into(),
+            addresses: Vec::new(),
+            key,
+            coordinators: vec![HostId(1)],
+            horizon_ms: 60_000,
+            fresh_epoch: Epoch(1),
+            boot: 0,
+        };
+        let mut agent = Agent::open(settings, Memory::anonymous(1 << 20).unwrap(), at(1_000));
+        let writer = Writer::create(folder.path(), 1 << 20, &Source::default()).unwrap();
+        let mut drain = Drain::open(folder.path(), "host", TrailKey::of(key), &mut agent, &|| at(1_000)).unwrap();
+        let (header, mut record) = (Header { trace: 1.into(), visit: 1, source: 0, flags: 0 }, Vec::new());
+        Record { header, body: Body::Span(&[0; 1_000]) }.append_to(&mut record);
+
+        let (time_ms, lane) = (std::cell::Cell::new(1_000), Lane::default());
+        drain.run(&mut agent, &|| {
+            let read_ms = time_ms.replace(5_000);
+            while read_ms < 5_000 && writer.append(&lane, &record, 1) {}
+            at(read_ms)
+        });
+
+        agent.link_up(at(6_000), 0);
+        agent.receive(at(6_000), 0, ToAgent::RollCall(Box::default()));
+        agent.advance(at(6_000));
+        let dropped_at_ms = agent.output(0).iter().find_map(|message| match message {
+            ToCoordinator::RollAnswer(answer) => answer.losses.dropped_at_ms,
+            _ => None,
+        });
+        assert_eq!(dropped_at_ms, Some(5_000));
+    }
 
     #[test]
     fn drains_are_rare_when_quiet_brief_when_busy_and_hurried_only_by_a_filling_ring() {

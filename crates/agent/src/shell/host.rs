@@ -107,14 +107,22 @@ impl Host {
         self.progress.update(&self.agent);
     }
 
-    /// Returns the time of the next turn.
-    pub fn turn(&mut self, now: Now) -> u64 {
+    /// Drains the rings if that is due or a message needs it, and returns the turn's time.
+    pub fn drain_for_turn(&mut self) -> Now {
+        let began_ms = super::now().ms;
         let asks = |(_, event): &(HostId, Event)| {
             matches!(event, Event::Message(ToAgent::Ask { .. } | ToAgent::RollCall(_) | ToAgent::Question(_)))
         };
-        if now.ms >= self.drain.due_ms() || self.mesh.events.iter().any(asks) {
-            self.drain.run(&mut self.agent, now);
+        if began_ms >= self.drain.due_ms() || self.mesh.events.iter().any(asks) {
+            self.drain.run(&mut self.agent, &super::now);
         }
+        let now = super::now();
+        self.agent.set_unread_for(now.ms - began_ms);
+        now
+    }
+
+    /// Call it after [`Self::drain_for_turn`]. Returns the time of the next turn.
+    pub fn turn(&mut self, now: Now) -> u64 {
         let mut events = std::mem::take(&mut self.mesh.events);
         let mut rest = events.drain(..);
         while rest.len() > 0 {
@@ -130,7 +138,9 @@ impl Host {
         }
         self.agent.advance(now);
         self.progress.update(&self.agent);
-        self.send(now);
+        let ended = super::now();
+        self.agent.note_pings_left(ended.ms);
+        self.send(ended);
         let held = self.mesh.links.iter().filter_map(|link| {
             let place = self.agent.link_to(link.id);
             (!self.agent.output(place).is_empty()).then(|| link.beat.overdue_ms())

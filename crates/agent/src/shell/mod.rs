@@ -170,7 +170,7 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     }
     rules.into_iter().for_each(|rules| agent.set_rules(rules));
     let trail_key = TrailKey::of(node.cluster_key);
-    let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, now()).with_context(in_data_dir)?;
+    let drain = Drain::open(&config.data_dir, &node.name, trail_key, &mut agent, &now).with_context(in_data_dir)?;
     let tier_file = TierFile::open(&config.data_dir, seeds);
     Ok(Host::new(agent, drain, Mesh::new(seeds, &node.security), tier_file, progress, rules_file))
 }
@@ -267,7 +267,7 @@ impl Turns<'_> {
         }
         let (Host { agent, drain, .. }, turn_ms) = (&mut *host, if is_resting { self.rest_until_ms } else { next_ms });
         if now.ms >= drain.due_ms() {
-            drain.run(agent, now);
+            drain.run(agent, &self::now);
         }
         self.alarm.wake_at(context, turn_ms.min(drain.due_ms()));
         Poll::Pending
@@ -279,7 +279,8 @@ impl Turns<'_> {
         context: &mut task::Context<'_>,
         is_done: &mut impl FnMut(&mut Host, Now) -> bool,
     ) -> Option<(u64, Rest)> {
-        let (mut host, now) = (lock(self.shared), now());
+        let mut host = lock(self.shared);
+        let now = host.drain_for_turn();
         let beat_ms = self.rhythm.next_ms(host.mesh.links.iter().map(|link| link.beat));
         let next_ms = host.turn(now);
         if is_done(&mut host, now) {
@@ -315,7 +316,7 @@ impl Turns<'_> {
             }
             is_put_off = drain.can_wait(now().ms, until_ms);
             if !is_put_off {
-                drain.run(agent, now());
+                drain.run(agent, &now);
             }
         }
     }
@@ -332,7 +333,7 @@ impl Turns<'_> {
         };
         let mut free_since_ms = None;
         self.until(|host, now| {
-            host.drain.run(&mut host.agent, now);
+            host.drain.run(&mut host.agent, &self::now);
             host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
             let may_leave = may_leave(host, now);
             let stays = matches!(stop, Stop::Restart) && !may_leave;

@@ -17,8 +17,9 @@ use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 
 use self::open_visits::OpenVisits;
+use super::drain::Clock;
 use super::spool::{DRAFT_EXTENSION, EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
-use crate::{Agent, Batch, Feed, Now};
+use crate::{Agent, Batch, Feed};
 
 /// A draft or a socket that has no spool at this age was left by a process that died making one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
@@ -35,17 +36,23 @@ struct Spool {
 
 impl Spool {
     /// Returns the records' bytes, or `None` if there is no reader.
-    fn drain(&mut self, process: u64, slice: &mut Slice, agent: &mut Agent, now: Now) -> Option<io::Result<usize>> {
-        Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, process, slice, agent, now))
+    fn drain(
+        &mut self,
+        process: u64,
+        slice: &mut Slice,
+        agent: &mut Agent,
+        clock: Clock<'_>,
+    ) -> Option<io::Result<usize>> {
+        Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, process, slice, agent, clock))
     }
 
     /// Tells the agent that the process has died, or that its file cannot be read, or both.
-    fn report_end(&mut self, process: u64, closed: bool, agent: &mut Agent, now: Now) {
+    fn report_end(&mut self, process: u64, closed: bool, agent: &mut Agent, clock: Clock<'_>) {
         let listed = self.reader.as_mut().and_then(|reader| reader.open_visits().ok());
         let corrupt = listed.is_none();
         let open_visits = &listed.map_or_else(Vec::new, |listed| [listed, self.open_visits.list()].concat());
         let sources = self.reader.as_ref().map_or(&[][..], |reader| &reader.sources);
-        agent.ingest(now, &Batch { corrupt, closed, open_visits, sources, ..Batch::new(Feed::Process(process)) });
+        agent.ingest(clock(), &Batch { corrupt, closed, open_visits, sources, ..Batch::new(Feed::Process(process)) });
         agent.commit();
         self.open_visits.forget();
     }
@@ -66,10 +73,10 @@ pub struct Spools {
 
 impl Spools {
     /// Call it before the agent's receipt moves on, which would make a staged drain look committed.
-    pub fn open(folder: PathBuf, key: TrailKey, agent: &mut Agent, now: Now) -> io::Result<Self> {
+    pub fn open(folder: PathBuf, key: TrailKey, agent: &mut Agent, clock: Clock<'_>) -> io::Result<Self> {
         let mut spools =
             Self { folder, key, by_process: BTreeMap::new(), is_unsettled: false, slice: Slice::default() };
-        spools.list(agent, now)?;
+        spools.list(agent, clock)?;
         Ok(spools)
     }
 
@@ -82,11 +89,11 @@ impl Spools {
     }
 
     /// Afterwards the pool holds every line that was written before the call, or has a loss. Returns the records' bytes.
-    pub fn drain(&mut self, agent: &mut Agent, now: Now, folder_changed: bool) -> usize {
+    pub fn drain(&mut self, agent: &mut Agent, clock: Clock<'_>, folder_changed: bool) -> usize {
         if (folder_changed || self.is_unsettled)
-            && self.list(agent, now).is_err_and(|e| e.kind() != ErrorKind::NotFound)
+            && self.list(agent, clock).is_err_and(|e| e.kind() != ErrorKind::NotFound)
         {
-            agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(0)) });
+            agent.ingest(clock(), &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(0)) });
         }
         let (slice, mut bytes) = (&mut self.slice, 0);
         self.by_process.retain(|&process, spool| {
@@ -97,13 +104,13 @@ impl Spools {
                 self.is_unsettled = true;
                 return true;
             }
-            match spool.drain(process, slice, agent, now) {
+            match spool.drain(process, slice, agent, clock) {
                 Some(Ok(read)) => bytes += read,
                 Some(Err(error)) => spool.reader = give_up(&spool.lifeline.path.with_extension(EXTENSION), &error),
                 None => {}
             }
             if closed || spool.reader.is_none() {
-                spool.report_end(process, closed, agent, now);
+                spool.report_end(process, closed, agent, clock);
             }
             if closed {
                 spool.lifeline.remove_files();
@@ -116,7 +123,7 @@ impl Spools {
         bytes
     }
 
-    fn list(&mut self, agent: &mut Agent, now: Now) -> io::Result<()> {
+    fn list(&mut self, agent: &mut Agent, clock: Clock<'_>) -> io::Result<()> {
         self.is_unsettled = true;
         let mut may_open_later = false;
         let entries = fs::read_dir(&self.folder)?;
@@ -146,8 +153,8 @@ impl Spools {
                         continue;
                     };
                     // The process lives on in a new file, and has written its last line to the old one.
-                    if !matches!(known.drain(process, &mut self.slice, agent, now), Some(Ok(_))) {
-                        agent.ingest(now, &Batch { corrupt: true, ..Batch::new(Feed::Process(process)) });
+                    if !matches!(known.drain(process, &mut self.slice, agent, clock), Some(Ok(_))) {
+                        agent.ingest(clock(), &Batch { corrupt: true, ..Batch::new(Feed::Process(process)) });
                     }
                     (known.reader, known.inode) = (reader, inode);
                     // While it had no file, it may have ended visits over OTLP.
@@ -170,7 +177,7 @@ fn drain_one(
     process: u64,
     slice: &mut Slice,
     agent: &mut Agent,
-    now: Now,
+    clock: Clock<'_>,
 ) -> io::Result<usize> {
     let mut bytes = 0;
     reader.look()?;
@@ -184,11 +191,11 @@ fn drain_one(
         let (sources, records, dropped_records) = (&reader.sources, &slice.records, slice.dropped);
         let mut batch = Batch { sources, records, dropped_records, ..Batch::new(Feed::Process(process)) };
         batch.dropped_triggers[Class::Error as usize] = slice.dropped_failures;
-        agent.ingest(now, &batch);
+        agent.ingest(clock(), &batch);
         if let Some(reason) = &slice.unfit {
             throttled!(warn, ?reason, "a plug-in's hook does not fit, so this host's answers are unverified");
             // Like a stock SDK, the process may have visits and calls that it never tells of.
-            agent.ingest(now, &Batch { sources, ..Batch::new(Feed::Exporter { delay_ms: UNFIT_DELAY_MS }) });
+            agent.ingest(clock(), &Batch { sources, ..Batch::new(Feed::Exporter { delay_ms: UNFIT_DELAY_MS }) });
         }
         agent.set_receipt(sequence);
         agent.commit();

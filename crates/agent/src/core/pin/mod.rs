@@ -226,6 +226,16 @@ impl Pin {
         self.rank = pending.chain(self.asked.map(|asked| asked.trigger.rank())).fold(self.rank.max(least), Rank::max);
     }
 
+    /// Whether the link has been sent every record, and word of every eviction. A pin whose records are all evicted has none
+    /// to send, and only its piece says so.
+    pub fn has_told_all(&self, link: usize) -> bool {
+        self.subscription(link).map(|place| &self.subscriptions[place]).is_some_and(|it| {
+            let has_evicted = self.records.evicted || self.records.evicted_as_stored;
+            let is_untold = it.owed || it.ticket == Subscription::QUEUED || it.told_evicted != self.records.evicted;
+            it.caught_up == self.records.version && !(has_evicted && is_untold)
+        })
+    }
+
     pub fn subscription(&self, link: usize) -> Option<usize> {
         self.subscriptions.iter().position(|subscription| usize::from(subscription.link) == link)
     }

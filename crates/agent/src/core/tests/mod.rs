@@ -1,6 +1,7 @@
 //! The core against a fake clock and scripted coordinators.
 
 mod backoff;
+mod behind;
 mod clocks;
 mod history;
 mod kills;

@@ -11,6 +11,7 @@ use backtrail_model::trail::KEY_FILE;
 use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason, proto};
 
 use super::*;
+use crate::Now;
 use crate::{MIN_POOL_BYTES, Memory, Settings};
 
 const NOW: Now = Now { ms: 1_000, unix_us: 0 };
@@ -91,12 +92,12 @@ impl Host {
             boot: 0,
         };
         let mut agent = Agent::open(settings, memory, NOW);
-        Self { spools: Spools::open(folder.into(), KEY, &mut agent, NOW).unwrap(), agent }
+        Self { spools: Spools::open(folder.into(), KEY, &mut agent, &|| NOW).unwrap(), agent }
     }
 
     /// Returns the error triggers and the dropped records so far.
     fn drain(&mut self) -> (u64, u64) {
-        self.spools.drain(&mut self.agent, NOW, true);
+        self.spools.drain(&mut self.agent, &|| NOW, true);
         let status = self.agent.status();
         (status.ledger[Class::Error as usize].fired, status.dropped_records)
     }
