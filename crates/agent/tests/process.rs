@@ -55,18 +55,23 @@ fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
     });
     let start = || AgentProcess::start(THIS_TEST, folder.path(), coordinator, &["--pool-size=16MiB"]);
     let (recorder, done, mut random) = (recorder(folder.path()), AtomicBool::new(false), SmallRng::seed_from_u64(1));
+    // On a busy machine no agent may store anything before its kill, so the pool must have room to pin every round's triggers.
+    let allowed = Mutex::new(0);
     let flagged = std::thread::scope(|scope| {
         let load = scope.spawn(|| {
             let mut flagged = 0;
-            while !done.load(Ordering::Relaxed) && flagged < 20_000 {
-                flagged += 1;
-                (0..10).for_each(|place| request(&recorder, (flagged * 10 + place).into(), "n"));
-                assert!(recorder.trigger((flagged * 10).into(), Class::Error, REASON));
+            while !done.load(Ordering::Relaxed) {
+                if flagged < *allowed.lock().unwrap() {
+                    flagged += 1;
+                    (0..10).for_each(|place| request(&recorder, (flagged * 10 + place).into(), "n"));
+                    assert!(recorder.trigger((flagged * 10).into(), Class::Error, REASON));
+                }
                 std::thread::sleep(Duration::from_millis(1));
             }
             flagged
         });
         for round in 0..60 {
+            *allowed.lock().unwrap() += 130;
             let agent = start();
             if round % 3 > 0 {
                 agent.wait_until_ready();
@@ -78,7 +83,9 @@ fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
     });
     let agent = start();
     agent.wait_until_ready();
-    eventually("every trigger has an outcome", || agent.metric("triggers_stored_total") >= flagged as f64);
+    let outcomes = || agent.metric("triggers_stored_total") + agent.metric("triggers_refused_total");
+    eventually("every trigger has an outcome", || outcomes() >= flagged as f64);
+    assert_eq!(agent.metric("triggers_refused_total"), 0.0, "of {flagged}");
     let totals = ["triggers_fired_total", "triggers_stored_total", "pins", "dropped_records_total"];
     assert_eq!(totals.map(|name| agent.metric(name)), [flagged as f64, flagged as f64, 0.0, 0.0]);
     let collected = collected.lock().unwrap();
