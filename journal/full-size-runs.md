@@ -205,3 +205,8 @@ The counts show these feedbacks. None has been isolated.
 
 Our wrong guess was that an overload which ends with its load is enough. A tier that is below its capacity on average must also recover while the load goes on.
 Three further runs never began, since our script had not cleared the last run's files or processes.
+
+## The question after the collapse
+
+[Agents now wait before they move a trace](collapse-after-a-failover.md), and [a late coordinator no longer reopens its queue](late-coordinators.md). The collapse has never appeared on real processes on one machine, so only the full size can say:
+**do four coordinators now keep their rate after a zone's loss, and six in twice the storm?** Storms of 60 s answer that.
