@@ -1,7 +1,7 @@
 //! The way of a record into the pool.
 
 use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind, records};
-use backtrail_model::{Cause, RefusalReason, RefusedTriggers, Source, TraceId};
+use backtrail_model::{Cause, Class, RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
 use backtrail_span::inline;
@@ -10,6 +10,9 @@ use super::recent_calls::Call;
 use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
+
+/// A trace that met a rule, and the message that its label was made from.
+type Flagged = (TraceId, (Class, Cause), Vec<u8>);
 
 /// Neighbouring records of one trace, which share their look-ups.
 #[derive(Clone, Copy, Default)]
@@ -142,8 +145,16 @@ impl Agent {
         let (mut decoded, mut last_visit) = (Vec::new(), None);
         self.templates.set_time(now_ms);
         self.warm_watches(bytes);
-        let mut rest = bytes;
+        let (mut rest, mut left_when_flagged) = (bytes, 0);
         'records: while !rest.is_empty() {
+            if flagged.is_empty() {
+                left_when_flagged = rest.len();
+            } else if left_when_flagged - rest.len() > 2 * longest {
+                // A dead process's whole ring is one batch, whose rest could evict a failure before it is pinned.
+                self.fire_flagged(std::mem::take(&mut flagged));
+                run = Run::default();
+                continue;
+            }
             let Ok((record @ Record { header, body }, len)) = Record::parse(rest) else {
                 malformed = true;
                 break;
@@ -236,14 +247,18 @@ impl Agent {
                 self.pins.arrived(run.hash, &record, bytes.len(), new_extent, self.now);
             }
         }
-        self.refuse_given_up();
-        for (trace, (class, cause), message) in flagged {
-            self.fire(trace, class, self.now.unix_us, cause, &message);
-        }
+        self.fire_flagged(flagged);
         if !receipts.is_empty() {
             self.take_records(process, numbers, templates, &receipts);
         }
         (left_out, malformed)
+    }
+
+    fn fire_flagged(&mut self, flagged: Vec<Flagged>) {
+        self.refuse_given_up();
+        for (trace, (class, cause), message) in flagged {
+            self.fire(trace, class, self.now.unix_us, cause, &message);
+        }
     }
 
     #[inline]

@@ -24,7 +24,7 @@ pub fn pair(path: &[u32], key: &str, value: &[u8]) -> Vec<u8> {
 }
 
 /// A client span that lasts a nanosecond, and has failed with this message.
-fn failed_span(attributes: &[u8], message: &[u8]) -> Vec<u8> {
+pub(super) fn failed_span(attributes: &[u8], message: &[u8]) -> Vec<u8> {
     let mut span = wrap(&[2], &[7; 8]);
     for (number, value) in [(6, Value::Varint(3)), (7, Value::Fixed64(1)), (8, Value::Fixed64(2))] {
         write_field(&mut span, number, value);

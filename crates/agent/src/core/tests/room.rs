@@ -1,6 +1,7 @@
 //! What happens when each part of the pool is full.
 
 use backtrail_model::RefusedTriggers;
+use backtrail_model::record::flag;
 
 use super::*;
 
@@ -30,6 +31,18 @@ fn a_pinned_piece_keeps_its_order_through_many_laps_and_a_restart() {
     rig.fill(1 << 20);
     let (stream, evicted) = rig.pull(0, 1);
     assert_eq!((sorted_records(&stream), evicted), (sorted_records(&whole), false));
+}
+
+/// A dead process's whole ring comes as one batch.
+#[test]
+fn a_failed_span_is_not_evicted_by_the_rest_of_its_own_batch() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let failed = super::redaction::failed_span(b"", b"no route");
+    let failed = record(1, 1, flag::AUTOMATIC | flag::ENTRY | flag::TOP | flag::FAILED, Body::Span(&failed));
+    let flood = (2..MIN_POOL_BYTES as u64 / 100).map(|trace| span(trace, 0, 468));
+    rig.record(&Vec::from_iter([failed].into_iter().chain(flood)));
+    let (stream, is_evicted) = rig.pull(0, 1);
+    assert_eq!((records(&stream).count(), is_evicted), (1, false));
 }
 
 #[test]
