@@ -210,3 +210,25 @@ Three further runs never began, since our script had not cleared the last run's 
 
 [Agents now wait before they move a trace](collapse-after-a-failover.md), and [a late coordinator no longer reopens its queue](late-coordinators.md). The collapse has never appeared on real processes on one machine, so only the full size can say:
 **do four coordinators now keep their rate after a zone's loss, and six in twice the storm?** Storms of 60 s answer that.
+
+## No collapse, and a full link
+
+Commit 521bfaa2, once each, on new machines whose memory had first been touched. The zone was killed, with resets. About 1% of the traces were read back, with no false `complete`.
+
+| Case; seconds of storm | Whole in 10 s: all; errors | Stored a second | Error triggers refused | Slowest pin |
+| --- | --- | --- | --- | --- |
+| A zone dies after 20; 60 | 74%; 95.6% (all were 44%) | 42,000 to 62,000 afterwards | 390 (570,000 before) | 3.2 s |
+| Twice the storm; 45 | 47%; 82% (all were 1.5%) | 89,000, and at best 129,000 | 17,210 (3.9 million before) | 3.7 s |
+
+**We had blamed the CPU, and the tighter bound is the bytes that a coordinator sends.** These were the first runs in which we read the interfaces' counters. A machine's tunnel passes about 415 MB/s outward, and then drops packets.
+
+| One coordinator, over 3 s | In, MB/s | Out, MB/s | Packets dropped a second |
+| --- | --- | --- | --- |
+| Healthy | 90 to 124 | 184 to 212 | 0 |
+| After the zone's loss | 84 to 181 | 199, and 384 to 415 on the other three | 600 to 5,700 |
+| Twice the storm | 21 to 213 | 338 to 481 | 0 to 4,800 |
+
+A healthy trace costs 15 kB outward, of which its fingerprints are 8 and its pack 5. So four coordinators need 285 MB/s, which fits. But a trace that queues for 350 ms is also held on every host, for another 8 kB, and many held traces were then refused.
+There were 17,000 to 112,000 holds a second. Packs waited behind them, commits took 1.3 to 5.9 s, and live hosts looked silent. The split of the bytes is by arithmetic.
+
+Weights also still swung among full coordinators, which cost up to 9,000 conflicts and 22,000 reads of stored traces a second.

@@ -122,3 +122,16 @@ The agents' 0.7 at 400 hosts did not show at 2,000 either.
 
 The new code's second run at 2,000 hosts failed on 63 untrue gaps. In its third, the machine's CPUs waited 1,587 s for their host, and the player fell 10 s behind. That run refused 74,595 traces, and had late pins, 58 traces "neither stored nor refused" and
 13 with "spans of a live host never stored". The checker gave it 30 s to settle, so those may only have been late, but no log was kept to show it. The player of 0.5.0's first run there fell 10 s behind too.
+
+## Higher rates again
+
+Commit bbd537dc alone, with the earlier commands. Each cell has three runs in order, and every run failed.
+
+| | 50,000/s | 90,000/s | 10,000/s on one core | `fleet-overload` on ten cores |
+| --- | --- | --- | --- | --- |
+| Played a second | 43,002; 44,172; 40,786 | 64,498; 63,829; 68,809 | 10,000 | All, up to 9.6 s late |
+| Whole in 10 s, % | 7.0; 54.7; 54.8 | 0.05; 0.03; 0.001 | 86.6; 86.0; 85.0 | 19.8; 25.8; 26.3 |
+| Errors whole in 10 s, % | 10.5; 59.7; 55.4 | 0.09; 0.06; 0.001 | 100 | 38.8; 44.9; 41.6 |
+| Late pins | 26; 0; 42 | 0; 64; 4 | 0 | 157; 166; 95 |
+
+`fleet-churn` passed both of its two runs there, with 96.7 and 97.0% `complete`.
