@@ -43,6 +43,8 @@ const MAX_PARTS: usize = 4096;
 /// A connection is not read while this many of its calls are being answered, and a caller waits while this many of
 /// its frames are unsent.
 const MAX_CALLS: usize = 1024;
+/// Further answers keep their calls' places, so a caller that reads slowly soon starts no more.
+const MAX_QUEUED_ANSWERS: usize = 32;
 const BUFFER: usize = 32 << 10;
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -204,7 +206,7 @@ where
 {
     let awaited = AtomicUsize::new(0);
     let (input, output) = tokio::io::split(LowWater::new(stream, &awaited));
-    let (answers, frames) = mpsc::channel(MAX_CALLS);
+    let (answers, frames) = mpsc::channel(MAX_QUEUED_ANSWERS);
     let read = async {
         let (mut input, places) = (BufReader::with_capacity(BUFFER, input), Arc::new(Semaphore::new(MAX_CALLS)));
         loop {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use backtrail_model::{Ticket, TraceId};
 use backtrail_node::throttled;
 use backtrail_wire::store::{Prior, StoreReply};
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
@@ -19,6 +20,8 @@ use crate::protocol::{Request, Unread};
 const PERIOD: Duration = Duration::from_millis(125);
 /// The leader reads the blocks of so many traces at once.
 const MOST_TRACES: usize = 64;
+/// A shard's further batches wait here, where they cannot time out and be sent again.
+const BATCHES_IN_FLIGHT: usize = 4;
 
 /// A collection has at most one read outstanding, so the coordinator's own limit on traces bounds the queue.
 type Queue = UnboundedSender<(TraceId, Ticket)>;
@@ -27,8 +30,13 @@ impl Shared {
     pub(super) fn start_reading_priors(self: &Arc<Self>, shard: Group) -> Queue {
         let (queue, waiting) = unbounded_channel();
         let (shared, retries) = (self.clone(), queue.clone());
+        let flights = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
         self.spawn(in_batches(waiting, move |batch| {
-            shared.spawn(shared.clone().read_priors(shard, batch, retries.clone()))
+            let (flights, reading) = (flights.clone(), shared.clone().read_priors(shard, batch, retries.clone()));
+            shared.spawn(async move {
+                let _flight = flights.acquire().await;
+                reading.await
+            })
         }));
         queue
     }

@@ -13,6 +13,7 @@ use backtrail_model::version::Build;
 use backtrail_node::Node;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::WallClock;
@@ -81,6 +82,7 @@ pub struct Context {
     pub notes: Notes,
     pub drafts: DraftLines,
     pub reads: Reads,
+    pub(super) prior_bytes: Semaphore,
     /// The readers' threads, and the turn to save an index on them. A storm fills every index at the same moment, and
     /// their merges would take most of a small node's cores.
     pub tidying: tokio::sync::Mutex<Handle>,
@@ -127,6 +129,7 @@ impl Context {
             notes: <_>::default(),
             drafts: <_>::default(),
             reads: <_>::default(),
+            prior_bytes: Semaphore::new(super::priors::BLOCK_BYTES),
             tidying: readers.clone().into(),
             api: <_>::default(),
             router: <_>::default(),

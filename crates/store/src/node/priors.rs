@@ -6,13 +6,18 @@ use backtrail_pack::{Entries, Evidence, Extent};
 use backtrail_wire::store::Prior;
 use foldhash::HashMap;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::Context;
+use super::store::PATIENCE;
 use crate::protocol::Unread;
 use crate::raft::Group;
 use crate::shard::{self, History};
 use crate::{blocking, unavailable};
 
+/// All of a node's calls together hold this many bytes of blocks. After an overload the coordinators want tens of
+/// thousands of traces at once, each from a block of about 120 kB.
+pub(super) const BLOCK_BYTES: usize = 48 << 20;
 /// Once an answer has this many bytes of skeletons, its other traces are left to be asked for again.
 const AMPLE_BYTES: usize = 16 << 20;
 /// So many blocks are read one after the other, since waking a thread costs as much as a read.
@@ -36,6 +41,10 @@ impl Context {
         let mut places: Vec<_> = seals.map(|seal| (seal.position, seal.location.block)).collect();
         places.sort_unstable_by_key(|(position, block)| (*position, block.offset));
         places.dedup();
+        let bytes = BLOCK_BYTES.min(places.iter().map(|(_, block)| block.len as usize).sum());
+        // A call outlives its caller's patience, so an endless wait would fill the queue with repeats.
+        let room = timeout(PATIENCE, self.prior_bytes.acquire_many(bytes as u32)).await;
+        let _room = room.map_err(|_| unavailable(format!("{} is busy reading other stored traces", self.name)))?;
         let reads = join_all(places.chunks(BLOCKS_A_THREAD).map(|places| self.read_once(shard, places))).await;
         let read = async |(place, block): ((u64, Extent), Result<_, _>)| match block {
             Err(_) if replica.has_lost(place.0, place.1).await => (place, Err(Unread::Lost)),
