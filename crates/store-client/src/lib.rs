@@ -15,6 +15,7 @@ pub mod delays;
 pub mod generation;
 mod lane;
 pub mod layout;
+pub mod lineage;
 mod low_water;
 pub mod past;
 pub mod placement;

@@ -107,6 +107,8 @@ pub struct Hearsay {
     pub is_coordinator: bool,
     /// The caller has seen this cluster's fleet group with a leader.
     pub has_seen_leader: bool,
+    /// The called node's last processes that have answered this coordinator, oldest first.
+    pub lineage: Vec<u64>,
 }
 
 /// What has expired: whatever was written at this position or a lower one.

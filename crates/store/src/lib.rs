@@ -15,7 +15,6 @@ mod gathering;
 #[cfg(test)]
 mod golden;
 mod handshake;
-mod lineage;
 mod membership;
 mod node;
 mod protocol;
@@ -32,6 +31,6 @@ pub use node::{WallClock, bootstrap, bootstrap_in_zones, run};
 
 use backtrail_node::blocking;
 use backtrail_store_client::{
-    agreement, beat, cluster_id, delays, encode, generation, layout, past, placement, rpc, space, unavailable, unix_us,
-    view, zones,
+    agreement, beat, cluster_id, delays, encode, generation, layout, lineage, past, placement, rpc, space, unavailable,
+    unix_us, view, zones,
 };

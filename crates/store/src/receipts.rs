@@ -4,12 +4,13 @@
 //! receipt is written after each sync and before the answer that depends on it, and is not copied or rolled back with the
 //! disk. So a disk that has all of its receipt has forgotten nothing, and its replica may go on as if it had been paused.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
-use crate::lineage::{Lineages, MOST_WITNESSES, is_quorum};
+use crate::lineage::{Lineages, Witnesses};
 use crate::node::{WallClock, boot_id};
 use crate::raft::{Group, Leader, LogId, node_id};
 
@@ -28,6 +29,10 @@ const PREFIX: &str = "backtrail-receipts-";
 /// An older receipt proves nothing: the node may have run on another machine since, or its machine may have gone back to
 /// a snapshot of its memory.
 const VALID_FOR: Duration = Duration::from_secs(60);
+/// A node that was last heard this long before another is probably silent, and is no witness.
+const NODES_WITHIN: Duration = Duration::from_secs(5);
+/// The same for a coordinator. It is shorter, so that one which was lost together with a node soon leaves the tie to the others.
+const COORDINATORS_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -44,7 +49,7 @@ pub struct Receipt {
 
 /// A receipt, with the boot in which it was written, the boot clock and the wall clock at that moment, its process, and
 /// its [witnesses](crate::lineage).
-type Slot = (String, i64, u64, u64, Vec<u64>, Receipt);
+type Slot = (String, i64, u64, u64, Witnesses, Receipt);
 
 pub struct Receipts {
     file: Option<File>,
@@ -53,7 +58,9 @@ pub struct Receipts {
     lineages: Mutex<Lineages>,
     /// It has this node's own lineage.
     lineage_file: Option<File>,
-    witnesses: Mutex<Vec<u64>>,
+    witnesses: Mutex<Witnesses>,
+    /// By process, the coordinators that have heard this one: when each last called, and the lineage that it has seen of this node.
+    coordinators: Mutex<BTreeMap<u64, (Instant, Vec<u64>)>>,
     boot_id: String,
     clock: WallClock,
     /// Of the replicas that have joined their groups in this process.
@@ -75,9 +82,19 @@ impl Receipts {
         remove_lapsed(run_dir);
         let lineages =
             Lineages::with_own(node, lineage_file.as_ref().and_then(read_lineage).unwrap_or_default()).into();
-        let (file, (issued, witnesses)) = (file.filter(|_| lineage_file.is_some()), <_>::default());
-        let receipts =
-            Self { file, node, process, lineages, lineage_file, witnesses, boot_id: boot_id(), clock, issued };
+        let (file, (issued, witnesses, coordinators)) = (file.filter(|_| lineage_file.is_some()), <_>::default());
+        let receipts = Self {
+            file,
+            node,
+            process,
+            lineages,
+            lineage_file,
+            witnesses,
+            coordinators,
+            boot_id: boot_id(),
+            clock,
+            issued,
+        };
         receipts.note_process(address, process);
         receipts
     }
@@ -94,7 +111,16 @@ impl Receipts {
         lineages.of(node).into()
     }
 
-    /// The group's last receipt, if it was still valid this long ago, and the nodes that have run since they heard its writer.
+    /// A coordinator's word counts only once it knows this process, and so would name it to a later one.
+    pub fn note_coordinator(&self, coordinator: u64, seen: &[u64]) {
+        if seen.last() == Some(&self.process) {
+            let mut coordinators = self.coordinators.lock();
+            coordinators.retain(|_, (called, _)| called.elapsed() < VALID_FOR);
+            coordinators.insert(coordinator, (Instant::now(), seen.into()));
+        }
+    }
+
+    /// The group's last receipt, if it was still valid this long ago, and the witnesses that have run since they heard its writer.
     ///
     /// A snapshot takes this machine's clock and files back with it, so other machines must bear the receipt out: by their
     /// time, and by the lineage that each has `seen` of this node.
@@ -111,16 +137,27 @@ impl Receipts {
             postcard::from_bytes(&bytes).ok()?;
         let steady_age_us: u64 = (self.clock.steady_us() - written_us).try_into().ok()?;
         let age = Duration::from_micros(steady_age_us.max(unix_us.saturating_sub(written_unix_us)));
+        let coordinators = self.coordinators.lock();
+        let by_coordinators = coordinators.iter().map(|(coordinator, (_, seen))| (*coordinator, &seen[..]));
+        let seen: Vec<_> = seen.iter().copied().chain(by_coordinators).collect();
         let testifying: BTreeSet<_> = seen.iter().filter(|(_, seen)| seen.contains(&writer)).map(|it| it.0).collect();
-        let is_last = is_quorum(&witnesses, |witness| testifying.contains(witness))
+        let is_last = witnesses.is_quorum(|witness| testifying.contains(witness))
             && seen.iter().all(|(_, seen)| self.lineages.lock().accounts_for(self.node, writer, seen));
         let is_recent = !boot_id.is_empty() && boot_id == self.boot_id && age < VALID_FOR + ago;
         (is_last && is_recent).then_some((receipt, testifying))
     }
 
-    /// For the receipts from now on: the nodes that were heard lately, with the one that was heard last at their head.
-    pub fn set_witnesses(&self, nodes: impl IntoIterator<Item = u64>) {
-        *self.witnesses.lock() = nodes.into_iter().filter(|node| *node != self.node).take(MOST_WITNESSES).collect();
+    /// For the receipts from now on, given when each node was last heard. A node that is starved or cut off just before it is
+    /// killed hears nobody, and keeps the witnesses that it had.
+    pub fn set_witnesses(&self, nodes: impl IntoIterator<Item = (Instant, u64)>) {
+        let nodes: Vec<_> = nodes.into_iter().filter(|(_, node)| *node != self.node).collect();
+        let latest = nodes.iter().map(|(heard, _)| *heard).max();
+        let lately = |mut all: Vec<(Instant, u64)>, within: Duration| {
+            all.sort_unstable_by_key(|&(heard, _)| Reverse(heard));
+            all.into_iter().take_while(move |&(heard, _)| Some(heard + within) > latest).map(|(_, witness)| witness)
+        };
+        let coordinators = self.coordinators.lock().iter().map(|(process, (called, _))| (*called, *process)).collect();
+        *self.witnesses.lock() = Witnesses::new(lately(nodes, NODES_WITHIN), lately(coordinators, COORDINATORS_WITHIN));
     }
 
     /// Call it before the replica takes any part in Raft.
@@ -197,7 +234,8 @@ mod tests {
         let (vote, generation) = (longest.map(|id| id.leader_id), Generation::of(u64::MAX));
         let receipt = Receipt { vote, next_vote: vote, last: longest, floor: longest, generation };
         let (writer, seen) = (open("a:1"), [(u64::MAX, &[u64::MAX][..])]);
-        writer.set_witnesses([u64::MAX; 99]);
+        (1..99).for_each(|number| writer.note_coordinator(u64::MAX - number, &[u64::MAX]));
+        writer.set_witnesses([(Instant::now(), u64::MAX); 99]);
         writer.begin(3, receipt);
         let read = |receipts: Receipts, group, ago, unix_us| {
             receipts.read(group, Duration::from_secs(ago), unix_us, &seen).map(|(receipt, _)| receipt)

@@ -34,6 +34,7 @@ use crate::cluster_id::ClusterId;
 use crate::delays::Judge;
 use crate::generation::Generation;
 use crate::layout::Layout;
+use crate::lineage::Lineages;
 use crate::protocol::{Hearsay, Lead, Request, RequestOf, Status};
 use crate::rpc::{Dialer, Link, Message};
 use crate::unavailable;
@@ -79,6 +80,8 @@ pub struct View {
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
     led_generation: Mutex<Option<Generation>>,
+    /// Of the processes that have answered, if this is a coordinator.
+    lineages: Mutex<Lineages>,
     judge: Mutex<Judge>,
     found_slow: Notify,
     /// Ends the polls at once. Each holds the view while it waits, so overlapping ones outlast its last owner.
@@ -108,6 +111,7 @@ impl View {
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             led_generation: Mutex::default(),
+            lineages: Mutex::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
             stop: CancellationToken::new(),
@@ -403,7 +407,8 @@ impl View {
             }
         }
         let (is_coordinator, has_seen_leader) = (self.is_coordinator, self.led_generation.lock().is_some());
-        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader }
+        let lineage = self.lineages.lock().of(node_id(&peer.advertised())).into();
+        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader, lineage }
     }
 
     /// Asks for one status, and says whether to go on.
@@ -451,6 +456,9 @@ impl View {
             return;
         }
         self.note_sighting(&status);
+        if self.is_coordinator {
+            self.lineages.lock().note(node_id(&status.address), status.process);
+        }
         if self.layout().is_some() {
             status.layout.iter().for_each(|layout| self.follow_restore(layout));
             status.layout.iter().filter(|layout| !self.is_given_up(layout)).for_each(|layout| self.offer(layout));

@@ -49,6 +49,7 @@ impl Context {
                     self.view.meet(&address);
                     callers_lineage = self.receipts.note_process(&address, process);
                 }
+                self.receipts.note_coordinator(process, &hearsay.lineage);
                 let layout_version = hearsay.layout_version;
                 self.take_hearsay(hearsay);
                 plain(Status { callers_lineage, ..self.status(layout_version) })

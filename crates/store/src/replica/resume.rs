@@ -1,9 +1,8 @@
 //! Going on by a [receipt](crate::receipts), when a voter that the replica should hear is silent.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use openraft::LogIdOptionExt;
 
@@ -11,9 +10,6 @@ use super::Replica;
 use crate::handshake::Testimony;
 use crate::raft::{Vote, node_id};
 use crate::receipts::Receipt;
-
-/// A node that was last heard this long before another is probably silent, and is no witness.
-const WITNESSES_WITHIN: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// The receipt that this replica had when it was `opened`, if its disk has all of it and going on would be of use.
@@ -80,16 +76,12 @@ impl Replica {
         self.context.receipts.update(self.group, |receipt| receipt.floor = floor);
     }
 
-    /// A node that is starved or cut off just before it is killed hears nobody, and keeps the witnesses that it had.
     fn name_witnesses(&self) {
         let others = self.context.view.peers().into_iter().filter(|peer| peer.address != self.context.address);
         let heard = others.filter_map(|peer| {
             let seen = peer.seen();
             (seen.status?.address == peer.address).then(|| (seen.answered, node_id(&peer.address)))
         });
-        let mut heard: Vec<_> = heard.collect();
-        heard.sort_unstable_by_key(|&(answered, _)| Reverse(answered));
-        let latest = heard.iter().take_while(|(answered, _)| heard[0].0 - *answered < WITNESSES_WITHIN);
-        self.context.receipts.set_witnesses(latest.map(|&(_, node)| node));
+        self.context.receipts.set_witnesses(heard);
     }
 }

@@ -31,19 +31,35 @@ async fn a_node_that_is_killed_beside_a_silent_one_does_not_stall_writes() {
     cluster.check(&[2], &writer.stored).await;
 }
 
-/// Of three nodes, the one that the killed one heard last is its deciding witness. Node 0's short silence makes that node 2.
+/// Of three nodes, the killed one has two witnesses, and the coordinators break the tie. Node 0's short silence makes node 2
+/// the one that it heard last.
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: writes have stalled")]
-async fn known_issue_one_of_three_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
+async fn one_of_three_nodes_that_is_killed_just_as_another_falls_silent_does_not_stall_writes() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    silence(&cluster, &mut writer, 0).await;
+    silence_briefly(&cluster, &mut writer, 0).await;
     cluster.cut(2, true);
     cluster.crash(1).await;
     cluster.cut(0, false);
     cluster.run(1);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(10), writer.store(10)).await;
-    assert!(stored.is_ok(), "KNOWN ISSUE: writes have stalled");
+    assert!(stored.is_ok(), "writes have stalled");
+    cluster.check(&[0, 1], &writer.stored).await;
+}
+
+/// As [`silence`], and the node is still a witness of node 1. A round in which the machine stalls is done again.
+async fn silence_briefly(cluster: &Cluster, writer: &mut Writer, node: usize) {
+    until("the silence is short", async || {
+        let began = std::time::Instant::now();
+        silence(cluster, writer, node).await;
+        let is_short = began.elapsed().as_millis() < 3500;
+        if !is_short {
+            cluster.cut(node, false);
+            cluster.settle().await;
+        }
+        is_short
+    })
+    .await;
 }
 
 /// Whichever node falls silent, two of the killed one's three witnesses are left. The killed one and the silent one each lead a group.
@@ -83,6 +99,12 @@ async fn a_machine_that_goes_back_within_a_minute_waits_although_no_live_node_ha
     check_old_logs_wait_for_the_silent_node(Rollback::MachineThatOnlyOneHeard).await;
 }
 
+/// The node went on by its receipt with one voter and the coordinators. Those that have replaced them never heard of that.
+#[tokio::test]
+async fn a_machine_that_goes_back_within_a_minute_waits_although_no_live_node_or_coordinator_has_heard_it_since() {
+    check_old_logs_wait_for_the_silent_node(Rollback::MachineWhoseCoordinatorsRestart).await;
+}
+
 #[derive(PartialEq)]
 enum Rollback {
     Disk,
@@ -91,6 +113,8 @@ enum Rollback {
     UnheardMachine,
     /// Node 0 is cut off for all the time that the snapshot undoes.
     MachineThatOnlyOneHeard,
+    /// The same, and the coordinators have restarted since.
+    MachineWhoseCoordinatorsRestart,
 }
 
 /// Only nodes 1 and 2 have the newest traces. Node 1's logs are rolled back, with no sign of that in its folder.
@@ -98,7 +122,9 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(10).await;
-    if rollback == Rollback::MachineThatOnlyOneHeard {
+    let only_one_hears =
+        matches!(rollback, Rollback::MachineThatOnlyOneHeard | Rollback::MachineWhoseCoordinatorsRestart);
+    if only_one_hears {
         silence(&cluster, &mut writer, 0).await;
         cluster.crash(1).await;
     } else {
@@ -109,7 +135,7 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     copy(&cluster.data(1), &old);
     copy(&memory, &old_memory);
     cluster.run(1);
-    if rollback != Rollback::MachineThatOnlyOneHeard {
+    if !only_one_hears {
         cluster.settle().await;
         cluster.cut(0, true);
     }
@@ -123,6 +149,11 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
         let lineages = names.find(|name| name.to_str().unwrap().ends_with("-lineages")).unwrap();
         std::fs::copy(memory.join(&lineages), old_memory.join(&lineages)).unwrap();
         [0, 2].into_iter().for_each(|node| cluster.stores[node].config.wall_clock.set_skipped(120));
+    }
+    if rollback == Rollback::MachineWhoseCoordinatorsRestart {
+        let stored = std::mem::take(&mut writer.stored);
+        writer = writer.restarted(&cluster);
+        writer.stored = stored;
     }
     if rollback != Rollback::Disk {
         copy(&old_memory, &memory);

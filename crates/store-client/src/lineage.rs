@@ -1,22 +1,42 @@
 //! Which processes have run as each store node, as far as this machine has seen.
 //!
-//! A [receipt](crate::receipts) vouches for a disk only if no process has acknowledged anything without updating it. Such a
+//! A store node's receipt vouches for a disk only if no process has acknowledged anything without updating it. Such a
 //! process ran on another machine, or was erased by a snapshot of this one. It had to call other nodes first, so they name it.
 //!
-//! A receipt lists its *witnesses*: the nodes that its writer heard last. Each process that goes on by it must have called a
-//! quorum of them. So of two that start from one snapshot, the second meets a node that has heard the first.
+//! A receipt lists its [`Witnesses`]. Each process that goes on by it must have been heard by a quorum of them. So of two
+//! that start from one snapshot, the second meets a witness that has heard the first.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 /// A node that starts this often without rejoining a group has to hear every voter.
 const KEPT: usize = 8;
+const MOST_NODES: usize = 15;
+const MOST_COORDINATORS: usize = 7;
 
-pub const MOST_WITNESSES: usize = 15;
+/// Those that a receipt's writer had heard lately: store nodes by their IDs, and coordinators by their processes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Witnesses {
+    nodes: Vec<u64>,
+    coordinators: Vec<u64>,
+}
 
-/// Whether most of the witnesses testify, or half of them with the first. Any two such sets share a node.
-pub fn is_quorum(witnesses: &[u64], testifies: impl Fn(&u64) -> bool) -> bool {
-    let first = witnesses.first().is_some_and(&testifies);
-    2 * witnesses.iter().filter(|witness| testifies(witness)).count() + usize::from(first) > witnesses.len()
+impl Witnesses {
+    /// Each list begins with the one that was heard last.
+    pub fn new(nodes: impl IntoIterator<Item = u64>, coordinators: impl IntoIterator<Item = u64>) -> Self {
+        let nodes = nodes.into_iter().take(MOST_NODES).collect();
+        Self { nodes, coordinators: coordinators.into_iter().take(MOST_COORDINATORS).collect() }
+    }
+
+    /// Whether most of the nodes testify. The coordinators break a tie, and their first breaks one among them. With no
+    /// coordinators the first node does. Any two such sets share a witness.
+    pub fn is_quorum(&self, testifies: impl Fn(&u64) -> bool) -> bool {
+        let majority = |all: &[u64]| (2 * all.iter().filter(|witness| testifies(witness)).count()).cmp(&all.len());
+        let verdict = majority(&self.nodes).then(majority(&self.coordinators));
+        let first = self.coordinators.first().or(self.nodes.first());
+        !self.nodes.is_empty() && (verdict.is_gt() || verdict.is_eq() && first.is_some_and(&testifies))
+    }
 }
 
 /// By node ID, the last processes, oldest first.
@@ -74,9 +94,10 @@ mod tests {
 
     #[test]
     fn any_two_quorums_of_witnesses_share_one() {
-        for count in 0..=6 {
-            let witnesses = Vec::from_iter(0..count);
-            let is_quorum = |set: &u64| is_quorum(&witnesses, |witness| set >> witness & 1 == 1);
+        for (nodes, coordinators) in (1..=5).flat_map(|nodes| (0..=4).map(move |others| (nodes, others))) {
+            let count = nodes + coordinators;
+            let witnesses = Witnesses::new(0..nodes, nodes..count);
+            let is_quorum = |set: &u64| witnesses.is_quorum(|witness| set >> witness & 1 == 1);
             let quorums = Vec::from_iter((0..1 << count).filter(is_quorum));
             assert_eq!(quorums.len(), (1 << count) / 2, "of each set and its complement, one is a quorum");
             assert!(quorums.iter().all(|one| quorums.iter().all(|other| one & other != 0)));
