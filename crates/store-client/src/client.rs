@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use backtrail_model::ruling::Decree;
 use backtrail_model::version::{Build, TooNew};
-use backtrail_model::{Attempt, Class, RefusalReason, Text, TraceId};
+use backtrail_model::{Attempt, Class, Refusal, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
@@ -304,12 +304,7 @@ impl Shared {
     }
 
     async fn sync(self: Arc<Self>, fleet: Group, mut sync: Box<Sync>) {
-        let refusals = std::mem::take(&mut sync.refusals);
-        if !refusals.is_empty() {
-            let notes = Message::new(&Request::Notes { refusals }, []);
-            // Just after this process was paused no node counts as live, and these are not sent again.
-            self.view.peers().into_iter().for_each(|peer| self.tell(peer, notes.clone()));
-        }
+        self.tell_refusals(&std::mem::take(&mut sync.refusals));
         let is_urgent = sync.registered.len() + sync.departed.len() + sync.manual_outcomes.len() > 0;
         if !is_urgent && sync.roster_version > 0 && self.coordinators(fleet) > 1 {
             beat::next(SYNC_PERIOD).await;
@@ -318,6 +313,20 @@ impl Shared {
         let synced: Box<Synced> = self.insist(fleet, Request::Sync(sync.into()), None).await;
         self.weight.store(synced.tier.weight(id), Relaxed);
         self.replies.send(vec![StoreReply::Sync(synced)]).ok();
+    }
+
+    /// Each goes to its shard's nodes, live or not: just after this process was paused none counts as live, and these are
+    /// not sent again.
+    fn tell_refusals(&self, refusals: &[Refusal]) {
+        let Some(layout) = self.view.layout().filter(|_| !refusals.is_empty()) else { return };
+        let mut by_node = HashMap::<&String, Vec<Refusal>>::default();
+        for refusal in refusals {
+            let nodes = &layout.places[refusal.trace.shard(layout.shards()) as usize];
+            nodes.iter().for_each(|node| by_node.entry(node).or_default().push(*refusal));
+        }
+        for (node, refusals) in by_node {
+            self.tell(self.view.route_to(node), Message::new(&Request::Notes { refusals }, []));
+        }
     }
 
     /// Reads one page at a time, since a coordinator's death is when the store is busiest.

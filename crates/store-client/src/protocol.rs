@@ -40,7 +40,7 @@ pub enum RequestOf<Inner> {
     Priors(Group, Vec<TraceId>),
     /// `Synced`.
     Sync(SyncCall),
-    /// Nothing. It goes to every node, which keeps it in memory.
+    /// Nothing. It goes to the nodes of the traces' shards, which keep it in memory.
     Notes {
         #[serde(with = "positional")]
         refusals: Vec<Refusal>,

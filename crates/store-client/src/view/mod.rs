@@ -149,6 +149,12 @@ impl View {
         peer
     }
 
+    /// The peer through which a node answers, which may be another name for it, or else its own address.
+    pub fn route_to(&self, address: &str) -> Arc<Peer> {
+        let live = self.live().into_iter().find(|(_, status)| status.address == address);
+        live.map_or_else(|| self.peer(address), |(peer, _)| peer)
+    }
+
     pub fn peers(&self) -> Vec<Arc<Peer>> {
         self.peers.lock().values().cloned().collect()
     }

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Deref;
 
 use backtrail_api::{Absence, Stretch};
 use backtrail_model::{
@@ -32,6 +33,7 @@ const MOST_HANDED: usize = 100_000;
 /// Yet a shard's share is at least this. A tally takes over 2 s while any shard is slow, and the others must keep up with a
 /// storm in which every trigger is refused.
 const LEAST_SHARE: usize = 32_000;
+const ACCOUNTS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
@@ -243,15 +245,28 @@ impl Fleet {
 
     /// For each trace: pending if a trigger for it is, whether manual or a host's, or else refused if a refusal has
     /// yet to reach its shard.
-    pub fn absences(&self, traces: &[TraceId]) -> Vec<Absence> {
-        let refusal = |trace| self.books.refused.latest(trace).map(|row| row.refused.describe(trace, row.origin));
-        let absence = |&trace| (trace, refusal(trace).map_or(Absence::Unknown, Absence::Refused));
-        let mut found: HashMap<_, _> = traces.iter().map(absence).collect();
-        let live = self.books.accounts.values().filter(|account| account.end.is_none());
-        for trace in live.flat_map(Account::uncovered).map(|trigger| trigger.trace).chain(self.triggered()) {
-            found.entry(trace).and_modify(|absence| *absence = Absence::Pending);
+    ///
+    /// A storm has a million pending triggers, so the fleet is `locked` for a few hosts at a time. The refusals are read
+    /// last, and so include a trigger that is refused meanwhile.
+    pub fn absences<F: Deref<Target = Self>>(locked: impl Fn() -> F, traces: &[TraceId]) -> Vec<Absence> {
+        let mut is_pending: HashMap<_, _> = traces.iter().map(|&trace| (trace, false)).collect();
+        let mut note = |trace| is_pending.get_mut(&trace).into_iter().for_each(|is_pending| *is_pending = true);
+        let mut next = Some((HostId(0), Epoch(0)));
+        while let Some(first) = next {
+            let fleet = locked();
+            let mut accounts = fleet.books.accounts.range(first..);
+            let live = accounts.by_ref().take(ACCOUNTS_AT_ONCE).filter(|(_, account)| account.end.is_none());
+            live.flat_map(|(_, account)| account.uncovered()).for_each(|trigger| note(trigger.trace));
+            next = accounts.next().map(|(origin, _)| *origin);
         }
-        traces.iter().map(|trace| found[trace].clone()).collect()
+        let fleet = locked();
+        fleet.triggered().for_each(note);
+        let absence = |&trace| match fleet.books.refused.latest(trace) {
+            _ if is_pending[&trace] => Absence::Pending,
+            Some(row) => Absence::Refused(row.refused.describe(trace, row.origin)),
+            None => Absence::Unknown,
+        };
+        traces.iter().map(absence).collect()
     }
 
     pub fn questions(&self, shards: u32) -> Questions {

@@ -243,8 +243,9 @@ fn one_tally_hands_a_full_tier_the_refusals_of_a_round_that_a_slow_shard_held_up
 
 #[test]
 fn a_store_that_has_gone_back_has_the_pending_triggers_named_again() {
-    let are_pending =
-        |rig: &Rig| [0, 1, 2].map(|it| rig.fleet.absences(&[trace(it)]) == [backtrail_api::Absence::Pending]);
+    let are_pending = |rig: &Rig| {
+        [0, 1, 2].map(|it| Fleet::absences(|| &rig.fleet, &[trace(it)]) == [backtrail_api::Absence::Pending])
+    };
     let mut rig = Rig::new();
     rig.report(1, &[0], &[]);
     let backup = rig.fleet.clone();
@@ -256,4 +257,17 @@ fn a_store_that_has_gone_back_has_the_pending_triggers_named_again() {
     assert_eq!((are_pending(&rig), rig.named_below), ([true, false, false], 2));
     rig.report(3, &[2, 0], &[]);
     assert_eq!((are_pending(&rig), rig.named_below), ([true, false, true], 3));
+}
+
+#[test]
+fn a_trigger_that_is_refused_during_a_lookup_is_not_missed() {
+    let mut rig = Rig::new();
+    rig.report(1, &[0], &[]);
+    let pending = rig.fleet.clone();
+    rig.report(1, &[], &[0]);
+    for turns_before in 0..3 {
+        let turn = std::cell::Cell::new(0);
+        let locked = || if turn.replace(turn.get() + 1) < turns_before { &pending } else { &rig.fleet };
+        assert_ne!(Fleet::absences(locked, &[trace(0)]), [backtrail_api::Absence::Unknown]);
+    }
 }

@@ -152,14 +152,7 @@ impl Context {
                 let api = self.api.lock().clone().ok_or_else(|| unavailable("the node is starting"))?;
                 Ok(Message::answer((), [api.answer_about_rates(question).await]))
             }
-            Inner::Triggered(traces) => {
-                let replica = self.fleet_replica()?;
-                replica.barrier().await?;
-                let (unix_ms, retention) = (self.now_us() / 1000, self.poll_clocks().agreement.retention);
-                let fleet = &replica.fleet.lock().fleet;
-                let blind_spots = fleet.blind_spots(unix_ms, retention.as_millis() as u64);
-                plain((fleet.absences(&traces), blind_spots, fleet.has_hosts()))
-            }
+            Inner::Triggered(traces) => plain(self.triggered(traces).await?),
             Inner::HostNames(hosts) => {
                 let replica = self.fleet_replica()?;
                 let state = replica.fleet.lock();

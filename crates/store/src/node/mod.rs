@@ -19,6 +19,7 @@ mod restoring;
 mod retention;
 mod store;
 mod tally;
+pub mod triggered;
 mod upkeep;
 mod versions;
 mod watched;

@@ -58,6 +58,7 @@ pub struct Replica {
     /// A shard has an index, and the fleet's group has `fleet`.
     index: Option<Index>,
     pub fleet: Mutex<FleetState>,
+    pub passes: crate::node::triggered::Passes,
     pub forwarded: AtomicU64,
     unforwarded: unforwarded::Unforwarded,
     expiring: expiry::Expiring,

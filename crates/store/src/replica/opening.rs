@@ -172,6 +172,7 @@ impl Replica {
             floor: <_>::default(),
             joined: <_>::default(),
             leading: <_>::default(),
+            passes: <_>::default(),
             claims: <_>::default(),
             gathering: <_>::default(),
             heads: <_>::default(),
