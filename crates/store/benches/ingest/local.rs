@@ -3,17 +3,55 @@
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use anyhow::ensure;
 use backtrail_node::Role;
 use backtrail_node::certificates::Authority;
+use backtrail_store::{Config, Zones};
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::Options;
+
+const POLL: Duration = Duration::from_millis(50);
+/// Long enough for a node to lose its vote, and to have to catch up from the others' disks.
+const DOWNTIME: Duration = Duration::from_secs(3);
 
 pub struct Store {
     pub process: Child,
     pub http: String,
+    command: Command,
+}
+
+impl Store {
+    pub async fn until_ready(&self, http: &reqwest::Client) {
+        while !http.get(format!("http://{}/ready", self.http)).send().await.is_ok_and(|it| it.status() == 200) {
+            sleep(POLL).await;
+        }
+    }
+
+    pub async fn restart(&mut self, http: &reqwest::Client) -> anyhow::Result<()> {
+        kill_process(Pid::from_child(&self.process), Signal::TERM)?;
+        while self.process.try_wait()?.is_none() {
+            sleep(POLL).await;
+        }
+        sleep(DOWNTIME).await;
+        self.process = self.command.spawn()?;
+        self.until_ready(http).await;
+        Ok(())
+    }
+}
+
+/// Runs a store node until SIGTERM.
+pub async fn serve(config: Config) -> anyhow::Result<()> {
+    let (shutdown, mut terminate) = (CancellationToken::new(), signal(SignalKind::terminate())?);
+    let stop = shutdown.clone();
+    tokio::spawn(async move { terminate.recv().await.inspect(|()| stop.cancel()) });
+    backtrail_store::run(config, shutdown).await
 }
 
 impl Drop for Store {
@@ -66,19 +104,22 @@ pub fn start(dir: &Path, options: &Options) -> anyhow::Result<(Vec<Store>, Vec<S
     let mut addresses: Vec<_> =
         sockets.into_iter().flat_map(|socket| socket.local_addr()).map(|it| it.to_string()).collect();
     let https = addresses.split_off(count);
+    let zone = |(place, address): (usize, &String)| (address.clone(), format!("zone-{}", place * 3 / count));
+    let zones: Zones = addresses.iter().enumerate().filter(|_| options.zones).map(zone).collect();
     let start = |(address, http): (&String, String)| {
         let data = dir.join(address.replace(':', "-"));
-        backtrail_store::bootstrap(&data, address, &addresses, options.shards)?;
+        backtrail_store::bootstrap_in_zones(&data, address, &addresses, &zones, options.shards)?;
         let arguments = ["store", "--listen", address, "--http", &http, "--peers", &addresses.join(","), "--data-dir"];
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments).arg(data).envs(tls.iter().map(|tls| ("BACKTRAIL_TLS_DIR", tls)));
+        command.envs(zones.get(address).map(|zone| ("BACKTRAIL_ZONE", zone)));
         // As in `backtrail store`, whose warm memory would hold all of this.
         command.env("MIMALLOC_PURGE_DELAY", "-1");
         if let Some(each) = options.store_cpus.map(usize::from) {
             ensure!(each < cpus.len(), "there are too few CPUs for {count} stores of {each}, and the clients");
             hold_to(cpus.drain(..each).as_slice())?;
         }
-        let store = Store { process: command.spawn()?, http };
+        let store = Store { process: command.spawn()?, http, command };
         hold_to(&cpus).map(|()| store)
     };
     Ok((addresses.iter().zip(https).map(start).collect::<anyhow::Result<_>>()?, addresses))

@@ -63,6 +63,12 @@ struct Options {
     /// Sends this signal, KILL or STOP, to one store halfway
     #[arg(long)]
     signal: Option<String>,
+    /// Spreads the stores over three zones, and sends --signal to all of one. STOP is then as silent as a loss of power
+    #[arg(long)]
+    zones: bool,
+    /// Stops and starts the stores one at a time, throughout the load
+    #[arg(long, conflicts_with_all = ["signal", "store_cpus", "connect"])]
+    roll: bool,
     #[arg(long, hide = true)]
     bench: bool,
 }
@@ -77,16 +83,16 @@ fn main() -> anyhow::Result<()> {
     let runtime = |threads| tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
     if std::env::args().nth(1).as_deref() == Some("store") {
         let config = StoreOptions::parse_from(std::env::args().skip(1)).config;
-        return runtime(config.worker_threads())?.block_on(backtrail_store::run(config, <_>::default()));
+        return runtime(config.worker_threads())?.block_on(local::serve(config));
     }
     let mut options = Options::parse();
     if !options.connect.is_empty() {
-        return runtime(4)?.block_on(drive(&options, &[], &options.connect));
+        return runtime(4)?.block_on(drive(&options, &mut [], &options.connect));
     }
     let dir = tempfile::tempdir_in(options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
-    let (stores, addresses) = local::start(dir.path(), &options)?;
+    let (mut stores, addresses) = local::start(dir.path(), &options)?;
     options.node.tls_dir = options.tls.then(|| local::issue(dir.path(), Role::Coordinator)).transpose()?;
-    runtime(4)?.block_on(drive(&options, &stores, &addresses))
+    runtime(4)?.block_on(drive(&options, &mut stores, &addresses))
 }
 
 /// The median, the 99th percentile and the largest.
@@ -95,21 +101,43 @@ fn quantiles(mut values: Vec<f64>) -> [f64; 3] {
     [0.5, 0.99, 1.0].map(|share| values[((values.len() - 1) as f64 * share) as usize])
 }
 
-async fn drive(options: &Options, stores: &[Store], addresses: &[String]) -> anyhow::Result<()> {
-    let http = reqwest::Client::builder().no_proxy().build()?;
-    for store in stores {
-        while !http.get(format!("http://{}/ready", store.http)).send().await.is_ok_and(|it| it.status() == 200) {
-            sleep(Duration::from_millis(50)).await;
+async fn roll(options: &Options, stores: &mut [Store], load: &mut Load, http: &reqwest::Client) -> anyhow::Result<()> {
+    let (started, mut restarts) = (Instant::now(), 0);
+    let rolling = async {
+        while started.elapsed().as_secs() < options.seconds {
+            sleep(Duration::from_secs(1)).await;
+            stores[restarts % stores.len()].restart(http).await?;
+            restarts += 1;
         }
+        Ok(())
+    };
+    let (waits_ms, ()) = tokio::try_join!(load.run(options, || {}), rolling)?;
+    for _ in 0..options.checks.get() {
+        load.check_any().await?;
+    }
+    let [p50, p99, max] = quantiles(waits_ms);
+    println!("{restarts} restarts; wait p50 {p50:.0} p99 {p99:.0} max {max:.0} ms");
+    Ok(())
+}
+
+async fn drive(options: &Options, stores: &mut [Store], addresses: &[String]) -> anyhow::Result<()> {
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    for store in &*stores {
+        store.until_ready(&http).await;
     }
     let mut load = Load::new(options, &options.node, addresses)?;
     sleep(Duration::from_millis(500)).await;
 
+    if options.roll {
+        return roll(options, stores, &mut load, &http).await;
+    }
+    let signalled = options.signal.as_ref().map_or(0, |_| if options.zones { stores.len().div_ceil(3) } else { 1 });
     let pids: Vec<_> = [std::process::id()].into_iter().chain(stores.iter().map(|store| store.process.id())).collect();
     let measure = || pids.iter().map(|&pid| usage(pid)).collect::<anyhow::Result<Vec<_>>>();
     let signal = || {
         if let Some(signal) = &options.signal {
-            let killed = Command::new("kill").args(["-s", signal, &pids[1].to_string()]).status();
+            let killed =
+                Command::new("kill").args(["-s", signal]).args(pids[1..=signalled].iter().map(u32::to_string)).status();
             assert!(killed.is_ok_and(|status| status.success()), "kill failed");
         }
     };
@@ -136,7 +164,7 @@ async fn drive(options: &Options, stores: &[Store], addresses: &[String]) -> any
     }
 
     let mut reads_ms = Vec::new();
-    for store in stores[usize::from(options.signal.is_some())..].iter().cycle().take(options.checks.get()) {
+    for store in stores[signalled..].iter().cycle().take(options.checks.get()) {
         let (trace, asked) = (load.any_trace(), Instant::now());
         let response = http.get(format!("http://{}/api/v1/traces/{trace}", store.http)).send().await?;
         let body = response.error_for_status()?.text().await?;
