@@ -15,14 +15,13 @@ const END: Time = START + SECONDS as Time * SECOND;
 /// A coordinator's `memory` and `max_traces`, which stand to this storm about as the defaults do to a real one.
 const ROOM: (u64, usize) = (9_240_000, 660);
 
-/// The survivors can each store about 40 traces a second, with that `bottleneck`.
-fn check_survivors(bottleneck: FaultKind, least_percent_in_time: usize) {
+/// Returns the share of the traces that had a hold, and so cost their fingerprints twice.
+fn check_survivors(bottleneck: FaultKind, death: FaultKind, least_percent_in_time: usize) -> f64 {
     let mut scenario =
         Scenario { coordinators: 6, export_wait: true, export_delay: 6 * SECOND, ..storm(0, bottleneck) };
     (scenario.workload.requests, scenario.workload.period) = (OFFERED_PER_S * SECONDS, END - START);
     let fault = |at, kind| move |coordinator| Fault { at, lasts: NEVER, kind, host: 0, coordinator };
-    scenario.faults =
-        (0..6).map(fault(START, bottleneck)).chain((0..2).map(fault(KILLED_AT, FaultKind::KillCoordinator))).collect();
+    scenario.faults = (0..6).map(fault(START, bottleneck)).chain((0..2).map(fault(KILLED_AT, death))).collect();
     let mut world = World::with_room(&scenario, None, None, Some(ROOM));
     world.run_until(END);
     let is_late = |trace: &&Trace| {
@@ -32,17 +31,27 @@ fn check_survivors(bottleneck: FaultKind, least_percent_in_time: usize) {
     let (count, late) = (due.clone().count(), Vec::from_iter(due.filter(is_late)));
     assert!(100 * (count - late.len()) >= least_percent_in_time * count, "{} of {count} are late", late.len());
     assert_eq!(late.iter().filter(|trace| trace.triggers[0].class == Class::Error).count(), 0, "late errors");
-    let offers: u64 = world.coordinators.iter().flat_map(|it| &it.core).map(|core| core.stats().offers).sum();
+    let stats = world.coordinators.iter().flat_map(|it| &it.core).map(|core| core.stats());
+    let offers: u64 = stats.clone().map(|stats| stats.offers).sum();
     let triggers: usize = world.truth.traces.iter().map(|trace| trace.triggers.len()).sum();
     assert!(offers as usize <= triggers * 6 / 5, "{offers} offers for {triggers} triggers");
+    stats.map(|stats| stats.held).sum::<u64>() as f64 / world.truth.traces.len() as f64
 }
 
+/// Here and in the next test, each can store about 40 traces a second.
 #[test]
 fn survivors_that_are_short_of_cpu_store_nearly_all_in_time() {
-    check_survivors(FaultKind::SlowCoordinatorCpu { per_message: 2 * MS }, 85);
+    check_survivors(FaultKind::SlowCoordinatorCpu { per_message: 2 * MS }, FaultKind::KillCoordinator, 85);
 }
 
 #[test]
 fn survivors_with_narrow_links_store_every_error_in_time() {
-    check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_000_000 }, 80);
+    check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_000_000 }, FaultKind::KillCoordinator, 80);
+}
+
+#[test]
+fn survivors_with_a_third_to_spare_take_over_from_a_loss_of_power_with_hardly_a_queue() {
+    let held =
+        check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_700_000 }, FaultKind::LoseCoordinator, 100);
+    assert!(held < 0.015, "{held}");
 }

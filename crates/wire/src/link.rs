@@ -178,6 +178,8 @@ pub struct Offer {
     pub reason: OfferReason,
     /// How long the agent has had this offer to make. The seal's deadline counts from then.
     pub waited_ms: u32,
+    /// An earlier coordinator has pinned the trace on every host, as its [`Pace`] said.
+    pub is_pinned: bool,
     /// The hosts that the piece's trails name, each once.
     pub crumbs: SmallVec<[Crumb; 8]>,
 }
@@ -275,6 +277,16 @@ pub struct RollCall {
     pub since_ms: u64,
     /// Asks for notes just once, in [`RollAnswer::recalled`].
     pub recall: Option<Box<Wanted>>,
+    pub pace: Option<Pace>,
+}
+
+/// The coordinator has more settling traces than its peers could take over at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// Every host within reach has answered the rounds before this one.
+    pub pinned_before: u64,
+    /// A trace that they named is offered to another coordinator only this long after its trigger.
+    pub wait_ms: u16,
 }
 
 impl RollCall {

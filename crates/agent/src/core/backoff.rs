@@ -64,7 +64,9 @@ impl Links {
         }
         let since_ms = self[place].in_doubt_since_ms()?.max(offered.at_ms);
         let is_young = pin.pending.first().is_some_and(|first| since_ms < first.since_ms + MOVABLE_FOR_MS);
-        let stay_ms = if pin.rank >= Rank::Error { ERROR_STAY_MS } else { STAY_MS };
+        // A coordinator that showed no strain has more likely died, and its paced traces make no burst if it has not.
+        let is_sudden = pin.paced.is_some() && !self[place].is_overloaded(since_ms);
+        let stay_ms = if pin.rank >= Rank::Error || is_sudden { ERROR_STAY_MS } else { STAY_MS };
         let are_both_behind = self[place].was_behind(since_ms) && self[owner].was_behind(since_ms);
         (was_called || !is_young || are_both_behind)
             .then_some(since_ms + (stay_ms << offered.moves.min(MOST_DOUBLINGS)))

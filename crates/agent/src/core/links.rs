@@ -83,6 +83,7 @@ pub struct Link {
     pub pings: usize,
     /// For the next answer to a roll call.
     pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
+    pub named: super::handover::Named,
     pub follower: super::notes::Follower,
     pub out: Vec<ToCoordinator>,
 }

@@ -9,6 +9,7 @@ mod checkpoints;
 mod clock;
 mod fetching;
 mod former_statuses;
+mod handover;
 mod ingest;
 mod inquiries;
 mod links;
@@ -193,7 +194,7 @@ pub struct Agent {
     /// When the carried records were last read for their templates.
     carried_read_ms: u64,
     /// The host is leaving and has little time left, so no trace should keep a pin here only to wait.
-    pub is_in_a_hurry: bool,
+    is_in_a_hurry: bool,
     /// When a consumer's span last came without some of its links.
     dropped_links_ms: Option<u64>,
 }

@@ -159,11 +159,11 @@ impl Agent {
             return self.links.starting_until_ms(now_ms);
         };
         let pin = self.pins.get(hash)?;
-        if self.links[owner].is_overloaded(now_ms)
-            && let Some(until_ms) = self.links.backoff_until_ms(owner, pin, self.was_called(hash))
-            && now_ms < until_ms
-        {
-            return Some(until_ms);
+        let backoff = || self.links.backoff_until_ms(owner, pin, self.was_called(hash));
+        let until_ms =
+            self.links[owner].is_overloaded(now_ms).then(backoff).flatten().max(self.handover_ms(pin, owner));
+        if Some(now_ms) < until_ms {
+            return until_ms;
         }
         let pin = self.pins.get_mut(hash)?;
         // Coordinators that are behind fall silent in turn. Offering each its whole queue again would keep them so for ever.
@@ -196,12 +196,15 @@ impl Agent {
         let (pin, now_ms) = (self.pins.get_mut(hash).expect("only a pin is offered"), self.now.ms);
         pin.read_up(&mut self.pool, self.now);
         if pin.pending.iter().any(|pending| !pending.offered) {
+            // A new trigger may raise the rank of the other hosts' pins.
+            pin.paced = None;
             pin.informed.clear();
         }
         pin.informed.add(owner);
+        let is_pinned = pin.paced.is_some();
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
-            let offer = Offer { trace: pin.trace, reason, waited_ms, crumbs: pin.learnt.crumbs[..].into() };
+            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned, crumbs: pin.learnt.crumbs[..].into() };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
             self.links[owner].window.note_sent();
         };

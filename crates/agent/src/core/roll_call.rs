@@ -21,6 +21,7 @@ impl Agent {
         let batches = groups.iter().flat_map(|group| Class::ALL.into_iter().zip(group));
         for (class, batch) in batches.filter(|(_, batch)| !batch.is_empty()) {
             for (place, called) in self.pool.sift(batch) {
+                self.note_named(link, call, called);
                 if self.has_news(link, called, call.since_ms) {
                     answer.hits.push(before + place);
                     match self.find(called) {
@@ -36,6 +37,7 @@ impl Agent {
         if call.round < RollCall::INHERITED {
             answer.alerts = std::mem::take(&mut self.links[link].alerts).into_iter().collect();
         }
+        self.take_pace(link, call);
         self.answer_for_notes(link, call, &mut answer);
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };

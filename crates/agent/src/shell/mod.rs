@@ -334,7 +334,9 @@ impl Turns<'_> {
         let mut free_since_ms = None;
         self.until(|host, now| {
             host.drain.run(&mut host.agent, &self::now);
-            host.agent.is_in_a_hurry = now.ms + LEAVING_MS / 2 >= give_up_ms;
+            if now.ms + LEAVING_MS / 2 >= give_up_ms {
+                host.agent.hurry();
+            }
             let may_leave = may_leave(host, now);
             let stays = matches!(stop, Stop::Restart) && !may_leave;
             let is_last_chance = now.ms + LAST_CHANCE_MS >= give_up_ms && host.agent.may_say_goodbye();

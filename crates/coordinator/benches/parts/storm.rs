@@ -176,7 +176,13 @@ impl Storm {
             let trigger = Trigger { id, class, kind: 1, unix_us: self.now.as_micros() as u64 };
             let cause = Cause { rule: class.name().into(), operation: "GET /quotes".into(), ..Cause::default() };
             let reason = OfferReason::Fired { trigger, cause, repeats: 0 };
-            let offer = Offer { trace: request.trace, reason, waited_ms, crumbs: request.neighbours(place).collect() };
+            let offer = Offer {
+                trace: request.trace,
+                reason,
+                waited_ms,
+                is_pinned: false,
+                crumbs: request.neighbours(place).collect(),
+            };
             self.links[visit.host].1.push(ToCoordinator::Offer(Box::new(offer)));
         }
         // A host waits for a frame only once frames keep coming.

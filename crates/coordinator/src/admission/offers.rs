@@ -72,7 +72,10 @@ fn a_flood_of_slow_offers_is_bounded_and_displaces_no_error() {
         let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 };
         let trigger = Trigger { id, class: if number == 0 { Class::Error } else { Class::Slow }, kind: 0, unix_us: 0 };
         let (trace, reason) = ((number as u128).into(), OfferReason::Orphaned { trigger });
-        offers.push(number, Box::new(Offer { trace, reason, waited_ms: 0, crumbs: Default::default() }));
+        offers.push(
+            number,
+            Box::new(Offer { trace, reason, waited_ms: 0, is_pinned: false, crumbs: Default::default() }),
+        );
     }
     assert_eq!((offers.len(), offers.triggers.len()), (MOST_WAITING, MOST_WAITING));
     assert!(offers.has_trigger_for(0.into()));

@@ -74,6 +74,7 @@ impl Coordinator {
         fleet.date_founding(*now);
         self.entries.tick(fleet, *now);
         rounds.trim(fleet, *now);
+        rounds.review_pace(fleet, settings, self.stats.settling, *now);
         rounds.review_notes(fleet, settings, &self.tier, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
         if let Some(decree) = rounds.rule(fleet, *store_clock, *now) {

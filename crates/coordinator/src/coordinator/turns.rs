@@ -234,7 +234,13 @@ mod tests {
             let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
             let (trigger, cause) = (Trigger { id, class, kind: 0, unix_us: 1 }, Cause::default());
             let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause, repeats: 0 });
-            ToCoordinator::Offer(Box::new(Offer { trace, reason, waited_ms: 0, crumbs: Default::default() }))
+            ToCoordinator::Offer(Box::new(Offer {
+                trace,
+                reason,
+                waited_ms: 0,
+                is_pinned: false,
+                crumbs: Default::default(),
+            }))
         };
         let messages = [hello].into_iter().chain((1..=count as u64).map(offer)).collect();
         core.handle_agent(Duration::ZERO, LinkId(1), &mut Intake::default(), messages).unwrap();

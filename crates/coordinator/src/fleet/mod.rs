@@ -11,6 +11,7 @@ mod looks;
 mod lost_entries;
 mod narrowing;
 mod outboxes;
+mod pacing;
 mod roster;
 mod rounds;
 mod services;

@@ -9,7 +9,7 @@ use super::advance::DECISIONS_PER_TURN;
 use super::backlog::{Claim, Waiting};
 use super::{LASTING_REASONS, Turn, refusal_key};
 use crate::admission::{Admission, Admitted, Place, Seat, most_held};
-use crate::time::Instant;
+use crate::time::{Instant, Micros, millis};
 use crate::trace::{Charge, Collection, Effect};
 
 /// Work on stored traces queues as one more kind of slow trace.
@@ -20,6 +20,8 @@ const ERRORS_ROOMS: usize = 4;
 /// A turn begins at most so many traces, and so many span bytes. A part that lacks CPU then takes longer over each turn and
 /// so begins fewer, while its turns stay near 30 ms. Offers are therefore read, and pins made, in time at any load.
 const BEGUN_IN_A_TURN: (u64, u64) = (320, 8 << 20);
+/// Slow traces go newest first. One that is taken over as its wait ends counts as the newest for as long as it can be in time.
+const HEIRS_HEAD_START: Micros = millis(2_500);
 
 /// A part's share of what the coordinator may take on.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,8 @@ impl Turn<'_> {
         }
         let trigger = claim.trigger();
         let (class, kind) = trigger.map_or(LATE_WORK, |trigger| (trigger.class, trigger.kind));
-        let place = Place { class, kind, since: self.shared.now };
+        let head_start = if class == Class::Slow && claim.is_pinned() { HEIRS_HEAD_START } else { Micros::ZERO };
+        let place = Place { class, kind, since: self.shared.now + head_start };
         let seat = match self.backlog.seat_of(trace) {
             Some(seat) => seat,
             None => {

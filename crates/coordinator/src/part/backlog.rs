@@ -12,7 +12,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Sender;
-use crate::admission::{Admitted, Place, Queue, Seat};
+use crate::admission::{Admitted, Place, Queue, RENEW_HOLDS_EVERY, Seat};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::time::Instant;
@@ -56,6 +56,11 @@ impl Claim {
             Self::Unlisted(_) => false,
             Self::Restart { is_recheck, .. } => *is_recheck,
         }
+    }
+
+    /// Whether an earlier coordinator has pinned the trace on every host.
+    pub(super) fn is_pinned(&self) -> bool {
+        matches!(self, Self::Offer(_, offer) if offer.is_pinned)
     }
 
     fn sender(&self) -> Option<Sender> {
@@ -175,8 +180,10 @@ impl Backlog {
         // After a failover, the oldest trigger need not be the first to arrive.
         let (admitted, rank) = (&mut waiting.admitted, claim.trigger().map(|trigger| trigger.rank()));
         admitted.fired_at = admitted.fired_at.min(fired_at);
-        // Hosts give up the pins of a lower rank first, so a trace that rises is held again.
-        if rank > waiting.rank || !admitted.is_held {
+        if claim.is_pinned() {
+            (admitted.is_held, admitted.hold_at) = (true, admitted.hold_at.min(place.since + RENEW_HOLDS_EVERY));
+        } else if rank > waiting.rank || !admitted.is_held {
+            // Hosts give up the pins of a lower rank first, so a trace that rises is held again.
             admitted.hold_at = admitted.hold_at.min(admitted.first_hold_at());
         }
         waiting.rank = waiting.rank.max(rank);

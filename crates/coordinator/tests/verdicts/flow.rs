@@ -19,7 +19,13 @@ fn flood(rig: &mut Rig, class: Class, traces: u64) {
             trigger: Trigger { id, class, kind: 0, unix_us: 1 },
             cause: Cause::default(),
         };
-        let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: Default::default() };
+        let offer = Offer {
+            trace: u128::from(sequence).into(),
+            reason,
+            waited_ms: 0,
+            is_pinned: false,
+            crumbs: Default::default(),
+        };
         rig.send(7, ToCoordinator::Offer(Box::new(offer)));
     }
     rig.run(5);

@@ -67,8 +67,13 @@ impl Lender {
             let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
             let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
             let reason = OfferReason::Fired { repeats: 0, trigger, cause: Cause::default() };
-            let offer =
-                Offer { trace: u128::from(sequence).into(), reason, waited_ms: 900, crumbs: Default::default() };
+            let offer = Offer {
+                trace: u128::from(sequence).into(),
+                reason,
+                waited_ms: 900,
+                is_pinned: false,
+                crumbs: Default::default(),
+            };
             self.rig.send(7, ToCoordinator::Offer(Box::new(offer)));
         }
     }

@@ -219,7 +219,13 @@ fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
             trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
             cause: <_>::default(),
         };
-        let offer = Offer { trace: u128::from(sequence).into(), reason, waited_ms: 0, crumbs: <_>::default() };
+        let offer = Offer {
+            trace: u128::from(sequence).into(),
+            reason,
+            waited_ms: 0,
+            is_pinned: false,
+            crumbs: <_>::default(),
+        };
         rig.send(0, ToCoordinator::Offer(Box::new(offer)));
     }
     assert_eq!(rig.collect(0, 7000), ["1 spans"]);

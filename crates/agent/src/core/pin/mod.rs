@@ -18,6 +18,7 @@ use self::records::{Learnt, Records};
 pub use self::records::{Part, Place};
 pub use self::saved::{AskedPin, Doubts, SavedPin};
 pub use self::subscription::Subscription;
+use super::handover::Paced;
 use super::pin_redactor::PinRedactor;
 use super::related::Linked;
 use super::watch::LateLoss;
@@ -173,6 +174,7 @@ pub struct Pin {
     pub ending: bool,
     pub offered: Option<Offered>,
     pub informed: Informed,
+    pub paced: Option<Paced>,
     pub late: LateOffers,
     pub listing: Listing,
 }
@@ -197,6 +199,7 @@ impl Pin {
             ending: false,
             offered: None,
             informed: Informed::default(),
+            paced: None,
             late: LateOffers::default(),
             listing: Listing::default(),
         }

@@ -3,6 +3,7 @@
 mod backoff;
 mod behind;
 mod clocks;
+mod handover;
 mod history;
 mod kills;
 mod lost_entries;

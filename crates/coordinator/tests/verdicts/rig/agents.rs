@@ -112,7 +112,7 @@ impl Rig {
     }
 
     fn send_offer(&mut self, host: usize, reason: OfferReason, waited_ms: u32) {
-        let offer = Offer { trace: self.trace, reason, waited_ms, crumbs: Default::default() };
+        let offer = Offer { trace: self.trace, reason, waited_ms, is_pinned: false, crumbs: Default::default() };
         self.send(host, ToCoordinator::Offer(Box::new(offer)));
     }
 
