@@ -67,3 +67,7 @@ hide the name `SELECT orders`, and a hidden path every other. A trace's other va
 
 **Still open, with no fix.** An agent cannot hide a value that it has not seen, and a value must not go to another host to be looked for. Holding a running trace back until its last span would lose hangs.
 See `known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to_end`.
+
+**Strict redaction.** `allow_names` needs no search: it hides every message and stack trace, and makes an alias of each name that is neither its span's route nor listed. It is not the default, since every
+cluster from `init` redacts credentials, and all would then lose their error messages and the names of their inner spans. It trusts `http.route`, and does not cover a copy in another attribute.
+Test: `strict_redaction_lets_no_message_and_only_routes_and_allowed_names_leave`.

@@ -34,6 +34,10 @@ pub enum RulesError {
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
     pub(crate) redact: Redactor,
+    /// Makes redaction strict, so that no name or message repeats a value that the agent has not seen. It is off by
+    /// default, since it hides every message and most names. Set it where names may hold customers' data:
+    /// journal/bugs/redacted-values-left-the-host.md.
+    allow_names: Option<Vec<Pattern>>,
     ignore: Vec<Ignore>,
     pub(crate) push: Vec<crate::push::Endpoint>,
     #[serde(rename = "rule")]
@@ -107,6 +111,9 @@ impl Rules {
             return Err(RulesError::Empty);
         }
         let mut file: Self = toml::from_str(text)?;
+        if let Some(allowed) = file.allow_names.take() {
+            file.redact = file.redact.strict(allowed);
+        }
         for (place, spanned) in file.rules.iter().enumerate() {
             if let Some(problem) = spanned.get_ref().problem(&file.rules[..place]) {
                 let line = text.bytes().take(spanned.span().start).filter(|&byte| byte == b'\n').count() + 1;

@@ -9,6 +9,7 @@ use backtrail_model::ClusterKey;
 use backtrail_model::proto::{Fields, Value, write_field};
 
 use crate::attribute::field;
+use crate::pattern::Pattern;
 use crate::redact::MOST_COMPARED;
 use crate::spelling::Spelt;
 
@@ -26,11 +27,23 @@ pub struct Secrets<'a> {
     key: Option<ClusterKey>,
     /// The bytes that were searched so far.
     compared: usize,
+    /// If given, any other name but the route is secret.
+    allowed: Option<&'a [Pattern]>,
 }
 
 impl<'a> Secrets<'a> {
     pub fn new(values: Vec<Cow<'a, [u8]>>, route: Option<Cow<'a, [u8]>>, key: Option<ClusterKey>) -> Self {
-        Self { values, route, key, compared: 0 }
+        Self { values, route, key, compared: 0, allowed: None }
+    }
+
+    pub fn allowing_only(self, allowed: Option<&'a [Pattern]>) -> Self {
+        Self { allowed, ..self }
+    }
+
+    fn is_allowed(&self, name: &[u8]) -> bool {
+        let is_route = || self.route.as_deref() == Some(after_method(name));
+        self.allowed
+            .is_none_or(|allowed| name == b"exception" || is_route() || allowed.iter().any(|it| it.matches(name)))
     }
 
     pub fn conceal<'n>(&mut self, name: &'n [u8]) -> Cow<'n, [u8]> {
@@ -38,6 +51,9 @@ impl<'a> Secrets<'a> {
         self.compared = self.compared.saturating_add(self.values.len().saturating_mul(name.len()));
         if self.compared > MOST_COMPARED {
             alias(name).into()
+        } else if !self.is_allowed(name) {
+            let private = after_method(name);
+            [&name[..name.len() - private.len()], &alias(private)].concat().into()
         } else {
             without(name, &self.values, self.route.as_deref(), alias)
         }
@@ -45,7 +61,7 @@ impl<'a> Secrets<'a> {
 
     /// The span with its own name and its events' names concealed. `None` where nothing changes.
     pub fn conceal_names(&mut self, span: &[u8]) -> Option<Vec<u8>> {
-        if self.values.is_empty() {
+        if self.values.is_empty() && self.allowed.is_none() {
             return None;
         }
         let span = self.replace(span, field::SPAN_NAME, Self::changed).map_or(Cow::Borrowed(span), Cow::Owned);

@@ -56,11 +56,18 @@ pub struct Redactor {
     pub(crate) hides_namespace: bool,
     /// From [`Redactor::learn`].
     others: Option<Arc<HiddenValues>>,
+    /// From [`Redactor::strict`].
+    allowed_names: Option<Arc<[Pattern]>>,
 }
 
 impl From<Vec<String>> for Redactor {
     fn from(keys: Vec<String>) -> Self {
-        let keys: Arc<[Pattern]> = keys.iter().map(|key| fold_case(key).into()).collect();
+        Self::new(keys.iter().map(|key| fold_case(key).into()).collect())
+    }
+}
+
+impl Redactor {
+    fn new(keys: Arc<[Pattern]>) -> Self {
         let endings = keys.iter().fold(0, |bits, key| bits | key.ending_bits());
         let redactor = Self { keys, endings, ..Self::default() };
         let hides_without_attribute =
@@ -68,6 +75,12 @@ impl From<Vec<String>> for Redactor {
         let [hides_service, hides_namespace] =
             [service::NAME_KEY, service::NAMESPACE_KEY].map(|key| redactor.hides_any(&[key]));
         Self { hides_service, hides_namespace, hides_without_attribute, ..redactor }
+    }
+
+    /// Also hides every message, and every name that is neither its span's route nor `allowed`.
+    pub(crate) fn strict(&self, allowed: Vec<Pattern>) -> Self {
+        let messages = STATUS_KEYS.into_iter().chain(["exception.stacktrace"]).map(|key| key.to_owned().into());
+        Self { allowed_names: Some(allowed.into()), ..Self::new(self.keys.iter().cloned().chain(messages).collect()) }
     }
 }
 
@@ -438,7 +451,8 @@ impl<'a> Search<'a> {
             let repeated = BTreeSet::from_iter(names.flat_map(|name| self.redactor.others_in(name)));
             values.extend(repeated.into_iter().map(Cow::Borrowed));
         }
-        let route = if values.is_empty() { None } else { route() };
-        Secrets::new(values, route, (!self.mark.is_empty()).then_some(self.redactor.cluster_key))
+        let allowed = self.redactor.allowed_names.as_deref();
+        let route = if values.is_empty() && allowed.is_none() { None } else { route() };
+        Secrets::new(values, route, (!self.mark.is_empty()).then_some(self.redactor.cluster_key)).allowing_only(allowed)
     }
 }

@@ -231,6 +231,26 @@ fn known_issue_a_name_does_not_repeat_a_redacted_value_of_a_span_that_has_yet_to
 }
 
 #[test]
+fn strict_redaction_lets_no_message_and_only_routes_and_allowed_names_leave() {
+    let name = wrap(&[5], &[b"GET ", MARKER].concat());
+    let routed = [&name[..], &pair(&[9], "http.route", &wrap(&[1], MARKER))].concat();
+    let stack = pair(&[11, 3], "exception.stacktrace", &wrap(&[1], MARKER));
+    let spans = [name, wrap(&[11, 2], MARKER), wrap(&[15, 2], MARKER), stack, routed];
+    let leaves = |rules: &str| {
+        spans.each_ref().map(|span| {
+            let mut rig = Rig::new(MIN_POOL_BYTES);
+            rig.agent.set_rules(Rules::parse(rules).unwrap());
+            rig.record(&[record(1, 1, flag::TOP | flag::ENTRY | flag::FAILED, Body::Span(span))]);
+            rig.ask(0, 1, Class::Error);
+            has_marker(&mut rig)
+        })
+    };
+    assert_eq!(leaves("redact = ['user.name']"), [true; 5]);
+    assert_eq!(leaves("allow_names = []"), [false, false, false, false, true]);
+    assert_eq!(leaves("allow_names = ['GET *']"), [true, false, false, false, true]);
+}
+
+#[test]
 fn a_hidden_path_does_not_leave_in_the_name_of_an_internal_span_that_lacks_it() {
     let span = [wrap(&[5], &[b"GET /", MARKER, b" http send"].concat()), vec![6 << 3, 1]].concat();
     let leaves = ["other", "url.path"].map(|rule| {
