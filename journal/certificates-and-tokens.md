@@ -11,8 +11,8 @@ round. Instead a certificate holds `<role>.backtrail`, which the dialer gives ru
 name, which the listener reads. Both are ordinary path validation, and Prometheus needs only `server_name`. The cost is that
 `init` must refuse host names under `.backtrail`, or `--agents store.backtrail` would mint a store.
 
-Certificates do not expire. With no renewal built in, an expiry date would be a certain outage of the tool used during outages.
-The price is that a stolen key means a new authority.
+Up to 0.5.0 certificates did not expire. With no renewal built in, an expiry date would have been a certain outage of the tool used during outages.
+The price was that a stolen key meant a new authority. [keys.md](keys.md) has what replaced that.
 
 ## Tokens
 

@@ -108,3 +108,19 @@ tests:
         exp_samples:
           - {labels: '{job="backtrail-coordinators"}', value: 1}
           - {labels: '{job="backtrail-stores"}', value: 1}
+
+  - name: only the node whose certificate is nearly over pages, and one without TLS does not
+    interval: 1m
+    input_series:
+      - {series: 'backtrail_agent_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0+0x20}
+      - {series: 'backtrail_store_certificate_expiry_timestamp_seconds{instance="fresh"}', values: 7776000+0x20}
+      - {series: 'backtrail_coordinator_certificate_expiry_timestamp_seconds{instance="old"}', values: 86400+0x20}
+      - {series: 'backtrail_coordinator_certificate_renewal_failing{instance="old"}', values: 1+0x20}
+      - {series: 'backtrail_coordinator_certificate_refusals_total{instance="old"}', values: 0+1x20}
+      - {series: 'backtrail_coordinator_tls_folder_rejected{instance="old"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (instance, severity) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{instance="old", severity="page"}', value: 1}
+          - {labels: '{instance="old", severity="ticket"}', value: 3}

@@ -110,6 +110,38 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The {{ $labels.subject }} of {{ $labels.instance }} differs from the other store nodes'."}
+      - alert: BacktrailCertificateNotRenewed
+        expr: >-
+          backtrail_agent_certificate_renewal_failing == 1
+          or backtrail_coordinator_certificate_renewal_failing == 1
+          or backtrail_store_certificate_renewal_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot enrol, or cannot renew its certificate."}
+      - alert: BacktrailCertificateExpiring
+        expr: >-
+          (backtrail_agent_certificate_expiry_timestamp_seconds > 0
+          or backtrail_coordinator_certificate_expiry_timestamp_seconds > 0
+          or backtrail_store_certificate_expiry_timestamp_seconds > 0) < time() + 7 * 86400
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "The certificate of {{ $labels.instance }} has under a week left."}
+      - alert: BacktrailCertificatesRefused
+        expr: >-
+          rate(backtrail_agent_certificate_refusals_total[5m]) > 0
+          or rate(backtrail_coordinator_certificate_refusals_total[5m]) > 0
+          or rate(backtrail_store_certificate_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps turning a node away over a certificate."}
+      - alert: BacktrailTlsFolderRejected
+        expr: >-
+          backtrail_agent_tls_folder_rejected == 1
+          or backtrail_coordinator_tls_folder_rejected == 1
+          or backtrail_store_tls_folder_rejected == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has a bad TLS folder, and would not start again."}
       - alert: BacktrailNodeDown
         expr: up{job=~"backtrail.*"} == 0
         for: 5m

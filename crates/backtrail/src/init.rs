@@ -3,12 +3,14 @@
 //! It writes one folder for each node, to be copied to that node. Running it again on the same folder keeps the
 //! authority, the secrets and the operator's settings, so that nodes can be added later.
 
+mod keys;
+
 use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, NAMED_FILE, check_host, write_private};
+use backtrail_node::certificates::{Authority, CA_FILE, CERT_FILE, ENROLMENT, NAMED_FILE, check_host, write_private};
 use backtrail_node::{Role, Token, parse};
 use toml::{Table, Value};
 
@@ -42,7 +44,7 @@ pub struct Args {
     #[arg(value_parser = |text: &str| Place::parse(text, COORDINATOR_PORT))]
     coordinators: Vec<Place>,
 
-    /// Hosts that get a certificate of their own, which holds for that name only. Others share the one in agent/.
+    /// Hosts that get a folder of their own, and whose names no other host can ever take. Others enrol with agent/.
     /// Later runs remember them
     #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
     agents: Vec<String>,
@@ -51,9 +53,8 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "NAME,...", value_parser = parse::name)]
     web_names: Vec<String>,
 
-    /// Replace the authority, every certificate and every token. The cluster key and the settings stay
-    #[arg(long)]
-    new_authority: bool,
+    #[command(flatten)]
+    keys: keys::Changes,
 
     /// Where to write
     #[arg(long, default_value = "backtrail-cluster")]
@@ -134,7 +135,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             ensure!(used.insert(address.clone()), "two nodes would use {address}: each takes its port and the next");
         }
     }
+    let revoked = args.keys.revoked_keys(&args.dir)?;
     let cluster = Cluster::open(args)?;
+    revoked.iter().try_for_each(|key| cluster.authority.revoke(key))?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
     let web_names = cluster.remember("web-names", &args.web_names)?;
     let agents = cluster.remember("agents", &[&cluster.agents_with_folders()[..], &args.agents].concat())?;
@@ -178,13 +181,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     cluster.write_for_people()?;
     write_json(&args.dir.join("authority").join(LISTED_FILE), &cluster.listed)?;
-    println!("{}", next_steps(args));
+    println!("{}", args.keys.next_steps(&args.dir).unwrap_or_else(|| next_steps(args)));
     Ok(())
 }
 
 impl<'a> Cluster<'a> {
     fn open(args: &'a Args) -> anyhow::Result<Self> {
-        let (dir, is_authority_new) = (&args.dir, args.new_authority);
+        let (dir, is_authority_new) = (&args.dir, args.keys.new_authority);
         let (authority, has_nodes) =
             (dir.join("authority"), dir.join("agent").exists() || dir.join("store-0").exists());
         ensure!(
@@ -202,6 +205,7 @@ impl<'a> Cluster<'a> {
             let replaced = [API_TOKEN, READ_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file));
             replaced.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
         }
+        args.keys.change_authority(&authority)?;
         let secret = |file: &str, fresh: &str| {
             let path = authority.join(file);
             if !path.exists() {
@@ -264,7 +268,9 @@ impl<'a> Cluster<'a> {
         mut settings: Vec<(&str, Value)>,
     ) -> anyhow::Result<()> {
         let dir = self.dir.join(folder);
-        self.authority.issue(role, name, hosts, &dir)?;
+        self.remember(keys::LIST, keys::entry(self.dir, folder).as_slice())?;
+        self.authority.refresh(role, name.or(Some(ENROLMENT)), hosts, &dir)?;
+        self.remember(keys::LIST, keys::entry(self.dir, folder).as_slice())?;
         write_private(&dir.join(METRICS_TOKEN), &self.metrics_token)?;
         settings.extend(name.map(|name| ("name", name.into())));
         settings.extend([("cluster-key", self.key.as_str().into()), ("tls-dir", ".".into())]);
@@ -350,7 +356,7 @@ impl<'a> Cluster<'a> {
     }
 
     fn write_for_people(&self) -> anyhow::Result<()> {
-        let authority = std::fs::read_to_string(self.dir.join("authority").join(CA_FILE))?;
+        let authority = self.authority.trusted()?;
         let tokens = [
             ("oncall", API_TOKEN, &self.api_token),
             ("reader", READ_TOKEN, &self.read_token),
@@ -377,7 +383,7 @@ fn next_steps(args: &Args) -> String {
     let dir = args.dir.display();
     let urls = args.stores.iter().map(Place::url).collect::<Vec<_>>().join(",");
     format!(
-        "Wrote {dir}. Keep {dir}/authority off the nodes: it signs certificates.
+        "Wrote {dir}. Keep {dir}/authority off the nodes: it holds the root's key.
 
 1. Copy each node's folder to its machine, and start it there:
      backtrail store --config store-0/store.toml

@@ -55,6 +55,8 @@ enum Command {
     RemoveHost(oncall::remove_host::Args),
     /// Show or declare which hosts exist
     Inventory(oncall::inventory::Args),
+    /// List each node's key, with its certificate's authority and expiry
+    Certificates(oncall::certificates::Args),
     /// Write the configuration and certificates for a real cluster
     Init(init::Args),
     /// Run a host's agent, which keeps the host's recent spans in memory
@@ -146,6 +148,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Inventory(args) => process::block_on(one_thread(), oncall::inventory::run(args)),
         Command::Thresholds(args) => process::block_on(one_thread(), oncall::thresholds::run(args)),
         Command::RemoveHost(args) => process::block_on(one_thread(), oncall::remove_host::run(args)),
+        Command::Certificates(args) => process::block_on(one_thread(), oncall::certificates::run(args)),
         Command::Demo(args) => process::block_on(one_thread(), demo::serve(args)),
         Command::Init(args) => init::run(&args),
         Command::Agent(args) => process::run_node(args, one_thread(), backtrail_agent::run),

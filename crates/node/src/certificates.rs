@@ -1,72 +1,124 @@
-//! The cluster's authority, and how a certificate names its holder.
+//! What a certificate says, and who signs it.
+//!
+//! The root's key stays offline and signs only an issuer. The issuer's key is on the store nodes, and signs every node's
+//! certificate. `ca.pem` lists both, so a handshake checks one signature.
 //!
 //! A node's certificate has the DNS name `<role>.backtrail`, which dialers check in place of the address, and the URI
-//! `backtrail://<role>/<name>`, which listeners read. The name `*` is a certificate that a role's nodes share.
+//! `backtrail://<role>/<name>`, which listeners read.
+
+mod authority;
+mod issuer;
 
 use std::fs::DirBuilder;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    SanType,
-};
-use rustls::pki_types::{CertificateDer, ServerName};
+pub use authority::Authority;
+pub(crate) use issuer::Issuer;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 
 use crate::Role;
 
 pub const CA_FILE: &str = "ca.pem";
 pub const CERT_FILE: &str = "cert.pem";
 pub const KEY_FILE: &str = "key.pem";
-/// The hosts that have certificates of their own, one a line. A shared certificate cannot take their names.
+/// Each issuer's key and certificate. Of the nodes, only store nodes have it.
+pub const ISSUER_FILE: &str = "issuer.pem";
+/// The IDs of the keys that open nothing, one a line.
+pub const REVOKED_FILE: &str = "revoked";
+/// The hosts that have folders of their own, one a line. A shared folder cannot take their names.
 pub const NAMED_FILE: &str = "named-agents";
-const CA_KEY_FILE: &str = "ca-key.pem";
-const SHARED: &str = "*";
+/// The name in a certificate that any node of its role may use.
+pub(crate) const SHARED: &str = "*";
+/// The name in a certificate that opens no link, and with which a host enrols for one of its own.
+pub const ENROLMENT: &str = "+enrolment";
+pub const DAY_SECONDS: u64 = 86_400;
+pub const LIFETIME_SECONDS: u64 = 90 * DAY_SECONDS;
+/// webpki does not list a certificate's IP addresses, so each host is also a URI with this prefix, for renewals to copy.
+const HOST_URI: &str = "backtrail:host:";
+const KEY_ID_DIGITS: usize = 32;
+const AUTHORITY_ID_DIGITS: usize = 8;
 
-/// Signs nodes' certificates.
-pub struct Authority {
-    issuer: Issuer<'static, KeyPair>,
-    certificate: String,
+pub(crate) type Chain = Vec<CertificateDer<'static>>;
+
+/// What a node's certificate says.
+#[derive(Clone, Debug)]
+pub(crate) struct Subject {
+    pub role: Role,
+    /// A node's name, [`SHARED`] or [`ENROLMENT`].
+    pub name: String,
+    /// The names and addresses by which browsers and Prometheus reach the node.
+    pub hosts: Vec<String>,
+    /// As a SubjectPublicKeyInfo.
+    pub public_key: Vec<u8>,
 }
 
-impl Authority {
-    /// Uses the authority in `dir`, and makes one if there is none.
-    pub fn open_or_create(dir: &Path) -> anyhow::Result<Self> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Backtrail cluster authority");
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        if !dir.join(CA_FILE).exists() {
-            let key = KeyPair::generate()?;
-            write_private(&dir.join(CA_KEY_FILE), &key.serialize_pem())?;
-            write_private(&dir.join(CA_FILE), &params.self_signed(&key)?.pem())?;
-        }
-        let read = |file| {
-            let path = dir.join(file);
-            std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-        };
-        let key = KeyPair::from_pem(&read(CA_KEY_FILE)?).with_context(|| format!("{CA_KEY_FILE} is not a key"))?;
-        Ok(Self { issuer: Issuer::new(params, key), certificate: read(CA_FILE)? })
+impl Subject {
+    pub fn of(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let uris = |prefix| certificate.valid_uri_names().filter_map(move |uri| uri.strip_prefix(prefix));
+        let (role, name) = uris("backtrail://").find_map(|path| path.split_once('/'))?;
+        Some(Self {
+            role: Role::ALL.into_iter().find(|known| known.name() == role)?,
+            name: name.into(),
+            hosts: uris(HOST_URI).map(Into::into).collect(),
+            public_key: certificate.subject_public_key_info().to_vec(),
+        })
     }
+}
 
-    /// Writes a node's TLS folder. With no `name`, any node of the role may use it. `hosts` are the names and
-    /// addresses by which browsers and Prometheus reach the node.
-    pub fn issue(&self, role: Role, name: Option<&str>, hosts: &[String], dir: &Path) -> anyhow::Result<()> {
-        hosts.iter().try_for_each(|host| check_host(host))?;
-        let name = name.unwrap_or(SHARED);
-        let mut params = CertificateParams::new([&[role_host(role)], hosts].concat())?;
-        params.subject_alt_names.push(SanType::URI(format!("backtrail://{role}/{name}").try_into()?));
-        params.distinguished_name.push(DnType::CommonName, format!("Backtrail {role}"));
-        params.is_ca = IsCa::ExplicitNoCa;
-        params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
-        write_private(&dir.join(CERT_FILE), &params.signed_by(&key, &self.issuer)?.pem())?;
-        write_private(&dir.join(KEY_FILE), &key.serialize_pem())?;
-        write_private(&dir.join(CA_FILE), &self.certificate)
+/// P-256 is as strong as the key exchange. rcgen's default is P-384, whose handshakes take several times the CPU.
+pub(crate) fn new_key() -> Result<rcgen::KeyPair, rcgen::Error> {
+    rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+/// The start of the SHA-256 of a SubjectPublicKeyInfo, in hex.
+pub(crate) fn key_id(public_key: &[u8]) -> String {
+    let hash = ring::digest::digest(&ring::digest::SHA256, public_key);
+    hash.as_ref()[..KEY_ID_DIGITS / 2].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub fn is_key_id(text: &str) -> bool {
+    text.len() == KEY_ID_DIGITS && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
+
+/// The ID of the key that a folder's certificate is for.
+pub fn key_id_in(dir: &Path) -> Option<String> {
+    Some(key_id(&Subject::of(&CertificateDer::from_pem_file(dir.join(CERT_FILE)).ok()?)?.public_key))
+}
+
+/// The last Unix second in which a certificate is valid, or zero if it cannot be read. webpki gives that only in its
+/// error for a later time.
+pub(crate) fn expiry(certificate: &CertificateDer) -> u64 {
+    let (never, usage) = (UnixTime::since_unix_epoch(Duration::MAX), webpki::KeyUsage::client_auth());
+    let verified = webpki::EndEntityCert::try_from(certificate)
+        .and_then(|certificate| certificate.verify_for_usage(&[], &[], &[], never, usage, None, None).map(drop));
+    match verified {
+        Err(webpki::Error::CertExpired { not_after, .. }) => not_after.as_secs(),
+        _ => 0,
+    }
+}
+
+/// Never empty.
+pub(crate) fn parse_chain(pem: &str) -> anyhow::Result<Chain> {
+    let chain: Chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    ensure!(!chain.is_empty(), "it holds no certificate");
+    Ok(chain)
+}
+
+pub(crate) fn read(path: &Path) -> anyhow::Result<String> {
+    read_optional(path)?.with_context(|| format!("cannot read {} (`backtrail init` writes it)", path.display()))
+}
+
+pub(crate) fn read_optional(path: &Path) -> anyhow::Result<Option<String>> {
+    match std::fs::read_to_string(path) {
+        Ok(text) => Ok(Some(text.trim_start_matches('\u{feff}').into())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).context(format!("cannot read {}", path.display())),
     }
 }
 
@@ -99,12 +151,4 @@ fn role_host(role: Role) -> String {
 
 pub(crate) fn server_name(role: Role) -> ServerName<'static> {
     role_host(role).try_into().expect("a role's name is a DNS label")
-}
-
-/// The role, and the name unless the certificate is shared.
-pub(crate) fn holder(certificate: &CertificateDer) -> Option<(Role, Option<String>)> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let (role, name) =
-        certificate.valid_uri_names().find_map(|uri| uri.strip_prefix("backtrail://")?.split_once('/'))?;
-    Some((Role::ALL.into_iter().find(|known| known.name() == role)?, (name != SHARED).then(|| name.into())))
 }

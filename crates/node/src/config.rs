@@ -8,7 +8,7 @@ use backtrail_model::ClusterKey;
 
 use crate::parse;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Role {
     Agent,
     Coordinator,
@@ -54,9 +54,14 @@ pub struct NodeConfig {
     #[arg(value_parser = parse::cluster_key)]
     pub cluster_key: ClusterKey,
 
-    /// A folder from `backtrail init` with ca.pem, cert.pem and key.pem. Without it, nodes talk on loopback only
+    /// A folder from `backtrail init` with ca.pem, cert.pem and key.pem, read again whenever it changes. Without it,
+    /// nodes talk on loopback only
     #[arg(long, env = "BACKTRAIL_TLS_DIR", value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,
+
+    /// Where an agent that enrols keeps its host's own key. It must outlast a reboot [default: hosts/ in --tls-dir]
+    #[arg(long, env = "BACKTRAIL_HOST_KEY_DIR", value_name = "DIR")]
+    pub host_key_dir: Option<PathBuf>,
 
     /// A file with the token that every HTTP request but /ready must carry
     #[arg(long, env = "BACKTRAIL_TOKEN_FILE", value_name = "FILE")]

@@ -1,7 +1,6 @@
 //! Dialling a name that has several addresses, any of which may be a machine that is off.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -11,9 +10,9 @@ const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Tries the addresses in order, and gives the first success or else the last error. A slow attempt goes on, but does not
 /// hold up the later ones.
-pub(crate) async fn first_to_answer<T, F: Future<Output = io::Result<T>>>(
-    addresses: Vec<SocketAddr>,
-    attempt: impl Fn(SocketAddr) -> F,
+pub(crate) async fn first_to_answer<A, T, F: Future<Output = io::Result<T>>>(
+    addresses: Vec<A>,
+    attempt: impl Fn(A) -> F,
 ) -> io::Result<T> {
     let (mut waiting, mut running) = (addresses.into_iter(), FuturesUnordered::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
@@ -36,7 +35,7 @@ async fn silent_and_refusing_addresses_do_not_hide_a_live_one() {
     const SILENT: u16 = u16::MAX;
     // Each port is the milliseconds that its address takes to answer.
     let race = async |ports: &[u16]| {
-        let attempt = async |address: SocketAddr| {
+        let attempt = async |address: std::net::SocketAddr| {
             tokio::time::sleep(Duration::from_millis(address.port().into())).await;
             if address.port() == REFUSES { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(address.port()) }
         };

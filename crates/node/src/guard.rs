@@ -1,6 +1,6 @@
 //! Who may make an HTTP request.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -73,6 +73,7 @@ impl Tokens {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     pub(crate) is_own_user: bool,
+    pub(crate) address: SocketAddr,
 }
 
 /// Axum middleware that refuses what a page from another origin makes a browser send. Following a link is allowed,
@@ -105,8 +106,8 @@ fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
     if tokens.everything.is_none() {
         return refusal_without_token(request);
     }
-    let (method, path) = (request.method(), request.uri().path());
-    let Some(shown) = shown_token(request.headers()) else {
+    let path = request.uri().path();
+    let Some((_, shown)) = shown_token(request.headers()) else {
         let is_trusted = tokens.trusts_own_user && path != SIGN_IN && refusal_without_token(request).is_none();
         return (!is_trusted).then(|| challenge(request, "give the token, as a bearer token or a password"));
     };
@@ -114,13 +115,16 @@ fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
     if is_shown(&tokens.everything) || is_shown(&tokens.metrics) && path == "/metrics" {
         None
     } else if is_shown(&tokens.reading) {
-        let is_read =
-            matches!(*method, Method::GET | Method::HEAD) || method == Method::POST && BULK_READS.contains(&path);
         let reason = "this token only reads, and this action needs api.token from the folder oncall/";
-        (!is_read).then(|| refuse(StatusCode::FORBIDDEN, reason))
+        (!is_read(request)).then(|| refuse(StatusCode::FORBIDDEN, reason))
     } else {
         Some(challenge(request, "this token is wrong, or does not open this path"))
     }
+}
+
+pub(crate) fn is_read(request: &Request) -> bool {
+    let (method, path) = (request.method(), request.uri().path());
+    matches!(*method, Method::GET | Method::HEAD) || method == Method::POST && BULK_READS.contains(&path)
 }
 
 /// A listener without a token is on loopback, and checks the caller's user in its place. It also checks the `Host`
@@ -147,15 +151,19 @@ fn challenge(request: &Request, reason: &'static str) -> Response {
     (challenge, refuse(StatusCode::UNAUTHORIZED, reason)).into_response()
 }
 
-fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+pub(crate) fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
 }
 
-fn shown_token(headers: &HeaderMap) -> Option<String> {
+/// The user's name, which only basic authentication has, and the token.
+pub(crate) fn shown_token(headers: &HeaderMap) -> Option<(Option<String>, String)> {
     let (scheme, value) = text(headers, "authorization")?.split_once(' ')?;
     match &*scheme.to_ascii_lowercase() {
-        "bearer" => Some(value.trim().into()),
-        "basic" => Some(String::from_utf8(BASE64_STANDARD.decode(value.trim()).ok()?).ok()?.split_once(':')?.1.into()),
+        "bearer" => Some((None, value.trim().into())),
+        "basic" => {
+            let pair = String::from_utf8(BASE64_STANDARD.decode(value.trim()).ok()?).ok()?;
+            pair.split_once(':').map(|(user, token)| (Some(user.into()), token.into()))
+        }
         _ => None,
     }
 }

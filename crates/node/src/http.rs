@@ -15,12 +15,12 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_http::timeout::RequestBodyTimeoutLayer;
 use tower_layer::Layer;
 
 use crate::guard::Caller;
+use crate::keys::Keys;
 use crate::security::{HANDSHAKE_TIMEOUT, accept};
 use crate::{Stream, local_user};
 
@@ -44,14 +44,14 @@ pub struct HttpServer {
 }
 
 impl HttpServer {
-    pub(crate) fn start(socket: TcpListener, tls: Option<TlsAcceptor>, app: Router, stop: CancellationToken) -> Self {
+    pub(crate) fn start(socket: TcpListener, keys: Option<Arc<Keys>>, app: Router, stop: CancellationToken) -> Self {
         let address = socket.local_addr().expect("a listener is bound");
         let app = app.layer(RequestBodyTimeoutLayer::new(STALL_TIMEOUT));
         let task = tokio::spawn(async move {
             let (open, places) = (GracefulShutdown::new(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
             let next = async || (places.clone().acquire_owned().await, accept(&socket).await.0);
             while let Some((place, client)) = stop.run_until_cancelled(next()).await {
-                let serving = serve(client, tls.clone(), app.clone(), open.watcher());
+                let serving = serve(client, keys.clone(), app.clone(), open.watcher());
                 tokio::spawn(async move { (serving.await, drop(place)) });
             }
             drop(socket);
@@ -67,8 +67,10 @@ impl HttpServer {
 }
 
 /// A failure here is the client's to see, so none is logged.
-async fn serve(socket: TcpStream, tls: Option<TlsAcceptor>, app: Router, watcher: Watcher) -> Option<()> {
-    let caller = Caller { is_own_user: tls.is_none() && local_user::is_own(&socket) };
+async fn serve(socket: TcpStream, keys: Option<Arc<Keys>>, app: Router, watcher: Watcher) -> Option<()> {
+    let tls = keys.map(|keys| keys.identity().tls.https.clone());
+    let caller =
+        Caller { is_own_user: tls.is_none() && local_user::is_own(&socket), address: socket.peer_addr().ok()? };
     let app = Extension(caller).layer(app);
     SockRef::from(&socket).set_tcp_notsent_lowat(BUFFER_BYTES).ok();
     let stream = match tls {

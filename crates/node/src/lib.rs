@@ -4,6 +4,7 @@
 //! # use backtrail_node::{Node, NodeConfig, Role};
 //! # async fn run(config: NodeConfig, shutdown: tokio_util::sync::CancellationToken) -> anyhow::Result<()> {
 //! let node = Node::new(&config, Role::Coordinator)?;
+//! let _keys = node.keep_keys(None)?;
 //! let links = node.metrics.counter("links_total", "Links that agents have opened.");
 //! let http = node.serve_http(axum::Router::new(), shutdown.clone())?;
 //! let listener = node.security.listen("127.0.0.1:7420".parse()?, &[Role::Agent])?;
@@ -18,12 +19,14 @@
 //! # Ok(()) }
 //! ```
 
+mod audit;
 mod backoff;
 pub mod certificates;
 mod config;
 mod dial;
 pub mod guard;
 mod http;
+mod keys;
 mod local_user;
 mod metrics;
 mod node;
@@ -35,10 +38,12 @@ mod tasks;
 mod throttle;
 mod tls;
 
+pub use audit::USER_HEADER;
 pub use backoff::Backoff;
 pub use config::{NodeConfig, Role};
 pub use guard::Token;
 pub use http::HttpServer;
+pub use keys::{Issued, Registrar};
 pub use metrics::Metrics;
 pub use node::Node;
 pub use prometheus;

@@ -11,11 +11,12 @@ use axum::routing::get;
 use axum::{Router, middleware};
 use backtrail_model::ClusterKey;
 use backtrail_model::version::Version;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::guard::{self, Token, Tokens};
+use crate::keys::{Gauges, Keeper};
 use crate::security::{bind, is_loopback};
-use crate::{HttpServer, Metrics, NodeConfig, Role, Security};
+use crate::{HttpServer, Metrics, NodeConfig, Registrar, Role, Security, audit};
 
 /// Clones share their metrics and readiness.
 #[derive(Clone, Debug)]
@@ -26,6 +27,7 @@ pub struct Node {
     pub security: Security,
     pub metrics: Metrics,
     http: SocketAddr,
+    host_key_dir: Option<PathBuf>,
     tokens: Arc<Tokens>,
     ready: Arc<AtomicBool>,
 }
@@ -64,9 +66,21 @@ impl Node {
             security: Security::new(config.tls_dir.as_deref(), role).context("--tls-dir")?,
             metrics,
             http,
+            host_key_dir: config.host_key_dir.clone(),
             tokens: tokens.into(),
             ready: Arc::default(),
         })
+    }
+
+    /// Reloads the TLS folder and renews the certificate, until the result is dropped. A store node gives a
+    /// `registrar`, and then issues certificates too. Call it once, inside a runtime.
+    pub fn keep_keys(&self, registrar: Option<Registrar>) -> anyhow::Result<DropGuard> {
+        let (gauges, stop) = (Gauges::new(&self.metrics), CancellationToken::new());
+        if let Some(keys) = &self.security.keys {
+            let keeper = Keeper::new(keys.clone(), &self.name, self.host_key_dir.clone(), registrar, gauges)?;
+            tokio::spawn(stop.clone().run_until_cancelled_owned(keeper.run()));
+        }
+        Ok(stop.drop_guard())
     }
 
     /// Sets what `/ready` answers. A node starts unready.
@@ -86,8 +100,9 @@ impl Node {
             .route("/metrics", get(metrics))
             .layer(middleware::from_fn_with_state(self.tokens.clone(), guard::admit))
             .layer(middleware::from_fn(guard::same_origin))
+            .layer(middleware::from_fn(audit::log_changes))
             .route("/ready", get(ready));
-        let tls = self.security.tls.as_ref().filter(|_| !is_loopback(self.http)).map(|tls| tls.https.clone());
-        Ok(HttpServer::start(bind(self.http).context("--http")?, tls, app, shutdown))
+        let keys = self.security.keys.clone().filter(|_| !is_loopback(self.http));
+        Ok(HttpServer::start(bind(self.http).context("--http")?, keys, app, shutdown))
     }
 }

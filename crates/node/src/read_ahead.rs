@@ -12,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
+use crate::keys::Lease;
+
 const BYTES: usize = 64 << 10;
 
 thread_local! {
@@ -20,6 +22,8 @@ thread_local! {
 
 #[derive(Debug)]
 pub struct ReadAhead {
+    /// One for the peer, and one for the far end of a tunnel. They must be dropped before the socket, so they come first.
+    pub(crate) leases: Vec<Lease>,
     pub(crate) socket: TcpStream,
     buffer: Vec<u8>,
     taken: usize,
@@ -27,13 +31,13 @@ pub struct ReadAhead {
 
 impl ReadAhead {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, buffer: Vec::new(), taken: 0 }
+        Self { leases: Vec::new(), socket, buffer: Vec::new(), taken: 0 }
     }
 }
 
 impl AsyncRead for ReadAhead {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { socket, buffer, taken } = self.get_mut();
+        let Self { socket, buffer, taken, .. } = self.get_mut();
         let mut read = Poll::Ready(Ok(()));
         if buffer.is_empty() {
             *buffer = SPARE.take();

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +11,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::certificates::{holder, server_name};
+use crate::certificates::{ENROLMENT, SHARED, Subject, server_name};
 use crate::dial::first_to_answer;
+use crate::keys::Keys;
 use crate::read_ahead::ReadAhead;
-use crate::tls::{Tls, is_listed};
 use crate::{Role, Stream, local_user, throttled};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,37 +25,38 @@ const NEEDS_TLS: &str = "is not a loopback address, so it needs --tls-dir (`back
 /// How this node listens and dials. The default is plain TCP, which never leaves loopback.
 #[derive(Clone, Default)]
 pub struct Security {
-    pub(crate) tls: Option<Arc<Tls>>,
+    pub(crate) keys: Option<Arc<Keys>>,
 }
 
 impl Security {
     pub fn new(tls_dir: Option<&Path>, role: Role) -> anyhow::Result<Self> {
-        Ok(Self { tls: tls_dir.map(|dir| Tls::load(dir, role)).transpose()?.map(Arc::new) })
+        Ok(Self { keys: tls_dir.map(|dir| Keys::open(dir, role)).transpose()?.map(Arc::new) })
     }
 
     /// Listens for nodes of the given roles. Call it inside a runtime.
     pub fn listen(&self, address: SocketAddr, roles: &'static [Role]) -> anyhow::Result<Listener> {
-        ensure!(self.tls.is_some() || is_loopback(address), "{address} {NEEDS_TLS}");
-        Ok(Listener { socket: bind(address)?, tls: self.tls.clone(), roles })
+        ensure!(self.keys.is_some() || is_loopback(address), "{address} {NEEDS_TLS}");
+        Ok(Listener { socket: bind(address)?, keys: self.keys.clone(), roles })
     }
 
     /// Fails if `address` can never be dialled, so that a node can say so when it starts. It resolves no name.
     pub fn check_dialable(&self, address: &str) -> anyhow::Result<()> {
-        ensure!(self.tls.is_some() || address.parse().map_or(true, is_loopback), "{address} {NEEDS_TLS}");
+        ensure!(self.keys.is_some() || address.parse().map_or(true, is_loopback), "{address} {NEEDS_TLS}");
         Ok(())
     }
 
     /// Dials `host:port`, where a node of `role` must answer. It gives up after ten seconds.
     pub async fn connect(&self, address: &str, role: Role) -> io::Result<Stream> {
+        let Some(keys) = &self.keys else {
+            return timeout(HANDSHAKE_TIMEOUT, self.connect_bare(address)).await?.map(Stream::Plain);
+        };
+        keys.note_dialled(address);
+        let identity = keys.valid_identity().await?;
         // The handshake is part of each attempt, since a hung machine's kernel still accepts connections.
         let attempt = async |resolved| {
-            let socket = open(resolved).await?;
-            Ok(match &self.tls {
-                Some(tls) => {
-                    Stream::Tls(Box::new(tls.dialer.connect(server_name(role), ReadAhead::new(socket)).await?.into()))
-                }
-                None => Stream::Plain(socket),
-            })
+            let socket = ReadAhead::new(open(resolved).await?);
+            let stream = identity.tls.dialer.connect(server_name(role), socket).await?;
+            keys.admit(Stream::Tls(Box::new(stream.into())), &identity)
         };
         timeout(HANDSHAKE_TIMEOUT, async { first_to_answer(self.resolve(address).await?, attempt).await }).await?
     }
@@ -66,7 +67,7 @@ impl Security {
     }
 
     async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
-        let allowed = |resolved: &SocketAddr| self.tls.is_some() || is_loopback(*resolved);
+        let allowed = |resolved: &SocketAddr| self.keys.is_some() || is_loopback(*resolved);
         let resolved: Vec<_> = tokio::net::lookup_host(address).await?.filter(allowed).collect();
         if resolved.is_empty() {
             return Err(io::Error::new(ErrorKind::PermissionDenied, format!("{address} {NEEDS_TLS}")));
@@ -76,20 +77,33 @@ impl Security {
 
     /// Shakes hands with a node of `role` at the far end of a relayed connection. The relay sees only ciphertext.
     pub async fn tunnel(&self, relayed: Stream, role: Role) -> io::Result<Stream> {
-        let Some(tls) = &self.tls else { return Ok(relayed) };
-        Ok(Stream::Tunnel(Box::new(tls.dialer.connect(server_name(role), relayed).await?.into())))
+        let Some(keys) = &self.keys else { return Ok(relayed) };
+        let identity = keys.identity();
+        let stream = identity.tls.dialer.connect(server_name(role), relayed).await?;
+        keys.admit(Stream::Tunnel(Box::new(stream.into())), &identity)
+    }
+
+    /// Whether this node's folder revokes the key with this ID.
+    pub fn is_revoked(&self, key: &str) -> bool {
+        self.keys.as_ref().is_some_and(|keys| keys.identity().folder.trust.revoked.contains(key))
+    }
+
+    /// The IDs of the authorities for which this store node issues certificates, with the present one first.
+    pub fn authorities(&self) -> Vec<String> {
+        let ids = |keys: &Arc<Keys>| keys.identity().folder.issuers.iter().map(|issuer| issuer.id.clone()).collect();
+        self.keys.as_ref().map(ids).unwrap_or_default()
     }
 }
 
 impl std::fmt::Debug for Security {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Security").field("tls", &self.tls.is_some()).finish()
+        f.debug_struct("Security").field("tls", &self.keys.is_some()).finish()
     }
 }
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<Arc<Tls>>,
+    keys: Option<Arc<Keys>>,
     roles: &'static [Role],
 }
 
@@ -101,7 +115,7 @@ impl Listener {
     /// The next connection. It is safe to cancel, and rides out errors such as running out of files.
     pub async fn accept(&self) -> Incoming {
         let (socket, address) = accept(&self.socket).await;
-        Incoming { socket, address, tls: self.tls.clone(), roles: self.roles }
+        Incoming { socket, address, keys: self.keys.clone(), roles: self.roles }
     }
 }
 
@@ -109,7 +123,7 @@ impl Listener {
 pub struct Incoming {
     socket: TcpStream,
     address: SocketAddr,
-    tls: Option<Arc<Tls>>,
+    keys: Option<Arc<Keys>>,
     roles: &'static [Role],
 }
 
@@ -122,10 +136,10 @@ impl Incoming {
     }
 
     /// Checks the peer's certificate and role, and logs a refusal. Call it in the connection's own task, so that a
-    /// slow peer holds up no other.
+    /// slow peer holds up no other. A peer that only asks for a certificate is answered here, and counts as having hung up.
     pub async fn handshake(self) -> io::Result<(Stream, Peer)> {
-        let Self { socket, address, tls, roles } = self;
-        let Some(tls) = tls else {
+        let Self { socket, address, keys, roles } = self;
+        let Some(keys) = keys else {
             if !local_user::is_own(&socket) {
                 return Err(io::Error::new(
                     ErrorKind::PermissionDenied,
@@ -133,17 +147,26 @@ impl Incoming {
                 ))
                 .inspect_err(|error| throttled!(warn, %address, %error, "refused a connection"));
             }
-            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None, named_file: None }));
+            return Ok((Stream::Plain(socket), Peer { address, role: None, name: None, keys: None }));
         };
         let handshake = async {
-            let stream = timeout(HANDSHAKE_TIMEOUT, tls.peers.accept(ReadAhead::new(socket))).await??;
-            match stream.get_ref().1.peer_certificates().and_then(|chain| holder(chain.first()?)) {
-                Some((role, name)) if roles.contains(&role) => {
-                    let peer = Peer { address, role: Some(role), name, named_file: Some(tls.named_file.clone()) };
-                    Ok((Stream::Tls(Box::new(stream.into())), peer))
-                }
-                _ => Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate's role may not use this port")),
+            let identity = keys.identity();
+            let accepting = Box::pin(identity.tls.accept(ReadAhead::new(socket)));
+            let (stream, is_renewal) =
+                timeout(HANDSHAKE_TIMEOUT, accepting).await?.inspect_err(|error| keys.note_failed_handshake(error))?;
+            let stream = keys.admit(Stream::Tls(Box::new(stream)), &identity)?;
+            let refusal = |reason| io::Error::new(ErrorKind::PermissionDenied, reason);
+            let subject = stream.peer_chain().first().and_then(Subject::of).filter(|it| roles.contains(&it.role));
+            let Subject { role, name, .. } =
+                subject.ok_or_else(|| refusal("its certificate's role may not use this port"))?;
+            if is_renewal {
+                Box::pin(keys.serve_renewal(stream, role)).await?;
+                return Err(ErrorKind::UnexpectedEof.into());
             }
+            if name == ENROLMENT {
+                return Err(refusal("its certificate only enrols hosts"));
+            }
+            Ok((stream, Peer { address, role: Some(role), name: (name != SHARED).then_some(name), keys: Some(keys) }))
         };
         handshake.await.inspect_err(|error| {
             // A dialer may hang up because it no longer needs the connection.
@@ -155,15 +178,14 @@ impl Incoming {
 }
 
 /// Who dialled.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Peer {
     pub address: SocketAddr,
     /// `None` without TLS, where the peer is this machine's own user and is taken at its word.
     pub role: Option<Role>,
     /// `None` also for a certificate that a role's nodes share.
     pub name: Option<String>,
-    /// Lists the names that a shared certificate may not take. It is read each time, so that a new one needs no restart.
-    named_file: Option<PathBuf>,
+    keys: Option<Arc<Keys>>,
 }
 
 impl Peer {
@@ -172,11 +194,9 @@ impl Peer {
     }
 
     pub fn may_be_named(&self, name: &str) -> bool {
-        match (&self.name, &self.named_file) {
+        match (&self.name, &self.keys) {
             (Some(held), _) => held == name,
-            (None, Some(file)) => {
-                is_listed(name, file).inspect_err(|error| throttled!(warn, "{error:#}")).is_ok_and(|is| !is)
-            }
+            (None, Some(keys)) => keys.check_unnamed(name).inspect_err(|error| throttled!(warn, "{error:#}")).is_ok(),
             (None, None) => true,
         }
     }
@@ -186,7 +206,7 @@ pub(crate) fn is_loopback(address: SocketAddr) -> bool {
     address.ip().to_canonical().is_loopback()
 }
 
-async fn open(address: SocketAddr) -> io::Result<TcpStream> {
+pub(crate) async fn open(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(address).await?;
     tune(SockRef::from(&socket))?;
     Ok(socket)

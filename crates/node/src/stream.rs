@@ -6,16 +6,18 @@ use std::task::{Context, Poll};
 
 use backtrail_model::version::{Version, Versions};
 use backtrail_wire::frame::{Codec, HEADER_LEN};
+use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::keys::Lease;
 use crate::read_ahead::ReadAhead;
 
-/// Room for a name and an address.
-const LONGEST_LONE_FRAME: usize = 1024;
+/// Room for a name and a certificate.
+const LONGEST_LONE_FRAME: usize = 4096;
 
 /// A connection between nodes. TLS buffers what it cannot send at once, so follow each batch of writes with a flush.
 #[derive(Debug)]
@@ -33,6 +35,23 @@ impl Stream {
             Self::Plain(socket) => socket,
             Self::Tls(stream) => &stream.get_ref().0.socket,
             Self::Tunnel(stream) => stream.get_ref().0.socket(),
+        }
+    }
+
+    /// The far end's certificate, and those above it.
+    pub(crate) fn peer_chain(&self) -> &[CertificateDer<'static>] {
+        match self {
+            Self::Plain(_) => &[],
+            Self::Tls(stream) => stream.get_ref().1.peer_certificates().unwrap_or_default(),
+            Self::Tunnel(stream) => stream.get_ref().1.peer_certificates().unwrap_or_default(),
+        }
+    }
+
+    pub(crate) fn hold(&mut self, lease: Lease) {
+        match self {
+            Self::Plain(_) => {}
+            Self::Tls(stream) => stream.get_mut().0.leases.push(lease),
+            Self::Tunnel(stream) => stream.get_mut().0.hold(lease),
         }
     }
 

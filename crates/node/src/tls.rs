@@ -1,63 +1,161 @@
-//! Turns a TLS folder into rustls configurations.
+//! rustls configurations.
 
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::{
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Role;
-use crate::certificates::{CA_FILE, CERT_FILE, KEY_FILE, NAMED_FILE, holder, server_name};
+use crate::certificates::{Chain, Subject, expiry, key_id, parse_chain, read, server_name};
+use crate::read_ahead::ReadAhead;
+
+/// The ALPN name of a connection that only asks for a certificate.
+const RENEWAL: &[u8] = b"backtrail-renewal";
 
 pub(crate) struct Tls {
     pub(crate) dialer: TlsConnector,
-    /// Needs a certificate from the client.
-    pub(crate) peers: TlsAcceptor,
+    /// Needs a valid certificate from the client.
+    links: Arc<ServerConfig>,
+    /// Also takes one that has expired.
+    renewals: Arc<ServerConfig>,
     /// Asks for none: HTTP clients show a token.
     pub(crate) https: TlsAcceptor,
-    pub(crate) named_file: PathBuf,
 }
 
 impl Tls {
-    pub(crate) fn load(dir: &Path, role: Role) -> anyhow::Result<Self> {
-        let roots = Arc::new(read_roots(&dir.join(CA_FILE))?);
-        let (chain_path, key_path) = (dir.join(CERT_FILE), dir.join(KEY_FILE));
-        let chain = read_certificates(&chain_path)?;
-        let key = PrivateKeyDer::from_pem_file(&key_path).with_context(|| cannot_read(&key_path))?;
-        let (held, _) = holder(&chain[0]).with_context(|| format!("{} names no role", chain_path.display()))?;
-        ensure!(held == role, "{} is for the role {held}, and this node's role is {role}", chain_path.display());
-
-        let clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
-        clients
-            .verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
-            .with_context(|| format!("{} is not valid under the {CA_FILE} beside it", chain_path.display()))?;
+    pub(crate) fn new(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<Self, rustls::Error> {
         let server = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-        let mut peers = (server.clone().with_client_cert_verifier(clients))
-            .with_single_cert(chain.clone(), key.clone_key())
-            .with_context(|| format!("{} is not the key of {CERT_FILE}", key_path.display()))?;
-        peers.send_tls13_tickets = 0;
-        let https = server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
-        let dialer = ClientConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
-        let (dialer, peers, https) = (Arc::new(dialer).into(), Arc::new(peers).into(), Arc::new(https).into());
-        Ok(Self { dialer, peers, https, named_file: dir.join(NAMED_FILE) })
+        let listener = |trust: Trust, protocol: Option<&[u8]>| {
+            let verifying = server.clone().with_client_cert_verifier(Arc::new(trust));
+            let mut config = verifying.with_single_cert(chain.clone(), key.clone_key())?;
+            config.send_tls13_tickets = 0;
+            config.alpn_protocols.extend(protocol.map(Vec::from));
+            Ok::<_, rustls::Error>(Arc::new(config))
+        };
+        let (links, renewals) = (listener(trust.clone(), None)?, listener(trust.ignoring_expiry(), Some(RENEWAL))?);
+        let https = Arc::new(server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?).into();
+        Ok(Self { dialer: Arc::new(dialer(trust, chain, key)?).into(), links, renewals, https })
     }
+
+    /// Also says whether the client has come for a renewal, and so must get no link.
+    pub(crate) async fn accept(&self, socket: ReadAhead) -> io::Result<(TlsStream<ReadAhead>, bool)> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let is_renewal = start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == RENEWAL));
+        let config = if is_renewal { &self.renewals } else { &self.links };
+        Ok((start.into_stream(config.clone()).await?.into(), is_renewal))
+    }
+}
+
+fn dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<ClientConfig, rustls::Error> {
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    builder.with_root_certificates(trust.roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())
+}
+
+pub(crate) fn renewal_dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<TlsConnector, rustls::Error> {
+    let mut config = dialer(trust, chain, key)?;
+    config.alpn_protocols.push(RENEWAL.into());
+    Ok(Arc::new(config).into())
+}
+
+/// Standard verification, and a list of revoked keys.
+#[derive(Clone, Debug)]
+pub(crate) struct Trust {
+    roots: Arc<RootCertStore>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    pub(crate) revoked: Arc<BTreeSet<String>>,
+    ignores_expiry: bool,
+}
+
+impl Trust {
+    pub(crate) fn new(authorities: Chain) -> anyhow::Result<Self> {
+        let roots = roots(authorities)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        Ok(Self { roots, verifier, revoked: Arc::default(), ignores_expiry: false })
+    }
+
+    pub(crate) fn ignoring_expiry(&self) -> Self {
+        Self { ignores_expiry: true, ..self.clone() }
+    }
+
+    /// Every node's certificate is also a client's, so this serves for either end of a link.
+    pub(crate) fn check(&self, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
+        let (leaf, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        self.verify_client_cert(leaf, intermediates, UnixTime::now()).map(drop)
+    }
+
+    pub(crate) fn check_revocation(&self, leaf: &CertificateDer) -> Result<(), rustls::Error> {
+        let is_revoked = !self.revoked.is_empty()
+            && Subject::of(leaf).is_some_and(|subject| self.revoked.contains(&key_id(&subject.public_key)));
+        if is_revoked { Err(CertificateError::Revoked.into()) } else { Ok(()) }
+    }
+}
+
+/// Leaves a handshake's signatures to the field `verifier`.
+macro_rules! standard_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            leaf: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.verifier.verify_tls12_signature(message, leaf, signature)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            leaf: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.verifier.verify_tls13_signature(message, leaf, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.verifier.supported_verify_schemes()
+        }
+    };
+}
+
+impl ClientCertVerifier for Trust {
+    /// A node has one certificate to choose from.
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.check_revocation(leaf)?;
+        let last_valid = || UnixTime::since_unix_epoch(Duration::from_secs(expiry(leaf)));
+        self.verifier.verify_client_cert(leaf, intermediates, if self.ignores_expiry { last_valid() } else { now })
+    }
+
+    standard_signatures!();
 }
 
 /// For an HTTPS client, such as reqwest's `use_preconfigured_tls`. It trusts any node of `role` that the authority in
 /// `ca_file` signed, at whatever address, and nothing else.
 pub fn api_client_config(ca_file: &Path, role: Role) -> anyhow::Result<ClientConfig> {
-    let verifier = WebPkiServerVerifier::builder_with_provider(read_roots(ca_file)?.into(), provider()).build()?;
+    let roots = parse_chain(&read(ca_file)?).and_then(roots).with_context(|| ca_file.display().to_string())?;
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
     Ok(builder.dangerous().with_custom_certificate_verifier(Arc::new(ByRole { verifier, role })).with_no_client_auth())
 }
@@ -70,32 +168,10 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-fn cannot_read(path: &Path) -> String {
-    format!("cannot read {} (`backtrail init` writes it)", path.display())
-}
-
-/// Never empty.
-fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> =
-        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).with_context(|| cannot_read(path))?;
-    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-    Ok(certificates)
-}
-
-pub(crate) fn is_listed(name: &str, file: &Path) -> anyhow::Result<bool> {
-    let text = match std::fs::read_to_string(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        text => text.with_context(|| cannot_read(file))?,
-    };
-    Ok(text.trim_start_matches('\u{feff}').split_whitespace().any(|listed| listed == name))
-}
-
-fn read_roots(path: &Path) -> anyhow::Result<RootCertStore> {
+fn roots(authorities: Chain) -> anyhow::Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    for certificate in read_certificates(path)? {
-        roots.add(certificate).with_context(|| cannot_read(path))?;
-    }
-    Ok(roots)
+    authorities.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+    Ok(roots.into())
 }
 
 /// Standard verification, against the role's name in place of the one that was dialled.
@@ -117,25 +193,5 @@ impl ServerCertVerifier for ByRole {
         self.verifier.verify_server_cert(leaf, intermediates, &server_name(self.role), ocsp, now)
     }
 
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.verifier.verify_tls12_signature(message, leaf, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.verifier.verify_tls13_signature(message, leaf, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.verifier.supported_verify_schemes()
-    }
+    standard_signatures!();
 }

@@ -125,30 +125,30 @@ async fn nodes_that_list_both_authorities_link_while_one_replaces_the_other() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a certificate still holds")]
 #[allow(deprecated, reason = "it is the provider that nodes use")]
-fn known_issue_a_certificate_expires_within_a_century() {
+fn a_certificate_expires_within_a_century() {
     let cluster = tempfile::tempdir().unwrap();
     node(cluster.path(), Role::Agent, None);
     let read = |file| CertificateDer::from_pem_file(cluster.path().join("agent").join(file)).unwrap();
     let (mut roots, provider) = (RootCertStore::empty(), Arc::new(rustls::crypto::ring::default_provider()));
     roots.add(read("ca.pem")).unwrap();
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+    let chain = CertificateDer::pem_file_iter(cluster.path().join("agent/cert.pem")).unwrap();
+    let chain: Vec<_> = chain.map(Result::unwrap).collect();
     let holds_after = |years: u64| {
         let time = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs() + years * 365 * 86_400));
-        verifier.verify_client_cert(&read("cert.pem"), &[], time).is_ok()
+        verifier.verify_client_cert(&chain[0], &chain[1..], time).is_ok()
     };
     assert!(holds_after(0));
-    assert!(!holds_after(100), "KNOWN ISSUE: a certificate still holds after 100 years");
+    assert!(!holds_after(100), "a certificate still holds after 100 years");
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a replaced certificate")]
-async fn known_issue_a_hosts_certificate_is_refused_once_it_has_been_replaced() {
+async fn a_hosts_certificate_is_refused_once_it_has_been_replaced() {
     let cluster = tempfile::tempdir().unwrap();
     let [old, new] = [(); 2].map(|()| node(cluster.path(), Role::Agent, Some("host_7")));
     let coordinator = node(cluster.path(), Role::Coordinator, None);
     link(&new, Role::Coordinator, &coordinator, &[Role::Agent]).await.unwrap();
     let is_refused = link(&old, Role::Coordinator, &coordinator, &[Role::Agent]).await.is_err();
-    assert!(is_refused, "KNOWN ISSUE: a replaced certificate cannot be revoked");
+    assert!(is_refused, "a replaced certificate still opens a link");
 }

@@ -7,6 +7,7 @@ mod absences;
 mod account;
 mod balancer;
 mod books;
+mod certificates;
 mod dispatcher;
 mod format_3;
 mod inventory;
@@ -78,6 +79,8 @@ pub struct Fleet {
     absences: Absences,
     #[serde(skip)]
     pub(crate) inventory: Inventory,
+    #[serde(skip)]
+    pub(crate) certificates: certificates::Certificates,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -435,6 +438,7 @@ fn add(mut sum: Ledger, more: Ledger) -> Ledger {
 #[test]
 fn golden_snapshot() {
     backtrail_golden::versioned::<(Fleet, Books, unnamed::Unnamed, Inventory, Thresholds)>("fleet-snapshot");
+    backtrail_golden::versioned::<certificates::Certificates>("fleet-certificates");
 }
 
 #[cfg(test)]

@@ -123,6 +123,10 @@ pub enum Inner {
     Rates(backtrail_wire::inquiry::SliceQuestion),
     /// `Votes`.
     Votes,
+    /// A `Result<(), String>`, whose error is a refusal.
+    Certify(Box<backtrail_node::Issued>),
+    /// Each node's newest `Issued`.
+    Certificates,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

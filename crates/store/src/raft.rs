@@ -127,6 +127,11 @@ pub enum Note {
     /// With a position that all the seals which it names come after.
     Decree(Box<Decree>, u64),
     Keep(Box<backtrail_wire::inquiry::Keep>),
+    Certify {
+        issued: Box<backtrail_node::Issued>,
+        /// The key that holds the name, if the leader knows it to be revoked.
+        revoked: Option<String>,
+    },
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -18,12 +18,20 @@ spec:
         - {name: settings, secret: {secretName: agent, defaultMode: 0440}}
         # On the node, so that the pool outlives the pod and applications can share the rings.
         - {name: pool, hostPath: {path: /dev/shm/backtrail, type: DirectoryOrCreate}}
+        # The node's own key, with which it enrols. It holds the node's name across reboots.
+        - {name: key, hostPath: {path: /var/lib/backtrail/agent, type: DirectoryOrCreate}}
       initContainers:
         - name: folders
           image: {{ .Values.image | quote }}
-          command: [sh, -c, "install -d -o 7400 -g 7400 -m 0710 /pool && install -d -o 7400 -g 7400 -m 3770 /pool/rings"]
+          command:
+            - sh
+            - -ec
+            - |
+              install -d -o 7400 -g 7400 -m 0710 /pool
+              install -d -o 7400 -g 7400 -m 3770 /pool/rings
+              install -d -o 7400 -g 7400 -m 0700 /key
           securityContext: {runAsUser: 0}
-          volumeMounts: [{name: pool, mountPath: /pool}]
+          volumeMounts: [{name: pool, mountPath: /pool}, {name: key, mountPath: /key}]
       containers:
         - name: agent
           image: {{ .Values.image | quote }}
@@ -31,6 +39,7 @@ spec:
             - agent
             - --config=/etc/backtrail/agent.toml
             - --data-dir=/pool
+            - --host-key-dir=/key
             - --pool-size={{ int .Values.agent.poolMiB }}MiB
             - --http=[::]:7410
             - --otlp-grpc=[::]:4317
@@ -68,6 +77,7 @@ spec:
           volumeMounts:
             - {name: settings, mountPath: /etc/backtrail, readOnly: true}
             - {name: pool, mountPath: /pool}
+            - {name: key, mountPath: /key}
 ---
 apiVersion: v1
 kind: ServiceAccount

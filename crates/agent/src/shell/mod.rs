@@ -75,6 +75,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 
 async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Result<Stop> {
     let node = Node::new(&config.node, Role::Agent)?;
+    let _keys = node.keep_keys(None)?;
     let mut power_off = signal(SignalKind::user_defined1()).context("cannot listen for SIGUSR1")?;
     let host = open(config, &node).await?;
     let crumb = host.agent.crumb();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use backtrail_node::certificates::CA_FILE;
 use backtrail_node::{Role, Token};
+use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 
@@ -111,6 +112,9 @@ impl Client {
             let mut request = request(format!("{}/api/v1/{path}", url.as_str().trim_end_matches('/')));
             if let Some(token) = &self.token {
                 request = request.bearer_auth(token.reveal());
+            }
+            if let Some(user) = std::env::var("USER").ok().and_then(|user| HeaderValue::try_from(user).ok()) {
+                request = request.header(backtrail_node::USER_HEADER, user);
             }
             let failure = match request.send().await {
                 Ok(answer) if answer.status().is_success() || answer.status() == StatusCode::NOT_FOUND => {

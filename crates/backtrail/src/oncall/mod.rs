@@ -1,6 +1,7 @@
 //! On-call's commands, which are clients of the HTTP API.
 
 mod breakdown;
+pub mod certificates;
 mod client;
 mod doubt;
 pub mod inventory;

@@ -142,11 +142,13 @@ struct Refusal {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.client)?;
     let read = |path| client.read::<Value>(path, &[]);
-    let (cluster, fleet, ledger) = tokio::join!(read("cluster"), read("fleet"), read("ledger"));
+    let (cluster, fleet, ledger, certificates) =
+        tokio::join!(read("cluster"), read("fleet"), read("ledger"), read("certificates"));
     let (cluster, mut out) = (cluster?, std::io::stdout());
     if args.client.json {
         let (fleet, ledger) = (fleet?, ledger?);
-        let all = json!({"cluster": cluster, "hosts": fleet["hosts"], "roster_confirmed": fleet["roster_confirmed"], "ledger": ledger});
+        let all = json!({"cluster": cluster, "hosts": fleet["hosts"], "roster_confirmed": fleet["roster_confirmed"], "ledger": ledger,
+                         "certificates": certificates?["certificates"]});
         return Ok(out.write_all(&JsonEscaper::default().pass(format!("{all}\n").as_bytes()))?);
     }
     // The nodes come first, since they explain why the rest may be unavailable.
@@ -154,6 +156,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let most = if args.all { usize::MAX } else { MOST_LINES };
     let fleet = fleet?;
     write!(out, "{}", super::versions::show(&cluster, &fleet, most))?;
+    write!(out, "{}", super::certificates::warnings(&certificates?, &cluster, &fleet, most)?)?;
     writeln!(out, "{}", hosts(Vec::deserialize(&fleet["hosts"])?, most))?;
     if fleet["roster_confirmed"] == false {
         writeln!(out, "{}\n", super::inventory::UNCONFIRMED)?;

@@ -52,7 +52,7 @@ impl<'a> Planner<'a> {
         if args.tls {
             let authority = Authority::open_or_create(&dir.join("tls"))?;
             for role in Role::ALL {
-                authority.issue(role, None, &[], &dir.join("tls").join(role.name()))?;
+                authority.refresh(role, None, &[], &dir.join("tls").join(role.name()))?;
             }
             credentials::write_missing(&dir.join("tls"))?;
         }

@@ -7,6 +7,7 @@ mod doors;
 mod drafts;
 mod inquiries;
 mod inventory;
+mod keys;
 mod known_issues;
 mod ledger;
 mod local;

@@ -116,6 +116,7 @@ async fn address_towards(peer: &str, any: IpAddr) -> std::io::Result<IpAddr> {
 /// Runs until `shutdown`, then finishes the traces in progress.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let node = Node::new(&config.node, Role::Coordinator)?;
+    let _keys = node.keep_keys(None)?;
     config.stores.iter().try_for_each(|address| node.security.check_dialable(address))?;
     let listener = node.security.listen(config.listen, &[Role::Agent])?;
     let address = match &config.advertise {

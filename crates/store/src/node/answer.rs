@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_api::Unavailable;
+use backtrail_node::{Peer, Role};
 use backtrail_wire::store::{Sync, Synced};
 use bytes::Bytes;
 
@@ -36,9 +37,11 @@ impl Context {
         self: Arc<Self>,
         message: Message,
         caller: Option<ClusterId>,
-        is_store: bool,
+        peer: Arc<Peer>,
     ) -> Result<Message, Unavailable> {
         let (request, packs) = message.open()?;
+        let is_store = peer.may_act_as(Role::Store);
+        super::audit::log(&request, &peer);
         let own = self.view.layout().map(|layout| layout.cluster);
         let is_foreign = own.zip(caller).is_some_and(|(own, caller)| !own.matches(caller));
         match request {
@@ -128,6 +131,12 @@ impl Context {
                 plain(replica.histories(traces).await?)
             }
             Inner::Glance(traces) => plain(self.glance_here(traces).await),
+            Inner::Certify(issued) => plain(Box::pin(self.certify(issued)).await?),
+            Inner::Certificates => {
+                let replica = self.fleet_replica()?;
+                replica.barrier().await?;
+                plain(replica.fleet.lock().fleet.certificates())
+            }
             Inner::Votes => plain(self.votes()),
             Inner::Absences { shard, traces, current } => plain(self.absences_here(shard, traces, current).await?),
             Inner::Barrier(group) => plain(self.replica(group)?.barrier().await?.index),
@@ -214,7 +223,7 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
-    use backtrail_node::{Role, Security};
+    use backtrail_node::Security;
     use backtrail_wire::store::Prior;
     use clap::Parser;
 

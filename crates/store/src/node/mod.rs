@@ -2,6 +2,8 @@
 
 mod absence;
 mod answer;
+mod audit;
+mod certificates;
 mod clock;
 mod context;
 mod drafts;
@@ -70,6 +72,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
     metrics::export_zones(&node.metrics, Arc::downgrade(&context));
 
+    let _keys = node.keep_keys(Some(context.registrar()))?;
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
     tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
@@ -117,7 +120,7 @@ async fn serve(
     context.search_bytes.get_or_init(|| api.search_bytes());
     let http = {
         let _on_their_threads = readers.enter();
-        let router = context.router.lock().insert(api.router()).clone();
+        let router = context.router.lock().insert(api.router().merge(certificates::routes(context.clone()))).clone();
         node.serve_http(router.layer(from_fn_with_state(context.clone(), proxy::while_slow)), shutdown.clone())?
     };
     *context.api.lock() = Some(api.clone());
@@ -160,10 +163,10 @@ async fn accept(listener: Listener, context: Arc<Context>, readers: Handle) {
         while connections.try_join_next().is_some() {}
         connections.spawn(async move {
             let Ok((stream, peer)) = incoming.handshake().await else { return };
-            let (is_store, key, address) = (peer.may_act_as(Role::Store), context.key, context.address.clone());
+            let (caller, key, address) = (Arc::new(peer.clone()), context.key, context.address.clone());
             let served =
                 rpc::serve(stream, key, &address, &readers, crate::disk::pack_buffer, move |request, cluster| {
-                    context.clone().answer(request, cluster, is_store)
+                    context.clone().answer(request, cluster, caller.clone())
                 })
                 .await;
             if let Some(error) = served.err().filter(|error| error.kind() == std::io::ErrorKind::InvalidData) {

@@ -109,7 +109,7 @@ impl FleetState {
         let (Self { fleet, layout, thresholds, version }, former, unzoned) =
             (self, None::<FormerLayout>, None::<UnzonedLayout>);
         let parts = (fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory, thresholds);
-        version.stamp(&parts).expect("the state holds only what its entries held")
+        version.stamp(&(parts, &fleet.certificates)).expect("the state holds only what its entries held")
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
@@ -139,7 +139,10 @@ impl FleetState {
             (state.fleet.inventory, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            state.thresholds = postcard::from_bytes(rest)?;
+            (state.thresholds, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.fleet.certificates = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }
@@ -256,6 +259,9 @@ impl Replica {
             Note::Sync(sync) => self.fleet.lock().fleet.sync(&sync, command.unix_us / 1000),
             Note::RemoveHost(host) => self.fleet.lock().fleet.remove_host(host, command.unix_us / 1000),
             Note::Declare(declaration) => self.fleet.lock().fleet.declare(declaration, command.unix_us / 1000),
+            Note::Certify { issued, revoked } => {
+                self.fleet.lock().fleet.certify(*issued, revoked.as_deref(), command.unix_us / 1000)
+            }
             Note::FormerSync(sync) => self.fleet.lock().fleet.former_sync(*sync, command.unix_us / 1000),
             Note::Tally(tally) => self.fleet.lock().fleet.tally(*tally),
             Note::RefusalsDropped => self.fleet.lock().fleet.books.unnamed.lose(command.unix_us / 1000),

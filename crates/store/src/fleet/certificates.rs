@@ -1,0 +1,111 @@
+//! The newest certificate of each node, which binds a host's name to its key.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::HostId;
+use backtrail_node::{Issued, Role};
+use serde::{Deserialize, Serialize};
+
+use super::{EXPIRE_MS, Fleet, MAX_HOSTS};
+
+const SWEEP_EVERY_MS: u64 = 3_600_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificates {
+    /// With the fleet's clock when each was issued.
+    newest: BTreeMap<(Role, String), (Issued, u64)>,
+    swept_clock_ms: u64,
+}
+
+impl Fleet {
+    /// The other key that holds the name which `issued` claims. A key holds a name while its host is in the fleet and
+    /// has not expired, and for as long as a new host may take to join.
+    pub fn rival_key(&self, issued: &Issued) -> Option<&str> {
+        let (holder, since_ms) = self.certificates.newest.get(&(issued.role, issued.name.clone()))?;
+        let host = self.hosts.get(&HostId::of(&issued.name));
+        let is_joining = self.clock_ms < since_ms + EXPIRE_MS && host.is_none_or(|it| it.heard_clock_ms <= *since_ms);
+        let is_held = is_joining || host.is_some_and(|host| !host.has_departed());
+        (issued.is_claim && holder.key != issued.key && is_held).then_some(&holder.key)
+    }
+
+    /// Lists a certificate, unless a key other than the `revoked` one holds its name.
+    pub fn certify(&mut self, issued: Issued, revoked: Option<&str>, unix_ms: u64) {
+        if self.clock_ms >= self.certificates.swept_clock_ms + SWEEP_EVERY_MS {
+            self.sweep_certificates(unix_ms);
+        }
+        let (place, newest) = ((issued.role, issued.name.clone()), &self.certificates.newest);
+        let has_room = newest.len() < 2 * MAX_HOSTS || newest.contains_key(&place);
+        if has_room && self.rival_key(&issued).is_none_or(|rival| Some(rival) == revoked) {
+            self.certificates.newest.insert(place, (issued, self.clock_ms));
+        }
+    }
+
+    /// Forgets the certificates of nodes outside the roster once they have expired, or at once if the list is long.
+    fn sweep_certificates(&mut self, unix_ms: u64) {
+        let Certificates { newest, swept_clock_ms } = &mut self.certificates;
+        let is_short = newest.len() < MAX_HOSTS;
+        newest.retain(|(_, name), (issued, _)| {
+            self.hosts.contains_key(&HostId::of(name)) || is_short && issued.expiry_unix_s >= unix_ms / 1000
+        });
+        *swept_clock_ms = self.clock_ms;
+    }
+
+    pub fn is_certified(&self, issued: &Issued) -> bool {
+        self.certificates.newest.get(&(issued.role, issued.name.clone())).is_some_and(|(it, _)| it.key == issued.key)
+    }
+
+    pub fn certificates(&self) -> Vec<Issued> {
+        self.certificates.newest.values().map(|(issued, _)| issued.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use backtrail_model::HostInfo;
+    use backtrail_wire::store::Sync;
+
+    use super::*;
+
+    fn claim(key: &str) -> Issued {
+        let (name, authority) = ("host".into(), String::new());
+        Issued { role: Role::Agent, name, key: key.into(), authority, expiry_unix_s: u64::MAX, is_claim: true }
+    }
+
+    fn is_granted(fleet: &mut Fleet, issued: Issued, revoked: Option<&str>) -> bool {
+        fleet.certify(issued.clone(), revoked, 0);
+        fleet.is_certified(&issued)
+    }
+
+    fn pass(fleet: &mut Fleet, ms: u64) {
+        (0..ms / 1000).for_each(|_| fleet.sync(&Sync::default(), fleet.synced_unix_ms + 1000));
+    }
+
+    fn with_enrolled_host() -> Fleet {
+        let mut fleet = Fleet::default();
+        assert!(is_granted(&mut fleet, claim("first"), None));
+        assert!(!is_granted(&mut fleet, claim("second"), None), "the host has yet to join");
+        let registered = vec![HostInfo { name: "host".into(), ..HostInfo::default() }];
+        fleet.sync(&Sync { registered, ..Sync::default() }, 1000);
+        fleet
+    }
+
+    #[test]
+    fn a_name_stays_with_its_key_until_its_host_has_expired() {
+        let mut fleet = with_enrolled_host();
+        pass(&mut fleet, EXPIRE_MS - 1000);
+        assert!(!is_granted(&mut fleet, claim("second"), Some("third")));
+        assert!(is_granted(&mut fleet.clone(), claim("first"), None));
+        pass(&mut fleet, 1000);
+        assert!(is_granted(&mut fleet, claim("second"), None));
+        assert!(!is_granted(&mut fleet, claim("third"), None), "the second has yet to join");
+    }
+
+    #[test]
+    fn a_removal_a_revocation_or_a_hosts_own_folder_frees_a_name_at_once() {
+        let mut fleet = with_enrolled_host();
+        assert!(is_granted(&mut fleet.clone(), claim("second"), Some("first")));
+        assert!(is_granted(&mut fleet.clone(), Issued { is_claim: false, ..claim("second") }, None));
+        fleet.remove_host(HostId::of("host"), 2000);
+        assert!(is_granted(&mut fleet, claim("second"), None));
+    }
+}

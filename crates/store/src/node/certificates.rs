@@ -1,0 +1,80 @@
+//! Lists the certificates that this node issues with the fleet's group, and shows that list.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context as _, anyhow};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use backtrail_api::Unavailable;
+use backtrail_node::certificates::{DAY_SECONDS, LIFETIME_SECONDS};
+use backtrail_node::{Issued, Registrar};
+use serde_json::{Value, json};
+
+use super::Context;
+use crate::protocol::Inner;
+use crate::raft::Note;
+
+/// A certificate that is this old has missed a daily renewal.
+const OVERDUE_SECONDS: u64 = 2 * DAY_SECONDS;
+
+impl Context {
+    pub(super) fn registrar(self: &Arc<Self>) -> Registrar {
+        let context = Arc::downgrade(self);
+        Box::new(move |issued| {
+            let context = context.upgrade();
+            Box::pin(async move {
+                let context = context.context("the store node is stopping")?;
+                let (fleet, request) = (context.layout()?.fleet_group(), Inner::Certify(issued.into()));
+                context.at_leader::<Result<(), String>>(fleet, request).await?.map_err(|refusal| anyhow!(refusal))
+            })
+        })
+    }
+
+    /// The inner error is a refusal.
+    pub(super) async fn certify(&self, issued: Box<Issued>) -> Result<Result<(), String>, Unavailable> {
+        let replica = self.fleet_replica()?;
+        replica.barrier().await?;
+        let rival = replica.fleet.lock().fleet.rival_key(&issued).map(String::from);
+        if rival.as_ref().is_none_or(|key| self.security.is_revoked(key)) {
+            replica.propose(&Note::Certify { issued: issued.clone(), revoked: rival }).await?;
+        }
+        let (fleet, name) = (&replica.fleet.lock().fleet, &issued.name);
+        Ok(match fleet.rival_key(&issued) {
+            _ if fleet.is_certified(&issued) => Ok(()),
+            Some(key) => Err(format!(
+                "the name {name} belongs to the key {key}. If that machine is gone, the name is free after five \
+                 minutes, or after `backtrail remove-host {name}`"
+            )),
+            None => Err("the store lists too many certificates".into()),
+        })
+    }
+
+    async fn describe_certificates(&self) -> Result<Value, Unavailable> {
+        let issued: Vec<Issued> = self.at_leader(self.layout()?.fleet_group(), Inner::Certificates).await?;
+        let (authorities, now) = (self.security.authorities(), self.now_us() / 1_000_000);
+        let show = |Issued { role, name, key, authority, expiry_unix_s, .. }| {
+            let state = match authorities.iter().position(|known| *known == authority) {
+                _ if self.security.is_revoked(&key) => "revoked",
+                _ if expiry_unix_s < now => "expired",
+                None => "unknown_authority",
+                _ if expiry_unix_s + OVERDUE_SECONDS < now + LIFETIME_SECONDS => "overdue",
+                Some(0) => "valid",
+                Some(_) => "former_authority",
+            };
+            let expiry = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(expiry_unix_s)).to_string();
+            json!({"role": role.name(), "name": name, "key": key, "authority": authority, "expires_at": expiry, "state": state})
+        };
+        Ok(json!({"certificates": issued.into_iter().map(show).collect::<Value>(), "authorities": authorities}))
+    }
+}
+
+pub(super) fn routes(context: Arc<Context>) -> Router {
+    let list = async |context: State<Arc<Context>>| match context.describe_certificates().await {
+        Ok(list) => (StatusCode::OK, Json(list)),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, Json(json!({"error": error.to_string()}))),
+    };
+    Router::new().route("/api/v1/certificates", get(list)).with_state(context)
+}
