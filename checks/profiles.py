@@ -31,6 +31,7 @@ class Profile:
     all_calls_direct: bool = False
     calm_seconds: float = 0  # the lanes begin after this, and so does the measuring of usual rates
     upgrades_to: Path | None = None  # the nodes are rolled to this program and back
+    rotates_authority: bool = False
 
 
 EXPORT_WAIT_SECONDS = 5.4
@@ -154,6 +155,14 @@ PROFILES = {
         rps=150,
         pool_mib=32,
         upgrades_to=Path("target/upgrade/backtrail-next"),
+    ),
+    "authority": Profile(
+        "hosts enrol, and the authority is replaced and retired, with folders copied in a random order",
+        coordinators=3,
+        seconds=60,
+        rps=300,
+        pool_mib=32,
+        rotates_authority=True,
     ),
     "everything": Profile("faults of every role together", (AGENTS, AGENTS, COORDINATORS, STORES), coordinators=3),
     "fleet": Profile(

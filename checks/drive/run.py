@@ -15,6 +15,7 @@ from checks.drive.client import Client
 from checks.drive.cluster import Cluster
 from checks.drive.faults import Injector
 from checks.drive.network import Network
+from checks.drive.rotation import Rotation
 from checks.drive.traffic import Traffic
 from checks.drive.upgrade import Upgrade
 from checks.drive.workload import generate
@@ -51,6 +52,9 @@ class Run:
                 network.move_listeners()
                 self._fork([partial(network.relay, self._history, stop), network.find_callers])
                 cluster.await_ready()
+            rotation = Rotation(cluster, recorder, self._seed)
+            if self._profile.rotates_authority:
+                rotation.restart_with_folders()
             recorder.add(Start(time.time()))
             players, logs = replay.start(self._programs, self._folder), replay.TriggerLogs(self._folder)
             for player in players:
@@ -75,6 +79,8 @@ class Run:
             if self._profile.upgrades_to:
                 newer = self._profile.upgrades_to.resolve(strict=True)
                 Upgrade(cluster, newer, recorder).run(load_ends_at=start + self._profile.seconds)
+            elif self._profile.rotates_authority:
+                rotation.run(load_ends_at=start + self._profile.seconds)
             else:
                 self._inject(injector)
             if any(statuses := [player.wait() for player in players]):
