@@ -121,7 +121,7 @@ impl Collection {
     pub(super) fn expiry(&self, findings: &[Finding], judged: &Judged<'_>) -> Instant {
         // The stored revision has waited for its request already, and hosts offer whatever that brings later.
         let has_waited = |found: &&Finding| {
-            self.is_only_judged_again() && (found.running.is_some() || found.gap.reason == GapReason::Unanswered)
+            !self.has_news() && (found.running.is_some() || found.gap.reason == GapReason::Unanswered)
         };
         let expiries = findings.iter().filter(|found| !has_waited(found)).map(|found| found.expiry);
         expiries.chain(judged.wait_ends).max().unwrap_or(LONG_AGO).min(self.dates.last_call())

@@ -109,6 +109,18 @@ fn a_trace_that_is_only_judged_again_does_not_wait_for_its_open_call_again() {
 }
 
 #[test]
+fn an_offer_of_records_that_are_stored_already_does_not_wait_for_an_open_call_again() {
+    let mut rig = Rig::on_defaults(4);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    assert_eq!(rig.collect(0, 80_000), ["1 spans, ? unanswered"]);
+    rig.hosts[0].released.clear();
+    rig.revise(0, 500);
+    assert_eq!((rig.hosts[0].released.len(), rig.revisions.len()), (1, 1));
+}
+
+#[test]
 fn refusals_wait_on_their_host_while_the_store_has_no_room_for_them() {
     let mut rig = Rig::new(2);
     let refused =
