@@ -102,6 +102,20 @@ mod tests {
     }
 
     #[test]
+    fn a_forgotten_route_is_not_taken_for_known_from_a_part_of_its_lessons() {
+        let (routes, now) = (Routes::default(), Instant(0));
+        let led = |service: &str| Lesson::Led { route: 1, receivers: vec![(service.into(), 1)] };
+        let known = |route| Lesson::Known { route, unheard: Vec::new() };
+        let copied = Lesson::Copied { key: 1, receivers: vec![("mirror".into(), 1)] };
+        routes.load(vec![led("rare"), led("usual"), known(1), copied], now);
+        let flood = (2..100_000).flat_map(|key| [known(key), Lesson::Copied { key, receivers: Vec::new() }]);
+        routes.load(flood.chain([led("usual"), known(1), known(2)]).collect(), now);
+        let may_lead_anywhere = |key| routes.routes.update(key, false, |route| route.may_lead_anywhere(now));
+        assert_eq!([1, 2].map(may_lead_anywhere), [Some(true), Some(false)]);
+        assert_eq!(routes.copies.update(1, false, |copies| copies.beyond(&Census::default()).count()), Some(1));
+    }
+
+    #[test]
     fn a_lesson_that_found_no_room_is_saved_with_the_routes_next_call() {
         let (routes, mut route, now) = (Routes::default(), Route::default(), Instant(0));
         routes.unsaved.add(vec![Lesson::Known { route: 2, unheard: Vec::new() }; MOST_UNSAVED], now);

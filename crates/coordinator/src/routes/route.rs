@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 
 use super::Sighting;
 use super::lessons::Unsaved;
-use crate::time::{Instant, Micros, millis};
+use super::table::Entry;
+use crate::time::{Instant, LONG_AGO, Micros, millis};
 
 /// A second receiver is remembered for this long, and for at least [`LATELY_CALLS`] calls.
 pub(super) const LATELY: Micros = millis(600_000);
@@ -88,6 +89,18 @@ pub(super) struct Route {
     /// For each of `receivers`, whether a call has reached it since the last save.
     reached: [bool; MOST_SERVICES],
     save_at: Instant,
+    /// It had receivers that the table has forgotten. Neither new calls nor new lessons need show them all again.
+    was_forgotten: bool,
+}
+
+impl Entry for Route {
+    fn has_receivers(&self) -> bool {
+        !self.receivers.0.is_empty()
+    }
+
+    fn forgotten() -> Self {
+        Self { was_forgotten: true, ..Self::default() }
+    }
 }
 
 impl Route {
@@ -157,9 +170,11 @@ impl Route {
         self.known_from.is_none_or(|from| now < from)
     }
 
-    /// Whether it is new, or picks among services as a shared proxy does.
+    /// Whether it is new or was forgotten, or picks among services as a shared proxy does.
     pub fn may_lead_anywhere(&self, now: Instant) -> bool {
-        self.is_new(now) || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
+        self.is_new(now)
+            || self.was_forgotten
+            || self.receivers.0.len() > usize::from(self.widest).min(MOST_SERVICES - 1)
     }
 
     pub fn unheard(&self) -> impl Iterator<Item = HostId> {
@@ -181,6 +196,18 @@ struct Recipient {
     count: u8,
     seen_at: Instant,
     calls_since: u16,
+}
+
+impl Entry for Copies {
+    fn has_receivers(&self) -> bool {
+        !self.recipients.is_empty()
+    }
+
+    /// A service with no name may run anywhere. It lasts for [`LATELY_CALLS`].
+    fn forgotten() -> Self {
+        let anywhere = Recipient { service: Text::default(), count: u8::MAX, seen_at: LONG_AGO, calls_since: 0 };
+        Self { recipients: vec![anywhere], ..Self::default() }
+    }
 }
 
 impl Copies {
