@@ -70,7 +70,7 @@ struct Ring {
     state: State,
     uncommitted: bool,
     closed: bool,
-    /// It was ruined while it was being read, and closes one audit late.
+    /// It was ruined while its writer lived, and closes one audit late.
     yields_to_replacement: bool,
 }
 
@@ -264,7 +264,8 @@ impl Rings {
         }
     }
 
-    fn list(&mut self, now: Instant) -> io::Result<()> {
+    /// Attaches the folder's new rings. A drain does that by itself.
+    pub fn list(&mut self, now: Instant) -> io::Result<()> {
         self.listings += 1;
         for entry in fs::read_dir(&self.folder)? {
             let path = entry?.path();
@@ -284,8 +285,9 @@ impl Rings {
 
     /// An error may pass, and leaves the folder unsettled so that the next drain tries again.
     fn attach(&self, path: &Path, now: Instant) -> io::Result<Option<Ring>> {
-        let ring = |file, state| {
-            Ok(Some(Ring { file, state, uncommitted: false, closed: false, yields_to_replacement: false }))
+        let ring = |file: Option<File>, state| {
+            let yields_to_replacement = matches!(state, State::Ruined(_)) && !file.iter().any(writer_is_gone);
+            Ok(Some(Ring { file, state, uncommitted: false, closed: false, yields_to_replacement }))
         };
         let file = match open_ring(path) {
             Ok(file) => file,

@@ -530,3 +530,16 @@ fn the_backlog_is_what_a_drain_then_finds() {
         assert_eq!(agent.audit().records.len() as u64, records);
     }
 }
+
+#[test]
+fn after_a_truncation_and_a_restart_a_death_is_told_first_by_the_ring_that_lists_the_visits() {
+    let folder = tempdir().unwrap();
+    let writer = writer(folder.path(), 1 << 20);
+    writer.open_visit(&writer.take_visit_slot().unwrap(), 7.into(), 1);
+    fs::File::create(ring_files(folder.path()).remove(0)).unwrap();
+    writer.maintain(Instant::now()).unwrap();
+    let mut agent = Agent::new(folder.path(), 1, 0);
+    assert_eq!((agent.audit().closed, agent.rings.len()), (0, 2));
+    drop(writer);
+    assert_eq!([agent.audit().closed, agent.audit().closed], [1, 1]);
+}

@@ -1,7 +1,7 @@
 //! Emptying the applications' rings and spools into the pool, as often as their traffic needs.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
@@ -24,6 +24,8 @@ const LONGEST_MS: u64 = 50;
 const SLICE_BYTES: usize = 128 << 10;
 /// How often a host with no ring looks for one.
 const NO_RINGS_MS: u64 = 100;
+/// A live writer looks at its ring every 0.2 s, and puts back one that was removed.
+const RING_RETURNS_WITHIN: Duration = Duration::from_millis(500);
 
 /// It is read for each batch once that has been copied. A drain can stall for seconds, and a loss or a record that was dated by
 /// its start would pass for older than the requests which began meanwhile.
@@ -45,13 +47,18 @@ impl Drain {
         agent: &mut Agent,
         clock: Clock<'_>,
     ) -> std::io::Result<Self> {
-        let rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
+        let mut rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
         let spools = Spools::open(data_dir.join(RINGS_FOLDER), key, agent, clock)?;
         let now = clock();
+        let mut vanished = Vec::from_iter(agent.processes());
+        vanished.retain(|&process| !rings.contains(RingId(process)) && !spools.contains(process));
+        if !vanished.is_empty() {
+            std::thread::sleep(RING_RETURNS_WITHIN);
+            rings.list(Instant::now())?;
+        }
         // A file that was removed while no agent ran may have held records.
-        let has_vanished = |&process: &u64| !rings.contains(RingId(process)) && !spools.contains(process);
-        for process in agent.processes().into_iter().filter(has_vanished) {
-            agent.ingest(now, &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(process)) });
+        for process in vanished.into_iter().filter(|&process| !rings.contains(RingId(process))) {
+            agent.ingest(clock(), &Batch { corrupt: true, closed: true, ..Batch::new(Feed::Process(process)) });
         }
         Ok(Self { rings, spools, last_ms: now.ms, interval_ms: 0, bytes: 0 })
     }
@@ -140,18 +147,16 @@ fn wanted_ms(elapsed_ms: u64, drained: Drained) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use backtrail_model::record::{Body, Header, Record};
-    use backtrail_model::{ClusterKey, Epoch, HostId, Source};
+    use backtrail_model::record::{Body, Header, Record, flag};
+    use backtrail_model::{Class, ClusterKey, Epoch, HostId, Source};
     use backtrail_ring::{Lane, Writer};
     use backtrail_wire::link::{ToAgent, ToCoordinator};
 
     use super::*;
     use crate::{Memory, Settings};
 
-    #[test]
-    fn a_record_that_is_dropped_while_a_drain_stalls_is_dated_no_earlier() {
-        let (folder, key, at) = (tempfile::tempdir().unwrap(), ClusterKey(7), |ms| Now { ms, unix_us: ms * 1_000 });
-        let settings = Settings {
+    fn settings(key: ClusterKey) -> Settings {
+        Settings {
             name: "host".into(),
             addresses: Vec::new(),
             key,
@@ -159,8 +164,34 @@ mod tests {
             horizon_ms: 60_000,
             fresh_epoch: Epoch(1),
             boot: 0,
+        }
+    }
+
+    #[test]
+    fn a_new_agent_waits_for_a_writer_to_put_back_a_ring_that_has_just_been_removed() {
+        let (folder, now, key) = (tempfile::tempdir().unwrap(), Now { ms: 1_000, unix_us: 0 }, TrailKey([7; 16]));
+        let mut agent = Agent::open(settings(ClusterKey(7)), Memory::anonymous(1 << 20).unwrap(), now);
+        let writer = Writer::create(folder.path(), 1 << 20, &Source::default()).unwrap();
+        let (header, mut begin) = (Header { trace: 7.into(), visit: 1, source: 0, flags: flag::AUTOMATIC }, Vec::new());
+        let body = Body::Begin { start_unix_ns: 1, parent_span: 0, start_boot_ms: 0, trail: b"", operation: b"op" };
+        Record { header, body }.append_to(&mut begin);
+        writer.append(&Lane::default(), &begin, 1);
+        writer.open_visit(&writer.take_visit_slot().unwrap(), header.trace, header.visit);
+        Drain::open(folder.path(), "host", key, &mut agent, &|| now).unwrap().run(&mut agent, &|| now);
+        let mut errors_after_restart = |clock: Clock<'_>| {
+            std::fs::remove_dir_all(folder.path().join(RINGS_FOLDER)).unwrap();
+            Drain::open(folder.path(), "host", key, &mut agent, clock).unwrap();
+            agent.status().ledger[Class::Error as usize].fired
         };
-        let mut agent = Agent::open(settings, Memory::anonymous(1 << 20).unwrap(), at(1_000));
+        // The clock is first read after the folder has been listed.
+        assert_eq!(errors_after_restart(&|| writer.maintain(Instant::now()).map(|()| now).unwrap()), 0);
+        assert_eq!(errors_after_restart(&|| now), 1);
+    }
+
+    #[test]
+    fn a_record_that_is_dropped_while_a_drain_stalls_is_dated_no_earlier() {
+        let (folder, key, at) = (tempfile::tempdir().unwrap(), ClusterKey(7), |ms| Now { ms, unix_us: ms * 1_000 });
+        let mut agent = Agent::open(settings(key), Memory::anonymous(1 << 20).unwrap(), at(1_000));
         let writer = Writer::create(folder.path(), 1 << 20, &Source::default()).unwrap();
         let mut drain = Drain::open(folder.path(), "host", TrailKey::of(key), &mut agent, &|| at(1_000)).unwrap();
         let (header, mut record) = (Header { trace: 1.into(), visit: 1, source: 0, flags: 0 }, Vec::new());
