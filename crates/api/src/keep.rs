@@ -49,17 +49,13 @@ pub(crate) struct Request {
 impl Request {
     fn filters(&self) -> Result<Vec<String>, Failure> {
         let exact = |(key, value): (&String, &Value)| match value {
-            // A space shields a key's last sign, and would take those around any other value.
-            Value::String(text) if !key.ends_with(['!', '^', '<', '>', '~', '*', '$']) => {
-                Some(format!("{key}=={text}"))
-            }
-            Value::String(text) if text.trim() == text => Some(format!("{key} =={text}")),
-            Value::Number(_) | Value::Bool(_) => Some(format!("{key} =={value}")),
+            Value::String(text) => Some(format!("{}=={text}", Comparison::spell_key(key))),
+            Value::Number(_) | Value::Bool(_) => Some(format!("{}=={value}", Comparison::spell_key(key))),
             _ => None,
         };
         let filters: Option<Vec<String>> = match &self.attributes {
             Value::Null => Some(Vec::new()),
-            Value::Object(values) if values.keys().all(|key| !key.contains('=')) => values.iter().map(exact).collect(),
+            Value::Object(values) => values.iter().map(exact).collect(),
             Value::Array(filters) => filters.iter().map(|filter| filter.as_str().map(Into::into)).collect(),
             _ => None,
         };

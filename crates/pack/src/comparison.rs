@@ -40,7 +40,27 @@ impl FromStr for Comparison {
     type Err = BadComparison;
 
     fn from_str(filter: &str) -> Result<Self, BadComparison> {
-        let parsed = match filter.split_once('=') {
+        let parsed = match split_quoted_key(filter) {
+            Some((key, rest)) => Self::unquoted(&format!("key{rest}"))
+                .and_then(|parsed| (parsed.key == "key").then_some(Self { key, ..parsed }).ok_or(FORMS)),
+            None => Self::unquoted(filter),
+        };
+        parsed.map_err(|advice| BadComparison { filter: filter.into(), advice })
+    }
+}
+
+/// A key in quotes, and the operator and value that follow it.
+fn split_quoted_key(filter: &str) -> Option<(String, &str)> {
+    let inside = filter.strip_prefix('"')?;
+    let end = inside.replace("\"\"", "  ").find('"').filter(|&end| end > 0)?;
+    let rest = &inside[end + 1..];
+    let has_operator = ["=", "!=", "^=", "<", ">"].iter().any(|operator| rest.trim_start().starts_with(operator));
+    has_operator.then(|| (inside[..end].replace("\"\"", "\""), rest))
+}
+
+impl Comparison {
+    fn unquoted(filter: &str) -> Result<Self, &'static str> {
+        match filter.split_once('=') {
             // A doubled sign is followed by the exact value, which may itself begin with `=` or `~`.
             Some((key, text)) if text.starts_with('=') => Self::around_equals(key, &text[1..]),
             Some((_, text)) if text.starts_with('~') => {
@@ -48,17 +68,21 @@ impl FromStr for Comparison {
             }
             Some((key, text)) => Self::around_equals(key, text),
             None => Self::strict(filter),
-        };
-        parsed.map_err(|advice| BadComparison { filter: filter.into(), advice })
+        }
     }
-}
 
-impl Comparison {
     /// From one of Jaeger's tags. Its page cuts `key!=value` at the `=`, and gives `key>5` the value `true`.
     pub fn of_tag(key: &str, text: &str) -> Result<Self, BadComparison> {
         let is_strict = text == "true" && key.contains(['<', '>']);
         let parsed = if is_strict { Self::strict(key) } else { Self::around_equals(key, text) };
         parsed.map_err(|advice| BadComparison { filter: format!("{key}={text}"), advice })
+    }
+
+    /// A key as a filter begins with it: in quotes, with its own quotes doubled, if it would otherwise be misread.
+    pub fn spell_key(key: &str) -> String {
+        let is_misread =
+            key.contains(['=', '"', '<', '>']) || key.trim_end().trim_end_matches(['!', '^', '~', '*', '$']) != key;
+        if is_misread { format!("\"{}\"", key.replace('"', "\"\"")) } else { key.into() }
     }
 
     fn around_equals(left: &str, text: &str) -> Result<Self, &'static str> {
@@ -196,4 +220,14 @@ fn a_key_that_ends_in_a_sign_is_found_with_a_space_before_the_operator() {
 fn large_whole_numbers_are_compared_exactly() {
     let over: Comparison = "id>9007199254740992".parse().unwrap();
     assert_eq!([0, 1].map(|more| over.judge(Term::Integer(b"id", (1 << 53) + more))), [Some(false), Some(true)]);
+}
+
+#[test]
+fn any_key_can_be_written_in_quotes() {
+    for key in ["a=b", "=", "save!", "a<b", "end ", "say \"x\"=", "\""] {
+        for (operator, text) in [("==", " =c"), ("!=", "\"c\""), ("^=", ""), (">", "5"), ("<=", "5")] {
+            let quoted: Comparison = format!("{}{operator}{text}", Comparison::spell_key(key)).parse().unwrap();
+            assert_eq!(quoted, Comparison { key: key.into(), ..format!("k{operator}{text}").parse().unwrap() });
+        }
+    }
 }

@@ -62,7 +62,7 @@ async fn a_search_that_makes_no_sense_asks_no_host() {
         json!({"service": "rates", "since": "10s", "until": "20s"}),
         json!({"min_duration": "5"}),
         json!({"attributes": {"a": [1]}}),
-        json!({"attributes": {"save!": " y"}}),
+        json!({"attributes": {"": " y"}}),
         json!({"attributes": ["a>b"]}),
         json!({"attributes": vec!["a=1"; 17]}),
     ] {

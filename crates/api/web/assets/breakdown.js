@@ -3,7 +3,7 @@
 import { ask, askToTrigger } from "./api.js";
 import { shardWarning } from "./causes.js";
 import { button, fill, h, note, svg, table, warning } from "./dom.js";
-import { address } from "./filters.js";
+import { address, attributeFilter } from "./filters.js";
 import { clock, count, number, percent } from "./format.js";
 import { refusal, shortfalls } from "./keep.js";
 import { sleep } from "./live.js";
@@ -157,8 +157,7 @@ function narrowed(query, key, { value, resource_of: owner }, isAttribute) {
     next.delete("operation");
     if (former) next.append("attribute", `service.name==${former.split("/").at(-1)}`);
   }
-  const operator = value.endsWith("…") ? "^=" : /^[=~]/.test(value) ? "==" : "=";
-  if (isAttribute) next.append("attribute", `${key.replace(/[!^<>~*$]$/, "$& ")}${operator}${value.replace(/…$/, "")}`);
+  if (isAttribute) next.append("attribute", attributeFilter(key, value.replace(/…$/, ""), value.endsWith("…")));
   else next.set(key, value);
   return address([...next]);
 }

@@ -3,6 +3,7 @@
 import { ask, traceLink } from "./api.js";
 import { h, note, warning } from "./dom.js";
 import { sameRevision } from "./draft.js";
+import { attributeFilter } from "./filters.js";
 import { gapBadge } from "./findings.js";
 import { duration } from "./format.js";
 import { searchAround } from "./range.js";
@@ -146,10 +147,10 @@ function attributes(trace, owner, service) {
     (owner?.attributes ?? []).map(({ key = "", value }) => {
       const shown = text(value);
       const term = searchText(value);
-      // A filter's key ends at its operator, and the attribute of a malformed span is not stored with it.
-      const isKey = !/=|[!^<>~*$\s]$|^$/.test(key) && key !== "backtrail.malformed";
+      // The attribute of a malformed span is not stored with it.
+      const isKey = key !== "" && key !== "backtrail.malformed";
       const isSearchable = term !== null && term.length < 200 && isKey;
-      const filter = `${key}${/^[=~]/.test(term ?? "") ? "==" : "="}${term}`;
+      const filter = attributeFilter(key, term ?? "");
       // U+FFFD stands for bytes that are no UTF-8, which a filter cannot spell.
       return isSearchable && !filter.includes("\uFFFD")
         ? [key, filterLink(trace, "attribute", filter, shown, service)]

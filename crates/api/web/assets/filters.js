@@ -27,6 +27,17 @@ export function address(filters) {
 }
 
 /**
+ * The filter for an attribute's value, or for its start. A key that would be misread goes in quotes.
+ * @param {string} key
+ * @param {string} value
+ * @param {boolean} isPrefix
+ */
+export function attributeFilter(key, value, isPrefix = false) {
+  const spelt = /[="]|[!^<>~*$\s]$/.test(key) ? `"${key.replaceAll('"', '""')}"` : key;
+  return `${spelt}${isPrefix ? "^" : ""}${/^[=~]/.test(value) ? "==" : "="}${value}`;
+}
+
+/**
  * @param {URLSearchParams} query
  * @param {Child[]} extras shown after the button
  */

@@ -123,7 +123,13 @@ test("every attribute that is a link finds its trace", async () => {
     await page.goto(link);
     await shows(".newest code", id);
   }
-  assert.deepEqual([links.length, unsearchable], [4, ["/wD+", "c"]]);
+  assert.deepEqual([links.length, unsearchable], [5, ["/wD+"]]);
+  await page.goto(`${site}/?service=attributes`);
+  await page.getByLabel("Count by").fill("a=b");
+  await page.keyboard.press("Enter");
+  await page.locator(".counted a", { hasText: /^c$/ }).click();
+  await page.waitForURL(/attribute=/);
+  await shows(".newest code", id);
 });
 
 test("a filter that is given twice is explained, and can be removed", async () => {
