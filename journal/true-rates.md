@@ -47,4 +47,6 @@ Counts are not in the pool's journal, since that would cost each transaction. An
 ## A step of the store's clock
 
 A step forward shortened one interval, and a step back put two intervals' requests into one. Both read as complete, so agents now mark them.
-After a step back of minutes the coordinators have forgotten the first passage, and a store node keeps its own version, which has as many reports. Telling the two apart needs a mark of the passage in each report and slice, which has not been built.
+After a step back of minutes the coordinators have forgotten the first passage, and a store node keeps its own version, which has as many reports. I thought that this needed a mark of the passage in each report and slice.
+But a store node can see the step by itself: it holds slices from the future. It rewrites those as lacking some of their time, with a count of reports that beats every other version, so the mark reaches its peers and the coarse slices as any better version does.
+It waits until the coordinators' newest slice agrees with its clock, or one node that started with a wrong clock would mark a week of rates everywhere.

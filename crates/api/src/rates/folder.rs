@@ -20,6 +20,8 @@ pub(super) const COARSE_MS: u64 = 300_000;
 const FINE_KEPT_MS: u64 = 86_400_000;
 /// Fine slices are kept this long even beyond the budget, so that their coarse one can be made.
 const FINE_NEEDED_MS: u64 = 2 * COARSE_MS;
+/// Added to the reports of a slice whose time has passed twice, so that the marked version replaces every other.
+const PASSED_TWICE: u64 = 1 << 40;
 const BLOCK_BYTES: u64 = 4096;
 
 pub(super) struct Folder {
@@ -137,6 +139,22 @@ impl Folder {
                 parts.iter().filter_map(|&(period, _)| self.read(period, |_| true)).for_each(|part| sum.add(&part));
                 self.put(&sum.encode())?;
             }
+        }
+        Ok(())
+    }
+
+    /// The slices that end after this time, and are not marked as passed twice.
+    pub fn ending_after(&self, unix_ms: u64) -> Vec<Period> {
+        let slices = [FINE_MS, COARSE_MS].map(|length| self.list(length, unix_ms.saturating_sub(length - 1)..u64::MAX));
+        slices.concat().into_iter().filter(|&(_, reports)| reports < PASSED_TWICE).map(|(period, _)| period).collect()
+    }
+
+    /// Marks those slices as lacking some of their time, since the clock has gone back and they count only one passage.
+    pub fn mark_passed_twice(&self, after_unix_ms: u64) -> io::Result<()> {
+        for mut slice in self.ending_after(after_unix_ms).into_iter().filter_map(|period| self.read(period, |_| true)) {
+            slice.coverage.reports += PASSED_TWICE;
+            slice.coverage.counted_ms = slice.coverage.counted_ms.saturating_sub(1);
+            self.put(&slice.encode())?;
         }
         Ok(())
     }

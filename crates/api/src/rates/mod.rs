@@ -29,6 +29,8 @@ const POLL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The other nodes are asked about their recent slices once in so many polls, and about all of them once in so many.
 const POLLS_PER_COMPARISON: [u64; 2] = [10, 120];
+/// With a sound clock, the newest slice has ended within this time of the present.
+const CLOCKS_AGREE_MS: u64 = 2 * FINE_MS;
 const RECENT_MS: u64 = 3_600_000;
 /// One poll fetches this many slices from a node at most, and one answer stops after this many bytes.
 const READ_AT_ONCE: usize = 256;
@@ -82,18 +84,21 @@ impl Api {
 
     /// It never ends by itself.
     pub(crate) async fn gather_rates(&self) {
-        let mut is_behind = true;
+        let (mut is_behind, mut went_back_to) = (true, None);
         for poll in 0u64.. {
             let [compares, compares_all] = POLLS_PER_COMPARISON.map(|polls| poll.is_multiple_of(polls));
             let now_unix_ms = self.store.now_unix_us() / 1000;
             if compares {
                 self.tidy_rates(now_unix_ms).await;
             }
-            self.fetch_rates(Holders::Coordinators, 0).await;
+            let listings = self.ask_holders(Holders::Coordinators, SliceQuestion::List { since_unix_ms: 0 }).await;
+            went_back_to = self.watch_clock(went_back_to, &listings).await;
+            self.fetch_rates(Holders::Coordinators, listings).await;
             if compares || is_behind {
                 let since_unix_ms = if compares_all || is_behind { 0 } else { now_unix_ms.saturating_sub(RECENT_MS) };
+                let listings = self.ask_holders(Holders::Stores, SliceQuestion::List { since_unix_ms }).await;
                 // A node that has just started may not be in touch with the others yet.
-                is_behind = self.fetch_rates(Holders::Stores, since_unix_ms).await || poll < POLLS_PER_COMPARISON[0];
+                is_behind = self.fetch_rates(Holders::Stores, listings).await || poll < POLLS_PER_COMPARISON[0];
             }
             tokio::time::sleep(POLL).await;
         }
@@ -111,10 +116,28 @@ impl Api {
         blocking(tidy).await.unwrap_or_else(warn);
     }
 
+    /// Slices from the future show that the clock has gone back. They are marked once the coordinators count by the same clock, so
+    /// that one node's wrong clock marks nothing. Until then this returns the time to which the clock went back.
+    async fn watch_clock(&self, went_back_to: Option<u64>, listings: &[Listing]) -> Option<u64> {
+        let now_unix_ms = self.store.now_unix_us() / 1000;
+        self.rates.folder.ending_after(now_unix_ms + CLOCKS_AGREE_MS).first()?;
+        let since_unix_ms = went_back_to.unwrap_or(now_unix_ms).min(now_unix_ms);
+        let newest = listings.iter().flat_map(|it| &it.slices).map(|(period, _)| period.end_unix_ms()).max();
+        if newest.is_none_or(|end_unix_ms| end_unix_ms.abs_diff(now_unix_ms) > CLOCKS_AGREE_MS) {
+            return Some(since_unix_ms);
+        }
+        let rates = self.rates.clone();
+        blocking(move || rates.folder.mark_passed_twice(since_unix_ms))
+            .await
+            .map_err(warn)
+            .err()
+            .map(|()| since_unix_ms)
+    }
+
     /// Fetches the newest slices of which some holder has a better version. Returns whether it got any.
-    async fn fetch_rates(&self, holders: Holders, since_unix_ms: u64) -> bool {
+    async fn fetch_rates(&self, holders: Holders, listings: Vec<Listing>) -> bool {
         let mut best = BTreeMap::<Period, (u64, u64)>::new();
-        for Listing { holder, slices } in self.ask_holders(holders, SliceQuestion::List { since_unix_ms }).await {
+        for Listing { holder, slices } in listings {
             for (period, reports) in slices.into_iter().filter(|&(it, reports)| self.rates.folder.wants(it, reports)) {
                 best.entry(period).and_modify(|it| *it = (reports, holder).max(*it)).or_insert((reports, holder));
             }

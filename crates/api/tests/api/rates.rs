@@ -85,14 +85,15 @@ async fn rates_reach_a_new_node_are_repaired_from_it_and_outlast_their_detail() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: the later requests are dropped unmarked")]
-async fn known_issue_rates_of_a_time_that_the_stores_clock_passes_twice_are_marked() {
+async fn rates_of_a_time_that_the_stores_clock_passes_twice_are_marked() {
     let node = Node::start().await;
-    offer(&node, vec![vec![slice(0, 2)]]);
-    until_counted(&node, "", json!([20])).await;
-    let mut again = slice(0, 2);
-    again.operation(&"gateway".into(), KEY.operation("quote")).1.requests.count = 7;
-    offer(&node, vec![vec![again, slice(1, 2)]]);
-    until(async || column(&node, "", "requests").await[1] == 20).await;
-    assert_eq!(column(&node, "", "complete").await[0], false, "KNOWN ISSUE: the later requests are dropped unmarked");
+    node.store.state().elapsed_us = 1_000_000_000;
+    let complete = async || items(&column(&node, "", "complete").await).filter(|it| **it == true).count();
+    offer(&node, vec![Vec::from_iter((358..420).map(|number| slice(number, 2)))]);
+    until(async || complete().await == 62).await;
+    // The clock goes back to the end of the second slice.
+    node.store.state().elapsed_us = 0;
+    offer(&node, vec![vec![slice(359, 2)]]);
+    until(async || complete().await == 2).await;
+    assert_eq!(column(&node, "step=5m", "complete").await, json!([false, false, false]));
 }
