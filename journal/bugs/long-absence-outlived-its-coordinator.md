@@ -13,3 +13,6 @@ again those that wait for a host.
 **Not chosen.** Reading back that far at every succession would judge a week's traces again for each restart, while a dead host is listed.
 
 The limit of one hour [was lifted later](running-after-a-reboot.md).
+
+**A removed host** was in no succession, so its return brought nothing after a restart of the coordinators. Listing every removed host would put a week of an autoscaled fleet in each answer to the heir. Instead the store gives a new succession
+when such a host returns after over five minutes. Tests: `an_heir_is_told_of_a_removed_host_that_returns` and `a_removed_host_that_returns_gives_its_piece_though_the_coordinators_have_restarted`.

@@ -44,6 +44,3 @@ It is fixed since. The coordinator had been guessing what the agent knows, so a 
 
 **A hung visit stays `running` after a reboot, if the coordinators restarted long after its last revision.** Found by a tester of histories. Only the sealer's memory lists such traces, and an heir reads back five minutes of seals.
 A fix would have a host offer its running stored visits to each new coordinator, or the store find them by host. Neither was tried.
-
-**A removed host that returns never gives its old pieces, if the coordinators have restarted.** Found by a tester of histories. By reading, an heir reads back the traces of a host that has only expired, and not of one that the operator
-has declared gone. The gap stays, so nothing is hidden. No fix was tried.

@@ -85,29 +85,6 @@ fn known_issue_a_visit_that_has_hung_for_long_stops_running_with_its_pool_though
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: no heir")]
-fn known_issue_a_removed_host_that_returns_gives_its_piece_though_the_coordinators_have_restarted() {
-    let last_verdict = |has_restarted: bool| {
-        let mut rig = Rig::new(4);
-        rig.pair(Via::Direct);
-        rig.kill(1);
-        rig.collect(0, 415_000);
-        rig.list_as_departed(1, true);
-        rig.run(2000);
-        if has_restarted {
-            rig.replace_coordinator();
-            rig.inherit(&[]);
-        }
-        rig.run(5000);
-        rig.start(1);
-        rig.run(45_000);
-        rig.verdicts().pop().unwrap()
-    };
-    assert!(last_verdict(false).starts_with("2 spans"));
-    assert!(last_verdict(true).starts_with("2 spans"), "KNOWN ISSUE: no heir reads back a removed host's traces");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a stall at the end")]
 fn known_issue_a_request_that_ended_in_time_has_no_gap_for_a_first_export() {
     let mut rig = Rig::on_defaults(8);

@@ -120,6 +120,31 @@ fn a_host_that_returns_after_it_has_expired_is_collected_though_the_coordinator_
     assert_eq!(rig.verdicts()[1..], ["2 spans"]);
 }
 
+#[test]
+fn a_removed_host_that_returns_gives_its_piece_though_the_coordinators_have_restarted() {
+    for has_restarted in [false, true] {
+        let mut rig = Rig::new(4);
+        rig.pair(Via::Direct);
+        rig.kill(1);
+        let away = [(1, rig.now_ms)];
+        rig.collect(0, 415_000);
+        rig.list_as_departed(1, true);
+        rig.run(2000);
+        if has_restarted {
+            rig.replace_coordinator();
+            rig.inherit(&[]);
+        }
+        rig.run(5000);
+        rig.start(1);
+        if has_restarted {
+            // The store gives a new succession at such a return.
+            rig.inherit(&away);
+        }
+        rig.run(45_000);
+        assert!(rig.verdicts().pop().unwrap().starts_with("2 spans"), "{:?}", rig.verdicts());
+    }
+}
+
 /// A trace that is `complete`, and another seal of its coordinator so much later.
 fn outlived(by_ms: u64, meanwhile: impl FnOnce(&mut Rig)) -> Rig {
     let mut rig = Rig::new(4);

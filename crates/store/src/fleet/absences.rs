@@ -21,6 +21,8 @@ pub(super) struct Absences {
     outages: VecDeque<(u64, u64)>,
     /// By host and when it came back, the time of day of its last report before that.
     returns: BTreeMap<(HostId, u64), u64>,
+    /// How often a host has returned after it was removed, and away for long.
+    pub removed_returns: u64,
 }
 
 impl Absences {
@@ -32,6 +34,15 @@ impl Absences {
     pub fn hear(&mut self, id: HostId, host: &Host, is_new_pool: bool, (clock_ms, unix_ms): (u64, u64)) {
         if is_new_pool || host.is_away(clock_ms) {
             self.returns.entry((id, clock_ms)).or_insert(host.heard_unix_ms(clock_ms, unix_ms));
+        }
+    }
+
+    /// The same for a host that was removed. No succession has listed it meanwhile, since most such hosts never return.
+    pub fn hear_removed(&mut self, id: HostId, host: &Host, (clock_ms, unix_ms): (u64, u64)) {
+        let since_unix_ms = host.heard_unix_ms(clock_ms, unix_ms);
+        if since_unix_ms + EXPIRE_MS <= unix_ms {
+            self.returns.insert((id, clock_ms), since_unix_ms);
+            self.removed_returns += 1;
         }
     }
 

@@ -21,6 +21,8 @@ pub(super) struct Sealers {
     census_ms: Option<u64>,
     /// The process that was chosen at the latest death, and what it is told.
     heir: Option<(u64, Succession)>,
+    /// The fleet's count at the last sync. Each such host needs an heir to read back the seals that wait for it.
+    removed_returns: u64,
 }
 
 impl Sealers {
@@ -29,6 +31,9 @@ impl Sealers {
         if self.synced_ms.values().all(|&synced_ms| now_ms.saturating_sub(synced_ms) >= BLIND_AFTER_MS) {
             self.synced_ms.clear();
             self.census_ms = Some(now_ms + DEAD_AFTER_MS);
+        }
+        if std::mem::replace(&mut self.removed_returns, fleet.absences.removed_returns) != self.removed_returns {
+            self.census_ms.get_or_insert(now_ms + DEAD_AFTER_MS);
         }
         self.synced_ms.insert(sealer, now_ms);
         self.synced_unix_ms.insert(sealer, fleet.synced_unix_ms);
@@ -53,6 +58,9 @@ impl Sealers {
 
 #[cfg(test)]
 mod tests {
+    use backtrail_model::{HostId, HostInfo};
+    use backtrail_wire::store::Sync;
+
     use super::*;
 
     /// The successions that are given out while these processes sync, each with its heir.
@@ -72,6 +80,23 @@ mod tests {
         assert_eq!(run(&mut sealers, &[2, 3, 4], 10_000..20_000), [(2, vec![2, 3, 4])]);
         // Another node led for a second, and a process may have come and gone.
         assert_eq!(run(&mut sealers, &[3, 4], 21_000..30_000), [(3, vec![3, 4])]);
+    }
+
+    #[test]
+    fn an_heir_is_told_of_a_removed_host_that_returns() {
+        let (mut sealers, mut fleet, id) = (Sealers::default(), Fleet::default(), HostId::of("host"));
+        let join = Sync { registered: vec![HostInfo { name: "host".into(), ..<_>::default() }], ..<_>::default() };
+        let mut away = Vec::new();
+        for now_ms in (0..=2_002_000).step_by(500) {
+            match now_ms {
+                0 | 2_000_000 => fleet.sync(&join, now_ms),
+                400_000 => fleet.remove_host(id, now_ms),
+                _ => fleet.sync(&Sync::default(), now_ms),
+            }
+            // The coordinator is replaced between the removal and the return.
+            away = sealers.hear(u64::from(now_ms > 500_000), &fleet, now_ms).unwrap_or_default().away_since_unix_ms;
+        }
+        assert!(matches!(away[..], [(host, ..=400_000)] if host == id), "{away:?}");
     }
 
     #[test]
