@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::{HostId, Source, SpanGroup, Text, TraceId};
+use backtrail_model::{Category, HostId, Source, SpanGroup, Text, TraceId};
 pub(crate) use backtrail_node::blocking;
 use backtrail_node::joined;
 use backtrail_pack::{Block, Content, Evidence, Extent, FILTER_BLOCK, Note, Outline, salted};
@@ -353,7 +353,8 @@ fn explain(trace: TraceId, absence: &Absence, names: &HashMap<HostId, Text>) -> 
         Absence::Expired => Failure::absent(trace, "expired", "it is past retention", json!({})),
         Absence::Refused(refusal) => {
             let why = format!("its trigger was refused ({})", refusal.reason.name());
-            let fields = json!({"reason": refusal.reason, "class": refusal.class, "host": names.get(&refusal.host)});
+            let class = if refusal.host == HostId::BASELINE { Category::Baseline.name() } else { refusal.class.name() };
+            let fields = json!({"reason": refusal.reason, "class": class, "host": names.get(&refusal.host)});
             Failure::absent(trace, "refused", &why, fields)
         }
     }

@@ -75,6 +75,8 @@ pub struct Stats {
     pub chunks: u64,
     /// Offers and traces refused here, by class. The ledger also counts what agents refuse.
     pub refused: [u64; 3],
+    /// Those of the class `slow` that were only related to a flagged trace, or for a baseline.
+    pub refused_related: u64,
     pub traces: u64,
     /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
@@ -110,7 +112,7 @@ impl Stats {
         }
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
         sum!(verdicts, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
-        sum!(first_export_gaps, revisits, prior_reads);
+        sum!(refused_related, first_export_gaps, revisits, prior_reads);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());
         self.reopened = std::array::from_fn(|reason| parts.clone().map(|part| part.reopened[reason]).sum());
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());

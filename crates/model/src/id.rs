@@ -91,9 +91,11 @@ pub struct HostId(pub u64);
 impl HostId {
     /// The origin of manual triggers that come through the query API.
     pub const API: Self = Self(0);
+    /// Stands for the API in the refusal of a baseline's trigger, since no [`Class`](crate::Class) says that.
+    pub const BASELINE: Self = Self(1);
 
     pub fn of(name: &str) -> Self {
-        Self((xxh3_64(name.as_bytes()) >> 16).max(1))
+        Self((xxh3_64(name.as_bytes()) >> 16).max(2))
     }
 }
 

@@ -73,6 +73,10 @@ impl Trigger {
     /// The kind of every trigger for a baseline request. They have the class and the rank of related ones.
     pub const BASELINE: u32 = u32::MAX - 1;
 
+    pub fn is_baseline(&self) -> bool {
+        self.kind == Self::BASELINE
+    }
+
     pub fn is_related(&self) -> bool {
         self.kind == Self::RELATED
     }

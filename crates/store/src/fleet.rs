@@ -248,6 +248,9 @@ impl Fleet {
             return;
         }
         self.absences.hear(id, host, host.info.epoch != info.epoch, (self.clock_ms, self.synced_unix_ms));
+        if host.deregistered && !host.has_said_goodbye(&self.books) {
+            self.absences.hear_removed(id, host, (self.clock_ms, self.synced_unix_ms));
+        }
         if host.info.epoch != info.epoch {
             host.lost.push((host.info.epoch, std::mem::take(&mut host.status)));
             host.reported_unix_ms = None;
@@ -349,16 +352,21 @@ impl Fleet {
         if !self.pending.contains_key(&sequence) && !self.settled.contains(&sequence) {
             let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence };
             self.pending.insert(sequence, (trace, Trigger { id, class, kind: cause.kind(), unix_us }));
+            self.api[class as usize].fired += u64::from(!cause.is_baseline());
             self.books.causes.insert(sequence, cause);
-            self.api[class as usize].fired += 1;
         }
     }
 
     fn settle(&mut self, sequence: u64, outcome: ManualOutcome) {
-        let Some((trace, Trigger { class, .. })) = self.pending.remove(&sequence) else { return };
+        let Some((trace, trigger @ Trigger { class, .. })) = self.pending.remove(&sequence) else { return };
         self.books.causes.remove(&sequence);
         let counts = &mut self.api[class as usize];
         match outcome {
+            // The ledger counts no baseline, but a lookup still says why its trace is absent.
+            ManualOutcome::Refused(reason) if trigger.is_baseline() => {
+                self.books.refuse((HostId::BASELINE, Epoch(0)), RefusedTriggers { trace, class, reason, count: 1 });
+            }
+            _ if trigger.is_baseline() => {}
             ManualOutcome::Stored => counts.stored += 1,
             ManualOutcome::Merged => counts.merged += 1,
             ManualOutcome::Refused(reason) => {
@@ -633,13 +641,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "KNOWN ISSUE: a baseline counts as slow")]
-    fn known_issue_the_ledger_counts_no_baseline_as_slow() {
+    fn the_ledger_counts_no_baseline_as_slow() {
         let (mut fleet, cause) = (Fleet::default(), Cause { rule: Cause::baseline_rule("search"), ..Cause::default() });
-        fleet
-            .keep(&backtrail_wire::inquiry::Keep { traces: vec![1.into()], class: Class::Slow, cause, sequence: 7 }, 0);
-        assert_eq!(fleet.triggered().count(), 1);
-        assert_eq!(fleet.api[Class::Slow as usize].fired, 0, "KNOWN ISSUE: a baseline counts as slow");
+        let traces = vec![1.into(), 2.into()];
+        fleet.keep(&backtrail_wire::inquiry::Keep { traces, class: Class::Slow, cause, sequence: 7 }, 0);
+        assert_eq!((fleet.triggered().count(), fleet.api), (2, Ledger::default()));
+        let manual_outcomes = [(7, ManualOutcome::Stored), (8, ManualOutcome::Refused(RefusalReason::Overload))]
+            .map(|(sequence, outcome)| (TriggerId { host: HostId::API, epoch: Epoch(0), sequence }, outcome));
+        fleet.sync(&Sync { manual_outcomes: manual_outcomes.into(), ..Sync::default() }, 0);
+        assert_eq!((fleet.triggered().count(), fleet.view(0).api), (0, Ledger::default()));
     }
 
     #[test]

@@ -38,7 +38,8 @@ impl Agent {
         });
         // The store keeps the old epoch's counts, so the new one begins with what has no reported outcome.
         let mut ledger = Ledger::default();
-        for pending in pending().filter(|pending| self.totals.former_epoch(pending.sequence).is_none()) {
+        for pending in pending().filter(|it| self.totals.former_epoch(it.sequence).is_none() && !it.cause.is_baseline())
+        {
             ledger[pending.class as usize].fired += u64::from(pending.unsettled());
         }
         for refused in &self.reports.refusals {

@@ -41,6 +41,8 @@ pub struct Reports {
     named_below: u64,
     sketches_ms: u64,
     pub pins_given_up: u64,
+    pub baselines_fired: u64,
+    pub baselines_refused: u64,
     pub sent_bytes: u64,
 }
 
@@ -110,7 +112,8 @@ impl Agent {
     pub(super) fn open_triggers(&self, named_below: u64) -> OpenTriggers {
         let all = self.pins.on_offer().flat_map(|pin| pin.pending.iter().map(|pending| (pin.trace, pending)));
         let (mut pending, mut known) = (Vec::new(), Vec::new());
-        for (trace, it @ &Pending { sequence, class, .. }) in all.filter(|(_, it)| it.unsettled() > 0).take(MOST_LISTED)
+        for (trace, it @ &Pending { sequence, class, .. }) in
+            all.filter(|(_, it)| it.unsettled() > 0 && !it.cause.is_baseline()).take(MOST_LISTED)
         {
             match sequence < named_below && it.repeats == 0 {
                 true => known.push(sequence),
@@ -125,6 +128,11 @@ impl Agent {
             refusals_made: self.totals.refusals_made - held_back as u64,
             still_pending: OpenTriggers::abridge(known),
         }
+    }
+
+    /// The triggers for a baseline that this process has fired, and those of them that were refused.
+    pub fn baselines(&self) -> (u64, u64) {
+        (self.reports.baselines_fired, self.reports.baselines_refused)
     }
 
     /// The pins that this process had no room to make or keep.

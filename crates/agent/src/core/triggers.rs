@@ -1,4 +1,6 @@
 //! Triggers and their outcomes. Each is counted as fired once, and later as stored, merged or refused once.
+//!
+//! A baseline's trigger flags a healthy request, so it is in no class of the ledger. Only the metrics count it.
 
 use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, RefusedTriggers, TraceId, TriggerId};
 use backtrail_rules::Redactor;
@@ -23,7 +25,7 @@ impl Totals {
     /// Counts a trigger whose trace is stored, unless an earlier epoch than the `present` has counted it.
     pub(super) fn settle(&mut self, pending: &mut Pending, host: HostId, present: Epoch, by: Option<TriggerId>) {
         let id = self.trigger_id(host, present, pending.sequence);
-        if id.epoch == present {
+        if id.epoch == present && !pending.cause.is_baseline() {
             let (counts, stored) = (&mut self.ledger[pending.class as usize], by == Some(id) && pending.settled == 0);
             counts.stored += u64::from(stored);
             counts.merged += u64::from(pending.unsettled()) - u64::from(stored);
@@ -37,7 +39,10 @@ impl Agent {
     pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause, message: &[u8]) {
         let (hash, sequence) = (self.settings.key.hash(trace), self.totals.next_trigger);
         self.totals.next_trigger += 1;
-        self.totals.ledger[class as usize].fired += 1;
+        match cause.is_baseline() {
+            true => self.reports.baselines_fired += 1,
+            false => self.totals.ledger[class as usize].fired += 1,
+        }
         self.changes.any = true;
         let is_settled = |pin: &Pin| !pin.revisions.unstored && pin.is_late_work();
         // A stored trace gets a revision to list any trigger but a related one.
@@ -50,7 +55,7 @@ impl Agent {
         }
         if self.sheds(trace, hash, class, &cause) {
             self.keep_unpinned(trace, class, unix_us, &cause);
-            return self.refuse(trace, class, RefusalReason::Overload, 1);
+            return self.refuse_fired(trace, class, &cause, RefusalReason::Overload, 1);
         }
         let rank = cause.rank(class);
         let most = if cause.related_to.is_none() { MOST_PENDING } else { MOST_PENDING_RELATED };
@@ -61,7 +66,7 @@ impl Agent {
         let growth = if may_repeat_a_secret { Redactor::MOST_CAUSE_GROWTH } else { 0 };
         if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause) + growth) {
             if !self.repeat(trace, hash, rank) {
-                self.refuse(trace, class, RefusalReason::PinSpace, 1);
+                self.refuse_fired(trace, class, &cause, RefusalReason::PinSpace, 1);
                 self.keep_unpinned(trace, class, unix_us, &cause);
             }
             return;
@@ -98,6 +103,13 @@ impl Agent {
         true
     }
 
+    fn refuse_fired(&mut self, trace: TraceId, class: Class, cause: &Cause, reason: RefusalReason, count: u32) {
+        match cause.is_baseline() {
+            true => self.reports.baselines_refused += u64::from(count),
+            false => self.refuse(trace, class, reason, count),
+        }
+    }
+
     pub(super) fn refuse(&mut self, trace: TraceId, class: Class, reason: RefusalReason, count: u32) {
         self.totals.ledger[class as usize].refused[reason as usize] += u64::from(count);
         self.changes.any = true;
@@ -109,7 +121,13 @@ impl Agent {
         self.keep_refused(trace, pending);
         if pending.unsettled() > 0 {
             let is_own = self.totals.former_epoch(pending.sequence).is_none();
-            self.refuse(trace, pending.class, reason, if is_own { pending.unsettled() } else { 0 });
+            self.refuse_fired(
+                trace,
+                pending.class,
+                &pending.cause,
+                reason,
+                if is_own { pending.unsettled() } else { 0 },
+            );
         }
     }
 
@@ -120,7 +138,7 @@ impl Agent {
             for pending in &pin.pending {
                 self.refuse_pending(pin.trace, pending, RefusalReason::PinSpace);
             }
-            if let Some(asked) = pin.asked.filter(|_| pin.pending.is_empty()) {
+            if let Some(asked) = pin.asked.filter(|it| pin.pending.is_empty() && !it.trigger.is_baseline()) {
                 self.refuse(pin.trace, asked.trigger.class, RefusalReason::PinSpace, 0);
             }
             let subscribers = pin.subscriptions.iter().map(|subscription| subscription.link);

@@ -61,6 +61,8 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
     .map(|(name, help)| metrics.gauge(name, help));
     let counters = [
         ("dropped_records_total", "Records lost to a full or damaged ring, or too large for the pool."),
+        ("baselines_fired_total", "Triggers of this host's rules for a baseline. The ledger does not count them."),
+        ("baselines_refused_total", "Those of them that were refused."),
         ("pins_given_up_total", "Pins that the agent had no room to make or keep."),
         (
             "untracked_visits_total",
@@ -109,6 +111,8 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         gauges.iter().zip(levels).for_each(|(gauge, level)| gauge.set(level as i64));
         let totals = [
             status.dropped_records,
+            agent.baselines().0,
+            agent.baselines().1,
             agent.pins_given_up(),
             agent.untracked_visits(),
             agent.unjudged_requests(),

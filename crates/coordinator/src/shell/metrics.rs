@@ -78,8 +78,10 @@ impl CoreMetrics {
                 Metrics::advance(&sealed.with_label_values(&[verdict]), total);
             }
             for class in Class::ALL {
-                Metrics::advance(&refused.with_label_values(&[class.name()]), stats.refused[class as usize]);
+                let related = if class == Class::Slow { stats.refused_related } else { 0 };
+                Metrics::advance(&refused.with_label_values(&[class.name()]), stats.refused[class as usize] - related);
             }
+            Metrics::advance(&refused.with_label_values(&["related"]), stats.refused_related);
             for (reason, total) in Skip::NAMES.into_iter().zip(stats.skipped_waits) {
                 Metrics::advance(&skipped.with_label_values(&[reason]), total);
             }

@@ -144,5 +144,8 @@ fn a_baseline_rule_takes_only_healthy_requests_at_the_lowest_rank_and_is_shed_fi
     rig.receive(0, ToAgent::Full(true));
     assert_eq!(serve(&mut rig, 3, 0), []);
     assert_eq!(serve(&mut rig, 4, flag::ENTRY | flag::CANCELLED), [backtrail_model::Rank::Slow]);
-    assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 1);
+    rig.store(1, Class::Slow, None);
+    let (slow, open) = (rig.agent.status().ledger[Class::Slow as usize], rig.agent.open_triggers(0));
+    assert_eq!((slow.fired, slow.pending(), open.pending.len(), open.refused.len()), (1, 1, 1, 0));
+    assert_eq!(rig.agent.baselines(), (2, 1));
 }
