@@ -50,7 +50,7 @@ for a loss that the oracle thinks too old; shorter seeds could not show that. In
 I made `auto` the default once every checker passed. A review then found a false `complete` that none of them could. I had taken a marked ID to mean that its root had made it, and the model and the simulator assume the same.
 But a retry can begin a second root under its first request's ID. If only the retry is flagged, it dates the trace, and the first request's hosts are not asked. The roll call finds them.
 
-A fix needs each of five SDKs to say in a visit's Begin that it has just made the ID, or an ID that holds its own date. Neither is built, so notes are a declaration, as `--all-calls-direct` is.
+[That is fixed](bugs/what-notes-overlooked.md): a root's visit ID now shows that it made the trace's ID. Notes stay off because they have not run on over 500 real hosts.
 The same review found that a goodbye was not preceded by the host's last notes, and that a restarted agent forgot that it had been followed.
 
 ## Measurements

@@ -44,7 +44,7 @@ func Start(options ...sdktrace.TracerProviderOption) *sdktrace.TracerProvider {
 		processor.Link.ReportUnfit("the plug-in cannot read the settings of this version of the SDK")
 	}
 	provider := sdktrace.NewTracerProvider(append(slices.Clip(options),
-		sdktrace.WithSampler(visits.Sampler{Sampler: sampler, Processor: processor}),
+		sdktrace.WithSampler(visits.Sampler{Sampler: sampler, Processor: processor, MakesIDs: ids == nil}),
 		sdktrace.WithIDGenerator(visits.IDs{Own: ids}),
 		sdktrace.WithSpanProcessor(processor),
 	)...)

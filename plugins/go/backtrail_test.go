@@ -51,6 +51,14 @@ func TestTheApplicationsSamplerDecidesOnlyWhatItsExportersGet(t *testing.T) {
 	}
 }
 
+func TestOnlyTheRootThatMadeATraceIDTakesItsVisitIDFromThat(t *testing.T) {
+	agent := start(t)
+	id := trace.SpanContextFromContext(agent.record(t.Context(), codes.Ok)).TraceID()
+	agent.record(trace.ContextWithSpanContext(t.Context(), trace.SpanContext{}.WithTraceID(id)), codes.Ok)
+	assert.Equal(t, 2, strings.Count(agent.log(), "[work] 1 b7ac"))
+	assert.Equal(t, 1, strings.Count(agent.log(), id.String()[21:]+" entry 0"))
+}
+
 func TestEveryRecordIsCountedOnceWhenGoroutinesRaceWithTheirRequestsEnd(t *testing.T) {
 	agent := start(t)
 	var work sync.WaitGroup

@@ -59,8 +59,8 @@ impl Default for Settings {
 }
 
 /// When hosts send this coordinator notes of the traces that they record. In a storm at 2,000 hosts that should save a fifth of the
-/// bytes and ten of the hosts' cores. It is off because an application that begins a second root under an earlier trace's ID can then
-/// get a `complete` trace without the first request. Turn it on in a large fleet where none does. See journal/notes.md.
+/// bytes and ten of the hosts' cores. It is off because it takes a core of the coordinators, and has not run on over 500 real hosts.
+/// Turn it on in a large fleet whose coordinators are short of bandwidth. See journal/notes.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Following {
     /// While that costs less than naming each flagged trace to every host.

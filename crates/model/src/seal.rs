@@ -247,7 +247,7 @@ pub struct Seal {
     pub as_of_unix_us: u64,
     /// Work that begins up to this time still comes in a later revision. Zero if it is unknown.
     pub watched_until_unix_us: u64,
-    /// The sealer's latest round of roll calls that told the fleet to watch the trace, if any did.
+    /// The sealer's latest round of roll calls that told the fleet to watch the trace, if any did. It may have [`Watch::BY_NOTES`].
     pub round: Option<u64>,
     pub filing: Filing,
     /// The evidence behind the verdict, which only coordinators read, to make the next revision.
@@ -260,6 +260,19 @@ pub struct Watch {
     pub round: u64,
     pub until_unix_s: u64,
     pub awaits: Awaits,
+}
+
+impl Watch {
+    /// This bit of a seal's round says that its sealer took notes, and so kept the watch in most hosts' place.
+    pub const BY_NOTES: u64 = 1 << 48;
+
+    pub fn round_number(self) -> u64 {
+        self.round & !Self::BY_NOTES
+    }
+
+    pub fn is_by_notes(self) -> bool {
+        self.round & Self::BY_NOTES != 0
+    }
 }
 
 /// Why a revision is to be judged again, though no new record may come. The first two are stored as `false` and `true` were.

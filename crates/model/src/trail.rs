@@ -53,6 +53,13 @@ pub fn began_inside(trace: TraceId) -> bool {
     trace.0[4..8] == TRACE_ID_MARK
 }
 
+/// The visit ID of a root whose SDK has just made the trace's ID, so that no host has an older record of the trace. A root
+/// that is given its trace's ID, such as a retry's, has a random visit ID.
+#[inline(always)]
+pub fn first_visit_id(trace: TraceId) -> u64 {
+    mark_span_id(u128::from_be_bytes(trace.0) as u64)
+}
+
 const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const NOT_A_DIGIT: u8 = 0x80;
 const DIGITS: [u8; 256] = {

@@ -1,13 +1,14 @@
 //! Recording by hand, for the plug-ins. Their spans live in another language, so they choose the IDs and times, and
 //! hand over each span whole once it has ended. The agent judges those spans, as it does the ones from OTLP.
 
+use std::cell::Cell;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
 use backtrail_model::record::flag;
-use backtrail_model::trail::{CRUMB_LEN, TrailKey, mark_span_id};
+use backtrail_model::trail::{CRUMB_LEN, TrailKey, first_visit_id, mark_span_id};
 use backtrail_model::{Class, Source, TraceId};
 use backtrail_ring::{RINGS_FOLDER, Tap, Writer};
 
@@ -38,8 +39,15 @@ const RING_BYTES: usize = 64 << 20;
 pub type Tracestate = HeaderText<MAX_TRACESTATE_LEN>;
 pub type ReplyTrail = HeaderText<MAX_REPLY_LEN>;
 
+thread_local! {
+    /// The trace ID that this thread has made since it last began a visit.
+    static JUST_MADE: Cell<Option<TraceId>> = const { Cell::new(None) };
+}
+
 pub fn new_trace_id() -> TraceId {
-    Local::with(Local::random_trace)
+    let trace = Local::with(Local::random_trace);
+    JUST_MADE.set(Some(trace));
+    trace
 }
 
 pub fn new_span_id() -> u64 {
@@ -125,7 +133,9 @@ impl Ring {
 
     pub fn begin(&self, beginning: &Beginning<'_>) -> OpenVisit {
         let mut visit = Visit::take(&self.0);
-        (visit.trace, visit.id) = (beginning.trace, new_span_id());
+        let has_made_id = JUST_MADE.take() == Some(beginning.trace);
+        (visit.trace, visit.id) =
+            (beginning.trace, if has_made_id { first_visit_id(beginning.trace) } else { new_span_id() });
         let (trail, is_entry) = match beginning.cause {
             Cause::Inbound { trail, is_message } => {
                 (visit.read_trail(trail.as_bytes()), is_message || !visit.is_signed)

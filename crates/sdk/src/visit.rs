@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use backtrail_model::TraceId;
 use backtrail_model::record::{HEADER_LEN, Header, SPAN_ID_STEP, flag, kind, lasted};
-use backtrail_model::trail::Signature;
+use backtrail_model::trail::{Signature, first_visit_id, mark_span_id};
 use backtrail_ring::VisitSlot;
 
 use crate::clock::Watch;
@@ -24,6 +24,7 @@ pub struct Inbound<'a> {
     traceparent: &'a [u8],
     tracestate: &'a [u8],
     trace: TraceId,
+    is_new: bool,
     consumer: bool,
     from_outside: bool,
     /// For late work: the visit that it came from, and its parent span there.
@@ -41,6 +42,12 @@ impl<'a> Inbound<'a> {
     #[inline]
     pub fn root(trace: TraceId) -> Self {
         Self { trace, ..Self::default() }
+    }
+
+    /// As [`Self::root`], for a load generator that stands in for the SDK's own IDs. No request may have had the ID before.
+    #[doc(hidden)]
+    pub fn first_root(trace: TraceId) -> Self {
+        Self { is_new: backtrail_model::trail::began_inside(trace), ..Self::root(trace) }
     }
 
     /// Work under `context` that may begin after its visit has ended. Unlike the context, it keeps nothing open.
@@ -321,7 +328,8 @@ pub struct Ending {
 pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Span {
     let mut visit = Visit::take(shared);
     let (parent_span, trail) = visit.read(inbound);
-    let id = backtrail_model::trail::mark_span_id(Local::with(Local::random_id));
+    let has_made_id = parent_span == 0 && (inbound.trace.is_zero() || inbound.is_new);
+    let id = if has_made_id { first_visit_id(visit.trace) } else { mark_span_id(Local::with(Local::random_id)) };
     visit.id = id;
     // The record of late work names its earlier visit as the parent, and its span names the parent span.
     let (is_entry, kind, caller, parent_span) = match inbound.earlier {

@@ -4,7 +4,7 @@ mod common;
 
 use backtrail_model::Epoch;
 use backtrail_model::record::{Body, flag};
-use backtrail_model::trail::{Crumbs, Trail, began_inside};
+use backtrail_model::trail::{Crumbs, Trail, began_inside, first_visit_id};
 use backtrail_sdk::{Inbound, Peer, Route};
 use common::Host;
 use rand::prelude::*;
@@ -249,4 +249,14 @@ fn only_a_trace_that_begins_here_has_a_marked_id() {
     let (first, second) = (id(Inbound::default()), id(Inbound::default()));
     assert!(began_inside(first) && began_inside(second) && first != second);
     assert!(!began_inside(id(with_trail())));
+}
+
+#[test]
+fn only_the_root_that_made_a_trace_id_takes_its_visit_id_from_that() {
+    let mut host = Host::new("host-0");
+    let trace = host.recorder.visit("first", Inbound::default()).trace_id();
+    drop(host.recorder.visit("retry", Inbound::root(trace)));
+    let mut visits = Vec::from_iter(host.drain().records().iter().map(|record| record.header.visit));
+    visits.dedup();
+    assert_eq!(Vec::from_iter(visits.into_iter().map(|id| id == first_visit_id(trace))), [true, false]);
 }

@@ -51,6 +51,7 @@ type Asked = [Fingerprints; Class::ALL.len()];
 struct Batch {
     sealer: u64,
     round: u64,
+    is_by_notes: bool,
     watched_until: Instant,
     fingerprints: [Vec<u8>; Class::ALL.len()],
     traces: Vec<TraceId>,
@@ -173,17 +174,19 @@ impl Inherited {
         for Watched { trace, class, sealer, watch, batch, .. } in watched {
             let alive = alive_unix_ms.entry(*sealer).or_default();
             *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
-            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, watch.round, *batch)).or_default();
+            let round = (watch.round_number(), watch.is_by_notes());
+            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, round, *batch)).or_default();
             key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
             traces.push(*trace);
         }
         let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): ((u64, _, _, _), _)| {
             let watched_until = watch_began_by(until_unix_s, clock, now) + WATCH;
             let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
-            let (is_doubted, judged_at) = (false, None);
+            let ((round, is_by_notes), is_doubted, judged_at) = (round, false, None);
             Batch {
                 sealer,
                 round,
+                is_by_notes,
                 watched_until,
                 fingerprints,
                 traces,
@@ -216,6 +219,7 @@ impl Inherited {
         let ended = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_VOUCH < now);
         for index in fleet.indices() {
             self.rule_on_losses(&fleet[index], rulings, now);
+            self.rule_on_unheard_goodbye(&fleet[index], rulings, now);
             self.take_last_look(fleet, index, ended, key, now);
             self.recall(fleet, index, key, now);
             let host = &fleet[index];

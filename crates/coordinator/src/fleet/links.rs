@@ -112,7 +112,7 @@ impl Links {
             self.close(former, fleet, now);
         }
         if fleet[index].linked_epoch.replace(info.epoch) != Some(info.epoch) || fleet[index].departure.is_some() {
-            rounds.rewind(&mut fleet[index]);
+            rounds.rewind(&mut fleet[index], now);
         }
         let mut link = Box::new(Link::new(id, now));
         link.pings.push_back(now);

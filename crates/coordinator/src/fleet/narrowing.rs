@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use backtrail_model::Watch;
 use backtrail_model::tier::Tier;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
 use backtrail_wire::notes::{Notes, Wanted};
@@ -94,6 +95,7 @@ impl Rounds {
     pub(crate) fn review_notes(&mut self, fleet: &mut Fleet, settings: &Settings, tier: &Tier, now: Instant) {
         let hosts = fleet.iter().filter(|(_, host)| host.link.is_some() && !host.info.uncounted).count();
         if self.notebook.review((settings, tier), hosts, self.watched_from, now) {
+            self.is_following = !self.notebook.slots.is_empty();
             self.catch_up_all(fleet, now);
         }
         let is_newly_stock =
@@ -102,6 +104,11 @@ impl Rounds {
             self.hand_back_watches(&mut fleet[index]);
             self.catch_up(fleet, index, now);
         }
+    }
+
+    /// A round's number as a seal gives it to an heir.
+    pub(crate) fn as_sealed(&self, number: u64) -> u64 {
+        if self.is_following { number | Watch::BY_NOTES } else { number }
     }
 
     /// Tells a linked host which slots to note, if it does not know. That must come before its next call.

@@ -20,7 +20,7 @@ use super::narrowing::Scope;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::notes::{Candidate, Notebook};
-use crate::rulings::{Batch, Rulings};
+use crate::rulings::{Batch, Lost, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
 use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, halved_to, millis, next_beat};
@@ -177,6 +177,8 @@ pub(crate) struct Rounds {
     pub(super) pace: Option<Pace>,
     pub rulings: Private<Rulings>,
     pub notebook: Private<Notebook>,
+    /// Hosts are asked for the notes of some slot.
+    pub(super) is_following: bool,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
     next_at: Instant,
@@ -362,7 +364,8 @@ impl Rounds {
 
     /// A new pool has heard of no trace, and its rings may hold records from before it was made. So it gets every round
     /// that is still watched, and every round for which the last pool was owed a look.
-    pub(super) fn rewind(&self, host: &mut Host) {
+    pub(super) fn rewind(&mut self, host: &mut Host, now: Instant) {
+        self.doubt_narrowed(host, Lost::Pool, now);
         let watched = self.watched_from.max(self.first)..self.next_number();
         let former = std::mem::take(&mut host.watching);
         host.rounds_unsent.extend(former.proxy.rounds().chain(former.looks_unsent).chain(watched));

@@ -4,7 +4,7 @@
 //! records. Every host still answers every round, so the proof is the same. But a round is *narrowed*: a host is sent a trace
 //! only if it has noted it, and the coordinator watches the other hosts' notes for it. [`crate::fleet`] does the asking.
 //!
-//! A trace is narrowed only if the index must have all its notes: its request is known to have begun after its slot was followed,
+//! A trace is narrowed only if the index must have all its notes: its ID is known to have been made after its slot was followed,
 //! and after the oldest note that is kept. Any other trace goes to every host. So coordinators need not agree on who owns a
 //! slot, and the index need hold only a few seconds.
 

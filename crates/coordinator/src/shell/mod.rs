@@ -67,8 +67,7 @@ pub struct Config {
     /// replies then skips the roll call, and no other host watches it. If that is untrue, a partial trace can look complete.
     #[arg(long, env = "BACKTRAIL_ALL_CALLS_DIRECT")]
     pub all_calls_direct: bool,
-    /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts. This
-    /// declares that no application begins a second root under an earlier trace's ID. If one does, a partial trace can look complete.
+    /// When hosts send a keyed hash of every trace ID, so that roll calls name a trace only to its own hosts.
     #[arg(long, env = "BACKTRAIL_NOTES", value_enum, default_value_t)]
     pub notes: Following,
     #[command(flatten)]

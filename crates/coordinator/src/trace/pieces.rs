@@ -1,6 +1,7 @@
 //! Taking in a host's piece: its facts, its dates and its spans.
 
-use backtrail_model::{Crumb, HostId};
+use backtrail_model::trail::first_visit_id;
+use backtrail_model::{Crumb, HostId, TraceId};
 use backtrail_proof::{Call, Facts, Visit, VisitId};
 use backtrail_wire::facts::{self, Crumbs};
 use backtrail_wire::uplink::Label;
@@ -34,14 +35,15 @@ impl Leads {
     }
 }
 
-fn root_host(visits: &[Visit]) -> Option<HostId> {
+/// The host of the root that made the trace's ID.
+fn root_host(visits: &[Visit], trace: TraceId) -> Option<HostId> {
     let is_root = |visit: &&Visit| visit.begin.is_some_and(|begin| begin.parent_span == 0 && !begin.is_receipt);
-    visits.iter().find(is_root).map(|root| root.id.host)
+    visits.iter().find(|visit| visit.id.id == first_visit_id(trace)).filter(is_root).map(|root| root.id.host)
 }
 
 impl Evidence {
-    pub(super) fn root_host(&self) -> Option<HostId> {
-        self.unread_root.or_else(|| root_host(&self.facts.visits))
+    pub(super) fn root_host(&self, trace: TraceId) -> Option<HostId> {
+        self.unread_root.or_else(|| root_host(&self.facts.visits, trace))
     }
 }
 
@@ -128,7 +130,7 @@ impl Collection {
         if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
             return None;
         }
-        self.evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits));
+        self.evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits, self.trace));
         let dialled = Leads::dialled(&facts.calls, fleet);
         self.keep_unread(from, piece, delivered, shared);
         self.phase.end_rest_if(|_| true);

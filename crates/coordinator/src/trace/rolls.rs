@@ -114,10 +114,10 @@ impl Collection {
         shared.stats.rolled += u64::from(standing.is_none());
     }
 
-    /// A time before which no host can have had a record of the trace. By taking notes, the operator says that an ID which
-    /// was made inside the fleet has one root. Only a sound clock dates that. A stock SDK's spans may be of any age.
+    /// A time before which no host can have had a record of the trace: the start of the root that made its ID.
+    /// Only a sound clock dates that. A stock SDK's spans may be of any age.
     fn unborn_at(&self, Common { fleet, now, .. }: &Common) -> Option<Instant> {
-        let host = fleet.get(self.evidence.root_host()?).filter(|host| !host.info.uncounted)?;
+        let host = fleet.get(self.evidence.root_host(self.trace)?).filter(|host| !host.info.uncounted)?;
         let is_dated = began_inside(self.trace) && self.base.is_none() && self.evidence.facts.loose().next().is_none();
         host.clock.wall_us(*now - HORIZON, *now).filter(|_| is_dated)?;
         Some(self.dates.born_at.instant() - DATING_SLACK)

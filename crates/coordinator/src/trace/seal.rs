@@ -355,10 +355,11 @@ impl Collection {
             gaps,
             triggers: self.triggers.notes.clone(),
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
-            stored_by: (base == 0).then_some(StoredBy { id: head.first.id, class: head.first.class }),
+            stored_by: (base == 0 && !head.first.is_baseline())
+                .then_some(StoredBy { id: head.first.id, class: head.first.class }),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + (watch + WATCH_EXTRA).0 as u64,
-            round: self.rolls.named,
+            round: self.rolls.named.map(|number| common.rounds.as_sealed(number)),
             filing: Filing::default(),
             skeleton,
         });

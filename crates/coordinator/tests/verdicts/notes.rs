@@ -237,18 +237,70 @@ fn an_earlier_request_with_the_same_id_is_found_while_the_index_has_its_note() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a second root")]
-fn known_issue_an_earlier_request_with_the_same_id_is_found_after_its_note_has_gone() {
-    assert_eq!(with_a_reused_id(20_000), "3 spans", "KNOWN ISSUE: a second root passes for the trace's beginning");
+fn an_earlier_request_with_the_same_id_is_found_after_its_note_has_gone() {
+    assert_eq!(with_a_reused_id(20_000), "3 spans");
 }
 
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: an heir")]
-fn known_issue_late_work_that_leaves_unheard_by_an_heir_has_a_gap() {
-    let mut rig = redelivered();
+/// Host 2 says goodbye to some other coordinator.
+fn leave_unheard(rig: &mut Rig) {
     rig.kill(2);
     rig.list_as_departed(2, true);
     rig.roster.iter_mut().for_each(|entry| entry.has_said_goodbye = entry.departed);
+}
+
+/// The same, and it is back with a new pool before this coordinator reads the roster.
+fn reboot_unheard(rig: &mut Rig) {
+    let former = rig.hosts[2].info.epoch;
+    rig.kill(2);
+    let host = &mut rig.hosts[2];
+    (host.records, host.oldest_ms, host.pool_born_ms) = (Vec::new(), None, rig.now_ms);
+    host.info.epoch.0 += 1;
+    let entry = rig.roster.iter_mut().find(|entry| entry.info.name == "host-2").unwrap();
+    (entry.info.epoch, entry.lost_epochs, entry.follows_goodbye) = (host.info.epoch, vec![former], true);
+    rig.roster_version += 1;
+}
+
+#[test]
+fn late_work_that_leaves_unheard_by_an_heir_has_a_gap() {
+    let mut rig = redelivered();
+    leave_unheard(&mut rig);
     after_death(&mut rig);
-    assert!(rig.verdicts().pop().unwrap().contains("host-2"), "KNOWN ISSUE: an heir trusts a goodbye that it missed");
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans, host-2 unverified");
+}
+
+#[test]
+fn late_work_that_leaves_unheard_has_a_gap_though_its_host_is_back() {
+    let inherit = |rig: &mut Rig| {
+        rig.start_coordinator(Settings::default());
+        rig.inherit(&[]);
+    };
+    for meanwhile in [inherit, |_: &mut Rig| {}] {
+        let mut rig = redelivered();
+        reboot_unheard(&mut rig);
+        meanwhile(&mut rig);
+        rig.run(500);
+        rig.start(2);
+        rig.run(10_000);
+        assert_eq!(rig.verdicts().pop().unwrap(), "2 spans, host-2 unverified");
+    }
+}
+
+#[test]
+fn an_heir_trusts_a_goodbye_that_it_heard_and_any_from_a_host_that_kept_its_own_watch() {
+    let mut rig = Rig::on_defaults(4);
+    rig.pair(Via::Queue);
+    rig.collect(0, 16_000);
+    leave_unheard(&mut rig);
+    after_death(&mut rig);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+
+    let mut rig = followed();
+    request(&mut rig);
+    rig.collect(0, 16_000);
+    after_death(&mut rig);
+    rig.say_goodbye(2, Vec::new(), Default::default());
+    rig.run(1000);
+    rig.lose_pool(2);
+    rig.run(5000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
 }

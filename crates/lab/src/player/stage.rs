@@ -299,7 +299,7 @@ impl<'a> Stage<'a> {
         let &Delivery { key, visit, reply_to, .. } = delivery;
         let plan = &request.visits[visit as usize];
         let inbound = match (visit, plan.hop) {
-            (0, _) => Inbound::root(request.trace),
+            (0, _) => Inbound::first_root(request.trace),
             (_, Hop::Message { .. }) => Inbound::new(&delivery.traceparent, &delivery.tracestate).consumer(),
             _ => Inbound::new(&delivery.traceparent, &delivery.tracestate),
         };

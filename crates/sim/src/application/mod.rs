@@ -4,6 +4,7 @@ mod calls;
 mod sdk;
 
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, lasted};
+use backtrail_model::trail::{began_inside, first_visit_id, mark_span_id, mark_trace_id};
 use backtrail_model::{Class, Crumb, Epoch, HostId, TraceId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -165,7 +166,7 @@ impl Applications {
 
     /// Only a stock SDK leaves its span IDs unmarked.
     fn new_span_id(&mut self, is_loose: bool) -> u64 {
-        if is_loose { self.new_id() } else { backtrail_model::trail::mark_span_id(self.new_id()) }
+        if is_loose { self.new_id() } else { mark_span_id(self.new_id()) }
     }
 
     pub fn start_process(&mut self, host: usize, service: usize) {
@@ -270,7 +271,7 @@ impl Applications {
         let plan = self.workload.plan(&mut self.rng);
         let is_from_outside = self.rng.random_bool(self.workload.outside);
         let is_stock = is_from_outside || self.workload.is_loose(plan[0].service);
-        let trace = truth.add_trace(if is_stock { id } else { backtrail_model::trail::mark_trace_id(id) });
+        let trace = truth.add_trace(if is_stock { id } else { mark_trace_id(id) });
         self.plans.push(plan);
         let mut inbound = Inbound::default();
         if is_from_outside {
@@ -332,6 +333,8 @@ impl Applications {
             names,
         });
         let (place, top_span) = (facts.len() - 1, self.new_span_id(loose));
+        let id = truth.traces[trace].id;
+        let top_span = if place == 0 && began_inside(id) { first_visit_id(id) } else { top_span };
         self.hosts[host].unpinned.push(trace);
         let (parent_span, trail) = (inbound.parent_span, inbound.down.as_ref().map(Down::text).unwrap_or_default());
         self.visits.push(Visit {

@@ -190,7 +190,8 @@ impl Oracle {
         let stated = |unix_us: u64| unix_us.saturating_sub(UNIX_US);
         let (stated_as_of, watched_until) = (stated(seal.as_of_unix_us), stated(seal.watched_until_unix_us));
         let named_at = stated_as_of.max(trace.flagged);
-        let closing = seal.filing.cohort.map(|cohort| cohort.batch).filter(|&batch| Some(batch) > seal.round);
+        let named = seal.watch().map(|watch| watch.round_number());
+        let closing = seal.filing.cohort.map(|cohort| cohort.batch).filter(|&batch| Some(batch) > named);
         let closed_at =
             closing.and_then(|batch| self.rounds.get(&(seal.attempt.sealer, batch))).filter(|&&at| at <= sealed);
         let kept = revisions.last().filter(|base| base.watched_until == watched_until).map(|base| base.as_of);

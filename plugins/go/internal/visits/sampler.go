@@ -22,6 +22,8 @@ type Sampler struct {
 	// Sampler is the application's own. It decides what the application's exporters get.
 	sdktrace.Sampler
 	Processor *Processor
+	// MakesIDs is false if the application has its own generator, which may repeat a trace ID.
+	MakesIDs bool
 }
 
 // ShouldSample implements [sdktrace.Sampler].
@@ -52,6 +54,10 @@ func (s Sampler) originFor(span sdktrace.SamplingParameters) string {
 		return member
 	}
 	fresh := origin{visit: markedID()}
+	if s.MakesIDs && !parent.HasTraceID() {
+		// This visit ID shows that no host has an older record of the trace.
+		fresh.visit = trail.Mark<<48 | binary.BigEndian.Uint64(span.TraceID[8:])&(1<<47-1)
+	}
 	if parent.IsRemote() {
 		// A later propagator, such as b3, replaces the parent and loses its trail.
 		if read, found := span.ParentContext.Value(readParentKey{}).(trace.SpanContext); found && member == "" && keyOf(read) == keyOf(parent) {

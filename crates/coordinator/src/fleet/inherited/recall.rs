@@ -3,10 +3,10 @@
 //! Sending each host a minute of a storm's fingerprints would take 8 GB at 2,000 hosts. So the heir *recalls* notes instead: each
 //! second it asks a host for those of the dead's slots, from the time in the host's cursor on. The next call names the ones that matched.
 
-use backtrail_model::{ClusterKey, HostId, Slot, TraceId};
+use backtrail_model::{ClusterKey, Epoch, HostId, Slot, TraceId};
 use backtrail_wire::link::{RollAnswer, RollCall};
 use backtrail_wire::notes::{Slots, Wanted};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::{Inherited, Replay};
 use crate::fleet::{Fleet, Host};
@@ -36,6 +36,8 @@ pub(super) struct Recalls {
     listed: usize,
     watches: Watches,
     slots: Slots,
+    /// The pools whose goodbye has been dealt with.
+    goodbyes: HashSet<(HostId, Epoch)>,
 }
 
 impl Inherited {
@@ -54,6 +56,29 @@ impl Inherited {
         });
         self.recalls.hosts.remove(&host.id);
         self.recalls.hosts.extend(recall.map(|recall| (host.id, recall)));
+    }
+
+    /// A pool that was not sent a trace takes its late work with it, and only its goodbye lists that. So a goodbye that this
+    /// coordinator did not hear leaves a doubt on the seals that were watched by notes.
+    pub(super) fn rule_on_unheard_goodbye(&mut self, host: &Host, rulings: &mut Rulings, now: Instant) {
+        let goodbye = match &host.departure {
+            Some(left) => left.is_orderly.then_some((host.info.epoch, left.at, left.farewell.is_some())),
+            None => {
+                self.recalls.goodbyes.remove(&(host.id, host.info.epoch));
+                let former =
+                    host.lost_epochs.last().filter(|_| host.after_goodbye.is_some() && host.clock.is_measured());
+                former.zip(host.pool_lost_at(now)).map(|(&epoch, at)| (epoch, at, false))
+            }
+        };
+        let Some((epoch, at, was_heard)) = goodbye else { return };
+        if self.recalls.goodbyes.insert((host.id, epoch)) && !was_heard {
+            let unvouched = self.looks.get(&host.id).map_or(0, |looks| looks.next)..self.batches.len();
+            let lost = if host.departure.is_some() { Lost::Host } else { Lost::Pool };
+            for place in Vec::from_iter(unvouched.filter(|&place| self.batches[place].is_by_notes)) {
+                self.rule(place..place + 1, host, (lost, at), rulings);
+                self.judge_unfiled(place..place + 1, host, at, now);
+            }
+        }
     }
 
     fn first_watched_at(&self, time: Instant) -> usize {

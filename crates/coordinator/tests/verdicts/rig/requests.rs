@@ -2,6 +2,7 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, Record, flag, records};
+use backtrail_model::trail::{began_inside, first_visit_id};
 use backtrail_model::{Crumb, HostId, TraceId};
 
 use super::Rig;
@@ -67,7 +68,9 @@ impl Rig {
     }
 
     fn begin_as(&mut self, flags: u8, host: usize, parent_span: u64, trail: &str) -> u64 {
-        let visit = self.visits.len() as u64 + 1;
+        let has_made_id =
+            |first: &u64| began_inside(self.trace) && parent_span == 0 && !self.visits.contains_key(first);
+        let visit = Some(first_visit_id(self.trace)).filter(has_made_id).unwrap_or(self.visits.len() as u64 + 1);
         self.visits.insert(visit, (host, 0));
         self.write(
             visit,

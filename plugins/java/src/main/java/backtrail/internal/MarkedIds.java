@@ -13,18 +13,32 @@ import java.util.concurrent.ThreadLocalRandom;
 record MarkedIds(IdGenerator own) implements IdGenerator {
     static final String MARK = "b7ac";
 
+    /** The trace ID that this thread has made since it last began a root. */
+    private static final ThreadLocal<String> JUST_MADE = new ThreadLocal<>();
+
     @Override
     public String generateTraceId() {
         if (own != IdGenerator.random()) {
             return own.generateTraceId();
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        return TraceId.fromLongs(random.nextLong() << 32 | 0xb7acb7acL, random.nextLong());
+        String id = TraceId.fromLongs(random.nextLong() << 32 | 0xb7acb7acL, random.nextLong());
+        JUST_MADE.set(id);
+        return id;
     }
 
     @Override
     public String generateSpanId() {
         return next();
+    }
+
+    /** A root that has just made its trace ID takes its own from that, which shows that no older record exists. */
+    static String ofVisit(String traceId) {
+        if (!traceId.equals(JUST_MADE.get())) {
+            return next();
+        }
+        JUST_MADE.set(null);
+        return SpanId.fromLong(0xb7acL << 48 | Long.parseLong(traceId, 20, 32, 16) & ((1L << 47) - 1));
     }
 
     /** The ID of a span or a visit. */

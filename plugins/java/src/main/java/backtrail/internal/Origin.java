@@ -14,8 +14,8 @@ record Origin(String text) {
 
     private static final int ID_END = 17;
 
-    static Origin fresh(Down inbound, boolean isSigned) {
-        return new Origin(VERSION + MarkedIds.next() + (isSigned ? "s" : "u") + inbound.text());
+    static Origin fresh(String traceId, Down inbound, boolean isSigned) {
+        return new Origin(VERSION + MarkedIds.ofVisit(traceId) + (isSigned ? "s" : "u") + inbound.text());
     }
 
     /** Returns null for a context that has no origin. */

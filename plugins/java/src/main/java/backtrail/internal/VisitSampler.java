@@ -34,22 +34,22 @@ record VisitSampler(Sampler own, Processor processor) implements Sampler {
         }
         SamplingDecision decision =
                 result.getDecision() == SamplingDecision.DROP ? SamplingDecision.RECORD_ONLY : result.getDecision();
-        return new Result(
-                decision, added, Headers.state(originFor(context, parent, kind).text(), vendors));
+        Origin origin = originFor(context, traceId, parent, kind);
+        return new Result(decision, added, Headers.state(origin.text(), vendors));
     }
 
-    private Origin originFor(Context context, SpanContext parent, SpanKind kind) {
+    private Origin originFor(Context context, String traceId, SpanContext parent, SpanKind kind) {
         if (parent.isRemote()) {
             Down inbound = Down.parse(TrailPropagator.trailOf(parent, context));
             String right = inbound == Down.NONE
                     ? ""
                     : Down.sign(processor.link().state().key(), parent.getTraceId());
-            return Origin.fresh(inbound.isForeign(right) ? Down.NONE : inbound, inbound.hasSignature(right));
+            return Origin.fresh(traceId, inbound.isForeign(right) ? Down.NONE : inbound, inbound.hasSignature(right));
         }
         Origin inherited = Origin.of(parent);
         // A request that finds some other span current, such as the one that started its server, is new all the same.
         boolean isNew = inherited == null || kind == SpanKind.SERVER && processor.requestOf(parent) == null;
-        return isNew ? Origin.fresh(Down.NONE, false) : inherited;
+        return isNew ? Origin.fresh(traceId, Down.NONE, false) : inherited;
     }
 
     @Override

@@ -188,6 +188,16 @@ class PluginTest {
     }
 
     @Test
+    void onlyTheRootThatMadeATraceIdTakesItsVisitIdFromThat() throws Exception {
+        start(Map.of());
+        Span root = span(SpanKind.SERVER);
+        root.end();
+        String id = root.getSpanContext().getTraceId();
+        agent.waitFor("\\[work] 1 b7ac[0-7]" + id.substring(21) + " entry");
+        assertEquals(-1, MarkedIds.ofVisit(id).indexOf(id.substring(21)));
+    }
+
+    @Test
     void everyRecordIsCountedOnceWhenInterruptedThreadsRaceWithTheirRequestsEnd() throws Exception {
         start(Map.of());
         ExecutorService pool = Executors.newFixedThreadPool(4);
