@@ -15,7 +15,7 @@ use crate::certificates::{ENROLMENT, SHARED, Subject, server_name};
 use crate::dial::first_to_answer;
 use crate::keys::Keys;
 use crate::read_ahead::ReadAhead;
-use crate::{Role, Stream, local_user, throttled};
+use crate::{Issued, Role, Stream, blocking, local_user, throttled};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A whole fleet dials a coordinator as soon as it restarts.
@@ -81,6 +81,27 @@ impl Security {
         let identity = keys.identity();
         let stream = identity.tls.dialer.connect(server_name(role), relayed).await?;
         keys.admit(Stream::Tunnel(Box::new(stream.into())), &identity)
+    }
+
+    /// Takes the error of a dialled stream's first read, which is where TLS 1.3 tells a dialer that it was refused.
+    pub fn note_first_read(&self, error: &io::Error) {
+        let revoked = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked);
+        if let Some(keys) = &self.keys
+            && error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&revoked)
+        {
+            keys.was_refused.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
+    pub fn has_tls(&self) -> bool {
+        self.keys.is_some()
+    }
+
+    /// Refuses the earlier certificates of other keys for these hosts' names, and ends their links.
+    pub async fn set_name_holders(&self, holders: Vec<Issued>) {
+        if let Some(keys) = self.keys.clone() {
+            blocking(move || keys.set_name_holders(holders)).await;
+        }
     }
 
     /// Whether this node's folder revokes the key with this ID.
@@ -154,7 +175,7 @@ impl Incoming {
             let accepting = Box::pin(identity.tls.accept(ReadAhead::new(socket)));
             let (stream, is_renewal) =
                 timeout(HANDSHAKE_TIMEOUT, accepting).await?.inspect_err(|error| keys.note_failed_handshake(error))?;
-            let stream = keys.admit(Stream::Tls(Box::new(stream)), &identity)?;
+            let stream = Stream::Tls(Box::new(stream));
             let refusal = |reason| io::Error::new(ErrorKind::PermissionDenied, reason);
             let subject = stream.peer_chain().first().and_then(Subject::of).filter(|it| roles.contains(&it.role));
             let Subject { role, name, .. } =
@@ -166,6 +187,7 @@ impl Incoming {
             if name == ENROLMENT {
                 return Err(refusal("its certificate only enrols hosts"));
             }
+            let stream = keys.admit(stream, &identity)?;
             Ok((stream, Peer { address, role: Some(role), name: (name != SHARED).then_some(name), keys: Some(keys) }))
         };
         handshake.await.inspect_err(|error| {

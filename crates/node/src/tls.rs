@@ -21,6 +21,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Role;
 use crate::certificates::{Chain, Subject, expiry, key_id, parse_chain, read, server_name};
+use crate::keys::Holders;
 use crate::read_ahead::ReadAhead;
 
 /// The ALPN name of a connection that only asks for a certificate.
@@ -46,7 +47,9 @@ impl Tls {
             config.alpn_protocols.extend(protocol.map(Vec::from));
             Ok::<_, rustls::Error>(Arc::new(config))
         };
-        let (links, renewals) = (listener(trust.clone(), None)?, listener(trust.ignoring_expiry(), Some(RENEWAL))?);
+        // A host's own folder takes its name back by asking for a renewal.
+        let lenient = Trust { holders: Holders::default(), ..trust.ignoring_expiry() };
+        let (links, renewals) = (listener(trust.clone(), None)?, listener(lenient, Some(RENEWAL))?);
         let https = Arc::new(server.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?).into();
         Ok(Self { dialer: Arc::new(dialer(trust, chain, key)?).into(), links, renewals, https })
     }
@@ -71,12 +74,13 @@ pub(crate) fn renewal_dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) 
     Ok(Arc::new(config).into())
 }
 
-/// Standard verification, and a list of revoked keys.
+/// Standard verification, which also refuses a key that is revoked or has lost its name.
 #[derive(Clone, Debug)]
 pub(crate) struct Trust {
     roots: Arc<RootCertStore>,
     verifier: Arc<dyn ClientCertVerifier>,
     pub(crate) revoked: Arc<BTreeSet<String>>,
+    pub(crate) holders: Holders,
     ignores_expiry: bool,
 }
 
@@ -84,7 +88,7 @@ impl Trust {
     pub(crate) fn new(authorities: Chain) -> anyhow::Result<Self> {
         let roots = roots(authorities)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
-        Ok(Self { roots, verifier, revoked: Arc::default(), ignores_expiry: false })
+        Ok(Self { roots, verifier, revoked: Arc::default(), holders: Holders::default(), ignores_expiry: false })
     }
 
     pub(crate) fn ignoring_expiry(&self) -> Self {
@@ -100,7 +104,7 @@ impl Trust {
     pub(crate) fn check_revocation(&self, leaf: &CertificateDer) -> Result<(), rustls::Error> {
         let is_revoked = !self.revoked.is_empty()
             && Subject::of(leaf).is_some_and(|subject| self.revoked.contains(&key_id(&subject.public_key)));
-        if is_revoked { Err(CertificateError::Revoked.into()) } else { Ok(()) }
+        if is_revoked || self.holders.has_displaced(leaf) { Err(CertificateError::Revoked.into()) } else { Ok(()) }
     }
 }
 

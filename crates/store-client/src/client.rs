@@ -1,6 +1,7 @@
 //! The client through which a coordinator writes to the store.
 
 mod drafts;
+mod holders;
 mod priors;
 
 use std::sync::Arc;
@@ -99,6 +100,7 @@ impl StoreClient {
         });
         shared.view.export_metrics(&node.metrics);
         shared.spawn(shared.clone().dispatch());
+        shared.spawn(shared.clone().follow_name_holders(node.security.clone()));
         shared.spawn(shared.clone().listen(node.name.as_str().into(), node.zone.as_deref().map(Text::from)));
         (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }

@@ -61,6 +61,8 @@ pub enum RequestOf<Inner> {
     AwaitDraftQuestions { client: u64 },
     /// With the answer as a pack, unless the coordinator was too busy: nothing.
     DraftAnswer { client: u64, number: u64 },
+    /// How often hosts' names have changed hands, and the `Issued` that hold those names. `None` if the caller knows.
+    NameHolders { known_changes: u64 },
 }
 
 /// A [`Sync`] as it is sent. In a storm the statuses list nearly a million triggers a second, so those go without names.

@@ -49,7 +49,8 @@ async fn greet(security: &Security, way: &Way) -> io::Result<Greeted> {
         stream = security.tunnel(stream, Role::Coordinator).await?;
     }
     stream.send_greeting(Opening::Link).await?;
-    let (versions, identity) = stream.receive_greeting().await.map_err(|error| match error.kind() {
+    let greeting = stream.receive_greeting().await.inspect_err(|error| security.note_first_read(error));
+    let (versions, identity) = greeting.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => io::Error::other("the coordinator hung up; its log says why"),
         _ => error,
     })?;

@@ -70,7 +70,7 @@ impl Site {
             site.start("coordinator", "coordinator --config coordinator-0/coordinator.toml --export-delay 0s");
         let store = site.start("store", "store --config store-0/store.toml --data-dir data");
         eventually(|| output(&mut site.command("stores bootstrap --config store-0/store.toml")));
-        site.store_a_trace_of("first", 1.into());
+        site.until_status_has("1 host, 0 silent");
         (site, [agent, coordinator, store])
     }
 }
@@ -100,6 +100,18 @@ fn a_hosts_name_is_refused_to_another_machine_until_its_key_is_revoked() {
     site.until_logged("store", &["backtrail::audit", "grace", "removals", "web-17"]);
     site.until_logged("store", &["backtrail::audit", "store-0", "stores bootstrap"]);
     kill(nodes.into_iter().chain([second]));
+}
+
+#[test]
+fn a_certificate_opens_no_link_once_its_name_has_passed_to_another_key() {
+    let (_turn, (site, [mut first, coordinator, store])) = (turn(), Site::found());
+    first.stop(Signal::TERM);
+    eventually(|| site.ask("remove-host till"));
+    let second = site.start_agent("second");
+    site.store_a_trace_of("second", 2.into());
+    let returned = site.start_agent("first");
+    site.until_logged("first", &["the name till belongs to the key"]);
+    kill([returned, second, coordinator, store]);
 }
 
 #[test]

@@ -90,6 +90,7 @@ impl Keeper {
 
     pub async fn run(mut self) {
         loop {
+            self.is_unlisted |= self.keys.was_refused.swap(false, Relaxed);
             if self.until_attempt() == Some(Duration::ZERO) {
                 let renewed = timeout(PATIENCE, self.renew()).await.context("no answer came");
                 self.note_attempt(renewed.flatten());
@@ -128,10 +129,11 @@ impl Keeper {
         }
         sleep(SETTLING).await;
         if files == Files::read(&keys.dir)? {
-            let folder = Arc::new(Folder::parse(files, &keys.dir, keys.role)?);
+            let holders = keys.identity().folder.trust.holders.clone();
+            let folder = Arc::new(Folder::parse(files, &keys.dir, keys.role, holders)?);
             self.take_folder(&folder)?;
             tracing::info!(revoked_keys = folder.trust.revoked.len(), "reloaded --tls-dir");
-            blocking(move || keys.leases.end_untrusted(&folder.trust)).await;
+            blocking(move || keys.leases.end_untrusted(|chain| folder.trust.ignoring_expiry().check(chain))).await;
         }
         Ok(())
     }

@@ -10,7 +10,6 @@ use socket2::SockRef;
 
 use crate::Stream;
 use crate::certificates::{Chain, Subject};
-use crate::tls::Trust;
 
 /// The certificates of each socket's peer, and of the far end if it carries a tunnel.
 type Open = HashMap<RawFd, Vec<Arc<Chain>>>;
@@ -35,11 +34,11 @@ impl Leases {
         stream.hold(Lease { leases: self.clone(), socket });
     }
 
-    /// It checks a signature for each connection, so call it off the runtime's threads.
-    pub fn end_untrusted(&self, trust: &Trust) {
-        let (open, trust) = (self.lock().clone(), trust.ignoring_expiry());
+    /// It checks each connection, so call it off the runtime's threads.
+    pub fn end_untrusted(&self, check: impl Fn(&Chain) -> Result<(), rustls::Error>) {
+        let open = self.lock().clone();
         for (&socket, chain) in open.iter().flat_map(|(socket, chains)| chains.iter().map(move |it| (socket, it))) {
-            if let Err(error) = trust.check(chain) {
+            if let Err(error) = check(chain) {
                 self.end(socket, chain);
                 let peer = chain.first().and_then(Subject::of).map(|it| format!("{} {}", it.role, it.name));
                 crate::throttled!(warn, peer, %error, "ended a link whose certificate is no longer trusted");

@@ -5,6 +5,7 @@
 //! journal/keys.md has the reasons.
 
 mod folder;
+mod holders;
 mod host_key;
 mod keeper;
 mod leases;
@@ -13,13 +14,14 @@ mod renewal;
 use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folder::{Files, Folder};
+pub(crate) use holders::Holders;
 pub(crate) use keeper::{Gauges, Keeper};
 pub(crate) use leases::Lease;
 use leases::Leases;
@@ -51,6 +53,8 @@ pub(crate) struct Keys {
     registrar: OnceLock<Registrar>,
     /// Handshakes that failed over a certificate, and requests that got none.
     refusals: AtomicU64,
+    /// A peer has called this node's certificate revoked. Asking for another either mends that or tells why.
+    pub was_refused: AtomicBool,
 }
 
 /// The certificate that a node shows, and the folder that says whom it trusts.
@@ -92,7 +96,7 @@ impl Identity {
 
 impl Keys {
     pub fn open(dir: &Path, role: Role) -> anyhow::Result<Self> {
-        let folder = Arc::new(Folder::parse(Files::read(dir)?, dir, role)?);
+        let folder = Arc::new(Folder::parse(Files::read(dir)?, dir, role, Holders::default())?);
         Ok(Self {
             dir: dir.into(),
             role,
@@ -102,6 +106,7 @@ impl Keys {
             forwarding: Semaphore::new(MOST_FORWARDED),
             registrar: OnceLock::new(),
             refusals: AtomicU64::new(0),
+            was_refused: AtomicBool::new(false),
         })
     }
 
@@ -134,6 +139,12 @@ impl Keys {
             false => identity.folder.trust.ignoring_expiry().check(chain),
         };
         checked.map(|()| stream).map_err(io::Error::other)
+    }
+
+    pub fn set_name_holders(&self, holders: Vec<Issued>) {
+        let trust = &self.identity().folder.trust;
+        trust.holders.set(holders);
+        self.leases.end_untrusted(|chain| trust.check_revocation(&chain[0]));
     }
 
     pub fn note_failed_handshake(&self, error: &io::Error) {

@@ -14,6 +14,9 @@ const SWEEP_EVERY_MS: u64 = 3_600_000;
 pub struct Certificates {
     /// With the fleet's clock when each was issued.
     newest: BTreeMap<(Role, String), (Issued, u64)>,
+    /// The hosts' names that have changed hands, each with when its former keys' certificates end, in Unix seconds.
+    passed_on: BTreeMap<String, u64>,
+    changes_of_hands: u64,
     swept_clock_ms: u64,
 }
 
@@ -36,22 +39,35 @@ impl Fleet {
         let (place, newest) = ((issued.role, issued.name.clone()), &self.certificates.newest);
         let has_room = newest.len() < 2 * MAX_HOSTS || newest.contains_key(&place);
         if has_room && self.rival_key(&issued).is_none_or(|rival| Some(rival) == revoked) {
-            self.certificates.newest.insert(place, (issued, self.clock_ms));
+            let Certificates { newest, passed_on, changes_of_hands, .. } = &mut self.certificates;
+            let former = newest.insert(place, (issued.clone(), self.clock_ms));
+            if let Some((former, _)) = former.filter(|(it, _)| it.role == Role::Agent && it.key != issued.key) {
+                passed_on.insert(former.name, former.expiry_unix_s);
+                *changes_of_hands += 1;
+            }
         }
     }
 
     /// Forgets the certificates of nodes outside the roster once they have expired, or at once if the list is long.
     fn sweep_certificates(&mut self, unix_ms: u64) {
-        let Certificates { newest, swept_clock_ms } = &mut self.certificates;
+        let Certificates { newest, passed_on, swept_clock_ms, .. } = &mut self.certificates;
         let is_short = newest.len() < MAX_HOSTS;
         newest.retain(|(_, name), (issued, _)| {
             self.hosts.contains_key(&HostId::of(name)) || is_short && issued.expiry_unix_s >= unix_ms / 1000
         });
+        passed_on.retain(|_, expiry_unix_s| *expiry_unix_s >= unix_ms / 1000);
         *swept_clock_ms = self.clock_ms;
     }
 
     pub fn is_certified(&self, issued: &Issued) -> bool {
         self.certificates.newest.get(&(issued.role, issued.name.clone())).is_some_and(|(it, _)| it.key == issued.key)
+    }
+
+    /// As `Request::NameHolders` answers.
+    pub fn name_holders(&self, known_changes: u64) -> Option<(u64, Vec<Issued>)> {
+        let Certificates { newest, passed_on, changes_of_hands, .. } = &self.certificates;
+        let holders = passed_on.keys().filter_map(|name| Some(newest.get(&(Role::Agent, name.clone()))?.0.clone()));
+        (*changes_of_hands != known_changes).then(|| (*changes_of_hands, holders.collect()))
     }
 
     pub fn certificates(&self) -> Vec<Issued> {

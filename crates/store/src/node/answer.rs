@@ -77,6 +77,9 @@ impl Context {
                 plain(Box::pin(self.watched(shard, live, during_unix_us, from)).await?)
             }
             Request::Sync(call) => plain(Box::pin(self.sync(call.into())).await?),
+            Request::NameHolders { known_changes } => {
+                plain(self.fleet_replica()?.fleet.lock().fleet.name_holders(known_changes))
+            }
             Request::Notes { refusals } => {
                 self.notes.add_refusals(&refusals);
                 plain(())
@@ -107,6 +110,7 @@ impl Context {
                             | Request::Priors(..)
                             | Request::Rule(..)
                             | Request::Sync(..)
+                            | Request::NameHolders { .. }
                             | Request::Watched { .. }
                     );
                 may_ask.then_some(()).ok_or_else(|| unavailable("cannot relay that"))?;
