@@ -45,7 +45,7 @@ pub struct Case {
 impl Case {
     /// In order of position.
     fn hits(&self) -> impl Iterator<Item = Hit<'_>> {
-        let later = self.file.after(self.position);
+        let later = self.file.after(self.position, self.cohort.silent);
         let named = later.filter(|filed| filed.ruling.names(self.trace, self.sealer, self.cohort));
         named.map(|filed| Hit { filed, seal: self.position })
     }

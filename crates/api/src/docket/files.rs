@@ -2,11 +2,11 @@
 //!
 //! So its memory does not grow with the number of rulings that have yet to expire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, Weak};
 use std::{fmt, io};
 
-use backtrail_model::ruling::{Decree, Ruling};
+use backtrail_model::ruling::{Decree, HostSum, Ruling};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -52,17 +52,47 @@ pub trait Archive: Send + Sync {
     fn has(&self, decree: &Decree) -> io::Result<bool>;
 }
 
+/// Some of a run's rulings, in order of position. An overload makes thousands, and few of them name any one seal.
+#[derive(Clone, Default)]
+struct Rulings {
+    all: Vec<Filed>,
+    /// Each one's place, after the silent hosts that it asks of a seal.
+    by_silent: BTreeSet<(Option<u64>, usize)>,
+}
+
+impl Rulings {
+    fn push(&mut self, filed: Filed) {
+        self.by_silent.insert((filed.ruling.silent.map(|silent| silent.0), self.all.len()));
+        self.all.push(filed);
+    }
+
+    fn after(&self, position: u64, silent: HostSum) -> impl Iterator<Item = &Filed> {
+        let first = self.all.partition_point(|filed| filed.position < position);
+        let asking = |silent| self.by_silent.range((silent, first)..(silent, usize::MAX)).map(|&(_, place)| place);
+        let mut places: Vec<_> = asking(None).chain(asking(Some(silent.0))).collect();
+        places.sort_unstable();
+        places.into_iter().map(|place| &self.all[place])
+    }
+}
+
+impl FromIterator<Filed> for Rulings {
+    fn from_iter<I: IntoIterator<Item = Filed>>(all: I) -> Self {
+        let mut rulings = Self::default();
+        all.into_iter().for_each(|filed| rulings.push(filed));
+        rulings
+    }
+}
+
 /// The rulings of one run.
 pub(super) struct File {
-    archived: Option<Arc<Vec<Filed>>>,
-    newest: Option<Arc<Vec<Filed>>>,
+    archived: Option<Arc<Rulings>>,
+    newest: Option<Arc<Rulings>>,
 }
 
 impl File {
-    /// In order of position.
-    pub(super) fn after(&self, position: u64) -> impl Iterator<Item = &Filed> {
-        let parts = self.archived.iter().chain(&self.newest);
-        parts.flat_map(move |part| &part[part.partition_point(|filed| filed.position < position)..])
+    /// In order, those that may name a seal at this position with these silent hosts.
+    pub(super) fn after(&self, position: u64, silent: HostSum) -> impl Iterator<Item = &Filed> {
+        self.archived.iter().chain(&self.newest).flat_map(move |part| part.after(position, silent))
     }
 }
 
@@ -79,7 +109,7 @@ struct Shared {
 /// The decrees that are not archived.
 #[derive(Default)]
 struct Newest {
-    by_run: BTreeMap<Run, Arc<Vec<Filed>>>,
+    by_run: BTreeMap<Run, Arc<Rulings>>,
     /// Each one's position, by its author and serial number.
     names: BTreeMap<(u64, u64), u64>,
     last_position: u64,
@@ -90,15 +120,15 @@ struct Archived {
     /// A search must not keep open the files of an index that is being rebuilt.
     archive: Weak<dyn Archive>,
     /// By a run, and the position up to which it was read.
-    cache: Cache<(Run, u64), Arc<Vec<Filed>>, Bytes>,
+    cache: Cache<(Run, u64), Arc<Rulings>, Bytes>,
 }
 
 #[derive(Clone)]
 struct Bytes;
 
-impl Weighter<(Run, u64), Arc<Vec<Filed>>> for Bytes {
-    fn weight(&self, _: &(Run, u64), rulings: &Arc<Vec<Filed>>) -> u64 {
-        let each = rulings.iter().map(|filed| RULING_BYTES + size_of_val(&filed.ruling.except[..]));
+impl Weighter<(Run, u64), Arc<Rulings>> for Bytes {
+    fn weight(&self, _: &(Run, u64), rulings: &Arc<Rulings>) -> u64 {
+        let each = rulings.all.iter().map(|filed| RULING_BYTES + size_of_val(&filed.ruling.except[..]));
         ((RULING_BYTES + each.sum::<usize>()) as u64).min(CACHE_BYTES / LEAST_RUNS_CACHED)
     }
 }
@@ -154,8 +184,8 @@ impl Docket {
         newest.archived_through = through.max(newest.archived_through);
         newest.names.retain(|_, position| *position > through);
         newest.by_run.retain(|_, rulings| {
-            *rulings = Arc::new(rulings.iter().filter(|filed| filed.position > through).cloned().collect());
-            !rulings.is_empty()
+            *rulings = Arc::new(rulings.all.iter().filter(|filed| filed.position > through).cloned().collect());
+            !rulings.all.is_empty()
         });
     }
 
@@ -173,7 +203,7 @@ impl Docket {
     }
 
     /// The run's rulings that are not archived, and the position up to which the archive has the others.
-    fn newest(&self, run: Run) -> (Option<Arc<Vec<Filed>>>, u64) {
+    fn newest(&self, run: Run) -> (Option<Arc<Rulings>>, u64) {
         let newest = self.read();
         (newest.by_run.get(&run).cloned(), newest.archived_through)
     }
@@ -181,7 +211,9 @@ impl Docket {
     pub(super) fn file(&self, run: Run) -> io::Result<File> {
         let (newest, through) = self.newest(run);
         let load = |it: &Archived| {
-            it.cache.get_or_insert_with(&(run, through), || it.open()?.rulings(run, through).map(Arc::new))
+            it.cache.get_or_insert_with(&(run, through), || {
+                it.open()?.rulings(run, through).map(|all| Rulings::from_iter(all).into())
+            })
         };
         Ok(File { archived: self.0.archived.as_ref().filter(|_| through > 0).map(load).transpose()?, newest })
     }
@@ -194,6 +226,6 @@ impl Docket {
     /// About how many rulings it holds in memory, counting each once for each run.
     pub fn rulings_held(&self) -> usize {
         let cached = self.0.archived.as_ref().map_or(0, |it| it.cache.weight() as usize / RULING_BYTES);
-        cached + self.read().by_run.values().map(|rulings| rulings.len()).sum::<usize>()
+        cached + self.read().by_run.values().map(|rulings| rulings.all.len()).sum::<usize>()
     }
 }
