@@ -100,15 +100,18 @@ impl Account {
     }
 
     pub fn correct(&self, reported: Ledger) -> Ledger {
-        Class::ALL.map(|class| self.correct_class(class, reported[class as usize]))
+        let mut found = [0; Class::ALL.len()];
+        for (trigger, _) in self.pending.iter().filter(|(_, is_stored)| *is_stored) {
+            found[trigger.class as usize] += u64::from(trigger.count);
+        }
+        Class::ALL.map(|class| self.correct_class(class, reported[class as usize], found[class as usize]))
     }
 
-    fn correct_class(&self, class: Class, reported: Counts) -> Counts {
+    /// The traces of `learned` of the pending triggers are stored.
+    fn correct_class(&self, class: Class, reported: Counts, mut learned: u64) -> Counts {
         let stored = self.stored[class as usize];
         let unreported = self.unreported.iter().filter(|(_, of)| *of == class).count() as u64;
         let mut counts = Counts { fired: reported.fired + unreported, stored, merged: 0, refused: reported.refused };
-        let found = self.pending.iter().filter(|(trigger, is_stored)| *is_stored && trigger.class == class);
-        let mut learned: u64 = found.map(|(trigger, _)| u64::from(trigger.count)).sum();
         for (refused, overturned) in counts.refused.iter_mut().zip(self.overturned[class as usize].0) {
             learned += take(refused, overturned);
         }

@@ -65,6 +65,7 @@ struct Cursor {
 pub struct Question {
     pub after: u64,
     /// For the shard to [sift], each with its number.
+    #[serde(with = "backtrail_wire::positional")]
     pub refused: Vec<(u64, Row)>,
     /// The shard must have a quorum confirm that it has every commit.
     pub is_audit: bool,
@@ -85,6 +86,7 @@ impl Claims {
 pub struct Answer {
     /// `commits` are the first revisions after the question's position, up to this one.
     pub through: u64,
+    #[serde(with = "backtrail_wire::positional")]
     pub commits: Vec<(TraceId, StoredBy)>,
     /// The refusals that were filed for those traces.
     pub overturned: Refusals,
@@ -343,7 +345,7 @@ impl MemoryShard {
         self.filed.extend(filed);
         let (commits, mut overturned) = (self.commits[question.after as usize..].to_vec(), Refusals::default());
         let filed = commits.iter().filter_map(|(trace, _)| self.filed.get(trace));
-        filed.for_each(|filed| overturned.merge(filed.refusals.clone()));
+        filed.for_each(|filed| overturned.merge(filed.refusals()));
         Answer { through: self.commits.len() as u64, commits, overturned, sifted: Some(sifted), is_whole: true }
     }
 }

@@ -69,7 +69,30 @@ impl Refusals {
 pub struct Filed {
     /// They include every row of the trace that is numbered below this.
     next_number: u64,
-    pub refusals: Refusals,
+    refusals: Packed,
+}
+
+impl Filed {
+    pub fn refusals(&self) -> Refusals {
+        self.refusals.clone().into()
+    }
+}
+
+/// A trace seldom has more than one sort, and the smallest map takes 450 bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Refusals", into = "Refusals")]
+struct Packed(Box<[((Origin, Refused), u64)]>);
+
+impl From<Refusals> for Packed {
+    fn from(refusals: Refusals) -> Self {
+        Self(refusals.0.into_iter().collect())
+    }
+}
+
+impl From<Packed> for Refusals {
+    fn from(packed: Packed) -> Self {
+        Self(packed.0.into_iter().collect())
+    }
 }
 
 /// What a shard makes of some rows.
@@ -100,8 +123,9 @@ pub fn sift<E>(
                 (false, filed) => vacant.insert(filed.unwrap_or_default()),
             },
         };
-        filed.refusals.add(row);
-        filed.next_number = number + 1;
+        let mut refusals = filed.refusals();
+        refusals.add(row);
+        *filed = Filed { next_number: number + 1, refusals: refusals.into() };
     }
     Ok(sifted)
 }

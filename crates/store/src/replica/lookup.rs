@@ -91,7 +91,7 @@ impl Lookup<'_> {
             // It has been stored since the caller looked.
             History::Revisions(revisions) if !revisions.is_empty() => Some(Absence::Pending),
             History::Revisions(_) => {
-                Some(filed.and_then(|it| it.refusals.highest(trace)).map_or(otherwise, Absence::Refused))
+                Some(filed.and_then(|it| it.refusals().highest(trace)).map_or(otherwise, Absence::Refused))
             }
         })
     }

@@ -88,6 +88,8 @@ pub struct Replica {
     joined: rejoin::Joined,
     leading: lead::Leading,
     claims: ingest::Claims,
+    /// Held while refusals are looked up and filed.
+    filing: tokio::sync::Mutex<()>,
     gathering: ingest::Gathering,
     heads: Mutex<heads::Heads>,
     damage: repair::Damage,

@@ -173,6 +173,7 @@ impl Replica {
             joined: <_>::default(),
             leading: <_>::default(),
             passes: <_>::default(),
+            filing: <_>::default(),
             claims: <_>::default(),
             gathering: <_>::default(),
             heads: <_>::default(),

@@ -1,31 +1,55 @@
 //! A shard's part in the ledger: it keeps the refusals of the traces that it has not stored.
 
+use std::io;
 use std::sync::Arc;
 
 use backtrail_api::Unavailable;
 use backtrail_model::TraceId;
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use openraft::LogIdOptionExt;
 
 use super::Replica;
+use crate::disk::index::Index;
 use crate::fleet::{Refusals, Row, Sifted, sift};
 use crate::raft::Note;
-use crate::shard;
+use crate::shard::{self, Catalog, Horizon, Key};
+
+fn is_stored(index: &Index, trace: TraceId, horizon: Horizon) -> io::Result<bool> {
+    shard::history(index, trace, horizon).map(|found| !found.revisions().is_empty())
+}
 
 impl Replica {
     /// Commits the rows whose trace is not stored, and returns the others. It must run to its end: the claim has to
     /// outlast the proposal.
+    ///
+    /// A pack with any claimed trace waits. So the traces are looked up on the disk first, and under the claim only among
+    /// what has committed since.
     pub async fn file_refusals(self: &Arc<Self>, rows: Vec<(u64, Row)>) -> Result<Refusals, Unavailable> {
         if rows.is_empty() {
             return Ok(Refusals::default());
         }
         self.has_room_for_refusals().then_some(()).ok_or_else(|| self.problem("has no room for refusals"))?;
-        let _claim = self.claim(rows.iter().map(|(_, row)| row.trace).collect()).await?;
-        let leader = self.leadership()?;
+        let _filing = self.filing.try_lock().map_err(|_| self.problem("is still filing earlier refusals"))?;
+        let (leader, since) = (self.leadership()?, self.applied().next_index());
+        let traces: HashSet<TraceId> = rows.iter().map(|(_, row)| row.trace).collect();
+        let looking = self.with_index(move |index, horizon| {
+            let look_up = |trace| Ok((trace, (is_stored(index, trace, horizon)?, index.refusals(trace, horizon)?)));
+            traces.into_iter().map(look_up).collect()
+        });
+        let found: HashMap<_, _> = looking.await?;
+        let unstored = found.iter().filter(|(_, (was_stored, _))| !was_stored).map(|(trace, _)| *trace);
+        let _claim = self.claim(unstored.collect()).await?;
         let sifting = self.with_index(move |index, horizon| {
-            let is_stored = |trace| shard::history(index, trace, horizon).map(|found| !found.revisions().is_empty());
-            sift(&rows, |trace| Ok((is_stored(trace)?, index.refusals(trace, horizon)?)))
+            sift(&rows, |trace| {
+                let (was_stored, filed) = found[&trace].clone();
+                let may_be_new = !was_stored && index.get_since(Key::Revision(trace, 1), since)?.is_some();
+                Ok((was_stored || may_be_new && is_stored(index, trace, horizon)?, filed))
+            })
         });
         let Sifted { overturned, filed } = sifting.await?;
+        // Another leader may have filed some of them meanwhile.
+        (self.leadership()? == leader).then_some(()).ok_or_else(|| self.problem("has had another leader"))?;
         if !filed.is_empty() {
             self.propose_as(leader, self.command(&Note::Refusals(filed), Bytes::new())?).await?;
         }
@@ -37,7 +61,7 @@ impl Replica {
         self.with_index(move |index, horizon| {
             let mut all = Refusals::default();
             for trace in traces {
-                all.merge(index.refusals(trace, horizon)?.unwrap_or_default().refusals);
+                all.merge(index.refusals(trace, horizon)?.unwrap_or_default().refusals());
             }
             Ok(all)
         })
