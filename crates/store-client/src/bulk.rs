@@ -39,7 +39,7 @@ const LONE_PATIENCE: Duration = Duration::from_millis(400);
 const CALLS_A_COPY: u32 = 3;
 const BURST_OF_COPIES: u32 = 8;
 /// Later calls may be waiting for the stuck one, and so never pay for its copy.
-const FREE_COPY_AFTER: Duration = Duration::from_secs(2);
+pub const FREE_COPY_AFTER: Duration = Duration::from_secs(2);
 const DELIVERIES_KEPT: usize = 8;
 /// A node that is slow to accept would only be made slower by more.
 const MOST_DIALS: usize = 3;
@@ -163,15 +163,16 @@ impl Bulk {
         }
     }
 
-    /// The first answer to any copy. The other copies' connections are closed.
+    /// The first answer to any copy. The other copies' connections are closed. `may_resend` is told for how long a copy has
+    /// been stuck.
     pub async fn exchange(
         &self,
         request: Message,
         patience: Duration,
-        may_resend: impl Fn() -> bool,
+        may_resend: impl Fn(Duration) -> bool,
     ) -> io::Result<Message> {
         let (was_reset, is_stuck) = (self.was_reset.notified(), Notify::new());
-        let report_stuck = || may_resend().then(|| is_stuck.notify_one()).is_some();
+        let report_stuck = |took| may_resend(took).then(|| is_stuck.notify_one()).is_some();
         self.state.lock().repay();
         let racing = async {
             let transit = self.begin_transit();
@@ -203,7 +204,7 @@ impl Bulk {
         request: &Message,
         copy: u32,
         patience: Duration,
-        report_stuck: impl Fn() -> bool,
+        report_stuck: impl Fn(Duration) -> bool,
         report_arrival: impl FnOnce(),
     ) -> io::Result<Message> {
         let link = self.state.lock().idle.pop().unwrap_or_else(|| Link::new(&self.addressee, &self.dialer));
@@ -216,7 +217,8 @@ impl Bulk {
                 let (state, journey) = (self.state.lock(), journey.so_far());
                 let is_affordable = state.can_afford_copy() || journey.took > FREE_COPY_AFTER;
                 if !was_stuck && is_affordable && journey.is_stuck(&state.deliveries, copy) {
-                    was_stuck = report_stuck();
+                    drop(state);
+                    was_stuck = report_stuck(journey.took);
                 }
             }
             is_delivered = true;
@@ -280,7 +282,7 @@ mod tests {
         );
         let packs = std::iter::repeat_n(Some(vec![0; 2 * SMALL_BYTES].into()), CALLS).chain([None]);
         tokio::spawn(async move {
-            join_all(packs.map(|pack| bulk.exchange(Message::new(&(), pack), Duration::from_secs(3600), || false)))
+            join_all(packs.map(|pack| bulk.exchange(Message::new(&(), pack), Duration::from_secs(3600), |_| false)))
                 .await
         });
         listener

@@ -43,7 +43,7 @@ const LEVELS: [(&str, &str, f64); 7] = [
     ("weight", "weight ", 1.0),
     ("settling", "settling ", 1.0),
 ];
-const RATES: [(&str, &str); 20] = [
+const RATES: [(&str, &str); 21] = [
     ("offers", "offers_total"),
     ("refused", "refused_total"),
     ("holds", "holds_total"),
@@ -55,6 +55,7 @@ const RATES: [(&str, &str); 20] = [
     ("reopened_for_partial", r#"reopened_total{reason="partial"}"#),
     ("reopened_for_round", r#"reopened_total{reason="round"}"#),
     ("conflicts", "conflicts_total"),
+    ("resent_packs", "resent_packs_total"),
     ("revisits", "revisits_total"),
     ("prior_reads", "prior_reads_total"),
     ("later_revisions", "later_revisions_total"),

@@ -21,6 +21,12 @@ const AVOIDED_FOR: Duration = Duration::from_secs(10);
 /// A larger pack may take long on any path.
 pub const MOST_BYTES: usize = 8 << 20;
 
+/// Whether several of the paths in use, and at least half, take over a quarter as long.
+fn are_most_slow(times: impl Iterator<Item = Duration>, took: Duration) -> bool {
+    let (slow, quick): (Vec<_>, Vec<_>) = times.filter(|time| !time.is_zero()).partition(|time| *time > took / 4);
+    slow.len() >= quick.len().max(2)
+}
+
 impl Peer {
     fn has_slow_path(&self) -> bool {
         let mut since = self.slow_path_since.lock();
@@ -30,16 +36,28 @@ impl Peer {
         since.is_some_and(|since| since.elapsed() < AVOIDED_FOR)
     }
 
+    /// Zero if it has been sent no pack lately.
+    fn transit_time(&self) -> Duration {
+        self.bulk.backlog().max(self.bulk.last_transit(SLOW))
+    }
+
     fn has_quick_path(&self) -> bool {
-        let longest = self.bulk.backlog().max(self.bulk.last_transit(SLOW)).max(self.round_trip());
+        let longest = self.transit_time().max(self.round_trip());
         longest < SLOW / 8 && !self.has_slow_path() && !self.is_avoided()
     }
 }
 
 impl View {
+    /// Whether this process's own link is the likely reason that a pack to `peer` `took` so long.
+    pub(super) fn are_most_paths_slow(&self, peer: &Peer, took: Duration) -> bool {
+        let others = self.peers().into_iter().filter(|other| other.address != peer.address);
+        let times = others.filter(|other| other.fresh().is_some()).map(|other| other.transit_time());
+        are_most_slow(times, took)
+    }
+
     /// The node through which the group's packs should go now, if not straight to its leader.
     pub(super) fn detour(&self, group: Group, leader: &Peer) -> Option<Arc<Peer>> {
-        leader.has_slow_path().then_some(())?;
+        (leader.has_slow_path() && !self.are_most_paths_slow(leader, SLOW)).then_some(())?;
         let relays =
             self.live().into_iter().filter(|(_, status)| status.sees_leaders.get(group as usize) == Some(&true));
         relays.map(|(peer, _)| peer).filter(|peer| peer.has_quick_path()).choose(&mut rand::rng())
@@ -52,4 +70,12 @@ impl View {
             sleep(BEAT).await;
         }
     }
+}
+
+#[test]
+fn the_senders_link_is_blamed_only_if_several_paths_and_half_of_those_in_use_are_slow() {
+    let is_blamed =
+        |ms: &[u64]| are_most_slow(ms.iter().copied().map(Duration::from_millis), Duration::from_millis(800));
+    assert!(is_blamed(&[300, 700]) && is_blamed(&[300, 700, 20, 20, 0, 0, 0]));
+    assert!(!is_blamed(&[]) && !is_blamed(&[700, 0]) && !is_blamed(&[300, 700, 20, 20, 20]));
 }

@@ -134,8 +134,8 @@ impl View {
             return peer.clone();
         }
         let may_be_alias = self.seeds.iter().any(|seed| seed == address) && self.own.as_deref() != Some(address);
-        let peer =
-            Arc::new(Peer::new(Addressee::new(address, may_be_alias).into(), &self.dialer, &self.readers_dialer));
+        let addressee = Addressee::new(address, may_be_alias).into();
+        let peer = Arc::new(Peer::new(self.this.clone(), addressee, &self.dialer, &self.readers_dialer));
         let polling = poll(self.this.clone(), peer.clone());
         self.dialer.runtime.spawn(self.stop.clone().run_until_cancelled_owned(polling));
         peers.insert(peer.address.clone(), peer.clone());

@@ -1,7 +1,7 @@
 //! One store node as this process sees it: the connections to it, its last status, and how quick it is.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use backtrail_model::Unavailable;
@@ -10,9 +10,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::View;
 use crate::addressee::Addressee;
 use crate::beat::BEAT;
-use crate::bulk::Bulk;
+use crate::bulk::{Bulk, FREE_COPY_AFTER};
 use crate::catch_up::CatchUp;
 use crate::delays::{Kind, Trouble};
 use crate::protocol::Status;
@@ -51,6 +52,7 @@ impl Contact {
 
 pub struct Peer {
     pub address: String,
+    view: Weak<View>,
     pub(super) addressee: Arc<Addressee>,
     /// For small calls, which never wait behind a pack.
     pub control: Link,
@@ -99,7 +101,7 @@ impl Seen {
 }
 
 impl Peer {
-    pub(super) fn new(addressee: Arc<Addressee>, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
+    pub(super) fn new(view: Weak<View>, addressee: Arc<Addressee>, dialer: &Dialer, readers_dialer: &Dialer) -> Self {
         let (asked, had_room) = (Instant::now(), Instant::now());
         let seen = Seen {
             status: None,
@@ -118,6 +120,7 @@ impl Peer {
             (addressee.address.clone(), <_>::default());
         Self {
             address,
+            view,
             addressee,
             control,
             bulk,
@@ -134,9 +137,12 @@ impl Peer {
         }
     }
 
-    /// For a request or an answer with packs. A node that is silent altogether is not sent a second copy.
+    /// For a request or an answer with packs. A second copy would not help with a node that is silent altogether, and would
+    /// only add to a full link.
     pub async fn exchange_bulk(&self, request: Message, patience: Duration) -> std::io::Result<Message> {
-        Box::pin(self.bulk.exchange(request, patience, || !self.is_late())).await
+        let is_link_full = |took| self.view.upgrade().is_some_and(|view| view.are_most_paths_slow(self, took));
+        let may_resend = |took| !self.is_late() && (took > FREE_COPY_AFTER || !is_link_full(took));
+        Box::pin(self.bulk.exchange(request, patience, may_resend)).await
     }
 
     pub async fn call_bulk<T: DeserializeOwned>(&self, request: Message, patience: Duration) -> Result<T, Unavailable> {
@@ -254,7 +260,7 @@ async fn a_leader_outlasts_long_round_trips_that_pass_unless_it_lags() {
     use backtrail_node::{Role, Security};
 
     let dialer = Dialer::new(Security::new(None, Role::Store).unwrap(), <_>::default());
-    let peer = Peer::new(Addressee::new("never-dialled:1", false).into(), &dialer, &dialer);
+    let peer = Peer::new(Weak::new(), Addressee::new("never-dialled:1", false).into(), &dialer, &dialer);
     // No time has passed since then, however slowly the test runs.
     let just_now = Instant::now() + Duration::from_secs(3600);
     (peer.seen.lock().asked, *peer.slow_since.lock()) = (just_now, just_now);
