@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::segment::{CHECKSUM_LEN, Commits, append_part, read_part};
+use crate::direct;
 
 const MAGIC: [u8; 4] = *b"BTR\x02";
 pub(super) const EXTENSION: &str = "run";
@@ -119,10 +120,13 @@ impl Run {
         Ok(self.checked(fs::read(&self.path))?.into())
     }
 
-    /// Keeps another replica's run of one segment.
+    /// Keeps another replica's run of one segment, past the page cache, since the leader answers searches.
     pub fn import(dir: &Path, segment: Commits, file: &[u8]) -> io::Result<Self> {
         let path = new_path(dir, &[segment])?;
-        let opened = fs::write(&path, file).and_then(|()| Self::open(path.clone()));
+        let mut buffer = direct::buffer(file.len() + direct::PAGE, 0);
+        let start = buffer.len();
+        buffer.extend_from_slice(file);
+        let opened = direct::write(&path, buffer, start).and_then(|()| Self::open(path.clone()));
         let fitting =
             opened.and_then(|run| if run.segments() == [segment] { Ok(run) } else { Err(InvalidData.into()) });
         fitting.inspect_err(|_| _ = fs::remove_file(&path))

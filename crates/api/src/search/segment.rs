@@ -234,10 +234,7 @@ impl Draft {
         if is_searched {
             File::create(&path)?.write_all(&out[start..])?;
         } else {
-            let (mut file, len) = (direct::open(File::options().write(true).create(true), &path)?, out.len() - start);
-            out.resize(start + len.next_multiple_of(direct::PAGE), 0);
-            file.write_all(&out[start..])?;
-            file.set_len(len as u64)?;
+            direct::write(&path, out, start)?;
         }
         Ok(Segment { path, table, rows_offset })
     }
