@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::View;
+use super::{HURRIED_POLL, View};
 use crate::addressee::Addressee;
 use crate::beat::BEAT;
 use crate::bulk::{Bulk, FREE_COPY_AFTER};
@@ -169,6 +169,17 @@ impl Peer {
 
     pub fn fresh(&self) -> Option<Arc<Status>> {
         self.seen.lock().fresh().cloned()
+    }
+
+    /// Polls the node now. `None` if it is silent.
+    pub async fn next_status(&self) -> Option<Arc<Status>> {
+        let began = Instant::now();
+        while self.seen.lock().asked < began {
+            self.fresh()?;
+            self.hurry.notify_waiters();
+            sleep(HURRIED_POLL / 5).await;
+        }
+        self.fresh()
     }
 
     pub fn contact(&self) -> Contact {

@@ -5,7 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_model::Seal;
+use backtrail_node::{Role, Security};
+use backtrail_store::DEFAULT_SHARDS;
 use backtrail_store::admin::Action;
+use backtrail_store_client::rpc::Dialer;
+use backtrail_store_client::view::{View, Viewer};
 use backtrail_wire::store::SealResult;
 use futures::future::join_all;
 use rand::rngs::StdRng;
@@ -70,6 +74,39 @@ async fn packs_go_round_stuck_connections_and_every_follower_gets_them() {
         .await;
     }
     cluster.check_at_once(&cluster.up(), &writer.stored).await;
+}
+
+/// Each group's term, once it has a leader other than `former`.
+async fn terms(view: &View, former: &str) -> Vec<u64> {
+    let mut terms = None;
+    until("each group has a leader", async || {
+        let leader = |group| view.leader(group).filter(|leader| leader.address != former);
+        terms = (0..=DEFAULT_SHARDS).map(|group| Some(leader(group)?.fresh()?.replica(group)?.vote?.0)).collect();
+        terms.is_some()
+    })
+    .await;
+    terms.unwrap()
+}
+
+/// An heir that went by its last poll would give the lead straight back, and its group would then wait for an election.
+#[tokio::test]
+async fn a_clean_stop_costs_each_group_at_most_one_election() {
+    let mut most_elections = Vec::new();
+    // A stall of the machine causes elections too.
+    while most_elections.last() != Some(&1) {
+        assert!(most_elections.len() < 10, "{most_elections:?}");
+        let mut cluster = Cluster::plan(3, |_| {});
+        cluster.found(DEFAULT_SHARDS).await;
+        let dialer = Dialer::new(Security::new(None, Role::Coordinator).unwrap(), <_>::default());
+        let view = View::start(dialer, Viewer::Command, &cluster.addresses());
+        let (_stop, before) = (view.stop.clone().drop_guard(), terms(&view, "").await);
+        let node = cluster.leader().await;
+        // No poll can tell the heirs of the stop.
+        cluster.cut(node, true);
+        cluster.stop(node).await;
+        let after = terms(&view, &cluster.address(node)).await;
+        most_elections.extend(after.iter().zip(before).map(|(after, before)| after - before).max());
+    }
 }
 
 /// The case that plain Raft gets wrong: of the two replicas that acknowledged, one is down and one has forgotten.
