@@ -30,6 +30,17 @@ const LOADED_FROM_MS: u64 = 1_250;
 const MOST_SLOW_ROUNDS: u64 = 16;
 /// A slow coordinator keeps this share of the traces that it is finishing, and works off its queue with the rest.
 const KEPT: f64 = 0.8;
+/// From this rate on one coordinator, a cut can overload its peers. In such a *storm* a slow coordinator keeps the weight that its
+/// usual rate has proven: for [`STUMBLE_ROUNDS`], and for longer if its peers have been loaded within [`LATELY_MS`].
+/// See journal/pacing-a-failover.md.
+const STORM_TRACES_PER_S: f64 = 3_000.0;
+const STUMBLE_ROUNDS: u64 = 12;
+const LATELY_MS: u64 = 10_000;
+/// The rounds that a recent rate and a usual one follow.
+const RECENT_ROUNDS: f64 = 8.0;
+const USUAL_ROUNDS: f64 = 32.0;
+/// With a recent rate under this share of the best usual one, a coordinator is of little help even to loaded peers.
+const HELPFUL_SHARE: f64 = 0.25;
 /// The step in which weight comes back, and the least that is worth having. A coordinator that is still slow delays
 /// a twentieth of its share before it loses that again.
 const STEP: u8 = FULL_WEIGHT / 20;
@@ -71,6 +82,10 @@ struct Member {
     slow_rounds: u64,
     /// The capacity that its rate has earned, as a mean over the last of those rounds.
     earned: f64,
+    recent_per_s: f64,
+    usual_per_s: f64,
+    /// When its peers were last loaded.
+    peers_loaded_ms: Option<u64>,
     /// The earliest time for the next step up.
     step_ms: u64,
 }
@@ -92,7 +107,17 @@ impl Member {
         self.reported_delay_ms + self.late_ms.max(self.lateness_ms(clock_ms))
     }
 
-    fn review(&mut self, peers: &[Load], clock_ms: u64) {
+    /// The capacity that no cut takes from it.
+    fn proven(&self, best_per_s: f64, clock_ms: u64) -> f64 {
+        let is_needed = self.peers_loaded_ms.is_some_and(|at_ms| clock_ms < at_ms + LATELY_MS)
+            && self.recent_per_s >= HELPFUL_SHARE * best_per_s;
+        let is_spared = (self.slow_rounds < STUMBLE_ROUNDS || is_needed) && self.lateness_ms(clock_ms) < REST_MS;
+        let share = if is_spared && best_per_s >= STORM_TRACES_PER_S { self.usual_per_s / best_per_s } else { 0.0 };
+        share * f64::from(FULL_WEIGHT)
+    }
+
+    /// `best_per_s` is the tier's highest usual rate.
+    fn review(&mut self, peers: &[Load], best_per_s: f64, clock_ms: u64) {
         let own_ms = self.delay_ms(clock_ms);
         let peers_ms = median_delay_ms(peers).unwrap_or(own_ms);
         let ratio = (own_ms as f64 + SLACK_MS) / (peers_ms as f64 + SLACK_MS);
@@ -103,8 +128,12 @@ impl Member {
         let traces_per_s = if self.lateness_ms(clock_ms) < REST_MS / 2 { self.traces_per_s } else { 0 };
         let earned = KEPT * f64::from(traces_per_s) * capacity_per_trace(peers);
         self.earned += (earned - self.earned) / self.slow_rounds.clamp(1, needed_rounds - 1) as f64;
+        self.recent_per_s += (f64::from(traces_per_s) - self.recent_per_s) / RECENT_ROUNDS;
+        self.usual_per_s += (f64::from(traces_per_s) - self.usual_per_s) / USUAL_ROUNDS;
+        self.peers_loaded_ms = self.peers_loaded_ms.max((peers_ms >= LOADED_FROM_MS).then_some(clock_ms));
         if self.slow_rounds >= needed_rounds {
-            let cut = ((f64::from(self.capacity) / ratio).max(self.earned) as u8).min(self.capacity);
+            let kept = self.earned.max(self.proven(best_per_s, clock_ms));
+            let cut = ((f64::from(self.capacity) / ratio).max(kept) as u8).min(self.capacity);
             let are_peers_full = peers.iter().all(|peer| peer.delay_ms >= FULL_FROM_MS);
             let least =
                 if are_peers_full && self.lateness_ms(clock_ms) < REST_MS { STEP.min(self.capacity) } else { 0 };
@@ -149,7 +178,9 @@ impl Balancer {
         let adopted = |(identity, weight): &(Identity, u8)| {
             let member =
                 Member { capacity: *weight, hosts: vitals.hosts, heard_ms: self.clock_ms, ..Member::default() };
-            (identity.clone(), member)
+            // One that is slow to find this leader has probably been storing as much for its weight as the first to do so.
+            let per_s = f64::from(vitals.traces_per_s) * f64::from(*weight) / f64::from(FULL_WEIGHT);
+            (identity.clone(), Member { recent_per_s: per_s, usual_per_s: per_s, ..member })
         };
         self.members = vitals.tier.members.iter().map(adopted).collect();
         self.tier = vitals.tier.clone();
@@ -168,9 +199,10 @@ impl Balancer {
             })
         };
         let loads: Vec<Option<Load>> = self.members.values().zip(self.weights()).map(load).collect();
+        let best_per_s = self.members.values().map(|member| member.usual_per_s).fold(0.0, f64::max);
         for (place, member) in self.members.values_mut().enumerate() {
             let peers: Vec<Load> = loads[..place].iter().chain(&loads[place + 1..]).flatten().copied().collect();
-            member.review(&peers, clock_ms);
+            member.review(&peers, best_per_s, clock_ms);
         }
         // Coordinators that are cut in turn would otherwise all sink, until one step doubled a weight.
         if let Some(greatest @ 1..) = self.members.values().map(|member| u32::from(member.capacity)).max() {

@@ -192,3 +192,45 @@ fn a_coordinator_that_stumbles_beside_loaded_peers_keeps_its_weight() {
         }
     }
 }
+
+fn in_a_storm() -> Rig {
+    let mut rig = Rig::new(0.0);
+    (rig.rates, rig.demand) = ([22_000.0; 3], 56_000.0);
+    rig.run(30_000);
+    rig
+}
+
+#[test]
+fn a_stumble_of_two_seconds_in_a_storm_moves_no_trace_that_has_begun() {
+    let mut rig = in_a_storm();
+    (rig.rates[0], rig.extra_ms[0]) = (4_000.0, 1_000.0);
+    assert!(rig.run(2_000)[0] >= 75, "{:?}", rig.weights());
+}
+
+#[test]
+fn coordinators_that_stumble_in_turn_in_a_full_tier_each_keep_over_half_their_weight() {
+    let (mut rig, mut least) = (in_a_storm(), FULL_WEIGHT);
+    for turn in 0..12 {
+        (rig.rates, rig.backlogs) = ([22_000.0; 3], [40_000.0; 3]);
+        rig.rates[turn % 3] = 7_000.0;
+        least = (0..25).flat_map(|_| rig.run(TICK_MS)).fold(least, u8::min);
+    }
+    assert!(least > 50, "{least}");
+}
+
+#[test]
+fn a_coordinator_that_stays_slow_in_a_storm_loses_its_weight_all_the_same() {
+    for base_ms in [300.0, 1_500.0] {
+        let mut rig = in_a_storm();
+        (rig.rates, rig.base_ms) = ([2_000.0, 30_000.0, 30_000.0], base_ms);
+        assert!(rig.run(5_000)[0] < 25, "{:?}", rig.weights());
+    }
+}
+
+#[test]
+fn a_coordinator_that_is_slow_to_find_a_new_leader_in_a_storm_keeps_most_of_its_weight() {
+    let mut rig = in_a_storm();
+    (rig.balancer, rig.rates[0]) = (Balancer::default(), 0.0);
+    assert!(rig.run(2_000)[0] >= 75, "{:?}", rig.weights());
+    assert_eq!(rig.run(1_000)[0], 0);
+}
