@@ -194,9 +194,8 @@ impl Coordinator {
             StoreReply::Sync(synced) => return self.handle_synced(*synced),
             StoreReply::Ruled(serial) => return self.common.rounds.rulings.acknowledge(serial),
             StoreReply::Watched(watched) => {
-                let Common { settings, fleet, store_clock, now, .. } = &mut self.common;
-                self.absences.inherit(&watched, *store_clock, *now);
-                return self.inherited.take(&watched, settings.cluster_key, *store_clock, fleet, *now);
+                self.inherited.take(watched);
+                return self.inherited.sort(&mut self.absences, &mut self.common);
             }
             StoreReply::Seal { attempt, result } => {
                 let unix_ms = self.common.store_clock.remote_us(self.common.now, self.common.now) / 1000;

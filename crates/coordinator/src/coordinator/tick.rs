@@ -32,6 +32,7 @@ impl Coordinator {
         if now >= self.chores_at {
             self.limit.note_review(now - self.chores_at, self.stats.in_hand_bytes);
             self.chores_at = now + PERIOD;
+            self.inherited.sort(&mut self.absences, &mut self.common);
             self.do_chores();
             self.announce_load();
             self.announce_shedding();

@@ -21,6 +21,9 @@ pub(super) const MOST_TRACES: usize = 4_000_000;
 const MOST_RUNNING: usize = 4096;
 /// The hosts that have left whose traces are remembered. Most never return.
 const MOST_DEPARTED: usize = 1024;
+/// Past this many inherited traces, [futile](Absences::take_inherited) revisits get one in so many places.
+const LONG_INHERITANCE: usize = 50_000;
+const FUTILE_SHARE: usize = 16;
 /// A revisit that could not be made is tried again after this long.
 const RETRY: Micros = SILENCE.times(2);
 
@@ -39,6 +42,14 @@ struct Waiting {
     partly_back_since: Option<Instant>,
 }
 
+/// The traces of one reading whose last seal so far waits for something.
+#[derive(Debug, Default)]
+pub(super) struct Unsettled {
+    for_hosts: BTreeSet<TraceId>,
+    /// Each with the end of its watch.
+    for_exports: BTreeMap<TraceId, u64>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     /// By the hosts that they wait for, sorted. The traces of one storm share a few such lists.
@@ -50,6 +61,10 @@ pub(crate) struct Absences {
     /// With the time from which each may be made, in order.
     timed: VecDeque<(Instant, TraceId, Revisit)>,
     len: usize,
+    /// The traces that dead coordinators sealed without some host. They have a bound of their own.
+    inherited: BTreeSet<TraceId>,
+    /// The hosts that have been silent ever since those were read.
+    still_silent: Vec<HostId>,
     /// The traces that were sealed before a first export was due, by when they are to be judged again. Their gap is true, so
     /// they are not counted in `len`.
     unwaited: BTreeSet<(Instant, TraceId)>,
@@ -121,25 +136,36 @@ impl Absences {
         due.take(most).map(|(_, trace)| (trace, Revisit::Silent))
     }
 
-    /// Takes over the lists of dead coordinators, from their seals in the order of their commits. A seal does not say here
-    /// which hosts it waits for, so its trace is due at once. If they are still silent, that revisit remembers them.
-    pub(crate) fn inherit(&mut self, seals: &[Watched], store_clock: RemoteClock, now: Instant) {
-        let (mut traces, mut unwaited) = (BTreeSet::new(), BTreeMap::new());
-        for Watched { trace, watch, gone, .. } in seals {
-            gone.iter().for_each(|&host| self.remember([host].into(), [*trace]));
-            match watch.awaits == Awaits::Host {
-                true => self.len + traces.len() < MOST_TRACES && traces.insert(*trace),
-                false => traces.remove(trace),
-            };
-            let as_of = watch_began_by(watch.until_unix_s, store_clock, now);
-            match watch.awaits == Awaits::Export {
-                true => unwaited.insert(*trace, as_of),
-                false => unwaited.remove(trace),
-            };
-        }
-        self.unwaited.extend(unwaited.into_iter().map(|(trace, as_of)| (as_of + DEADLINE, trace)));
-        self.len += traces.len();
-        self.due.extend(traces);
+    /// Takes the next of the dead coordinators' seals, in the order of their commits.
+    pub(super) fn note_inherited(&mut self, Watched { trace, watch, gone, .. }: &Watched, unsettled: &mut Unsettled) {
+        let Unsettled { for_hosts, for_exports } = unsettled;
+        gone.iter().for_each(|&host| self.remember([host].into(), [*trace]));
+        match watch.awaits == Awaits::Host {
+            true => self.inherited.len() + for_hosts.len() < MOST_TRACES && for_hosts.insert(*trace),
+            false => for_hosts.remove(trace),
+        };
+        match watch.awaits == Awaits::Export {
+            true => for_exports.insert(*trace, watch.until_unix_s),
+            false => for_exports.remove(trace),
+        };
+    }
+
+    /// A seal does not say here which hosts it waits for, so its trace is due at once. If they are still silent, that revisit
+    /// remembers them.
+    pub(super) fn inherit(&mut self, mut unsettled: Unsettled, fleet: &Fleet, store_clock: RemoteClock, now: Instant) {
+        let due = |(trace, until_unix_s)| (watch_began_by(until_unix_s, store_clock, now) + DEADLINE, trace);
+        self.unwaited.extend(unsettled.for_exports.into_iter().map(due));
+        self.inherited.append(&mut unsettled.for_hosts);
+        let silent = fleet.iter().filter(|(_, host)| host.departure.is_none() && fleet.is_silent(host, now));
+        self.still_silent = silent.map(|(_, host)| host.id).collect();
+    }
+
+    /// A dead host is in doubt in every seal. While it stays silent, nearly every revisit of a long list would find just that,
+    /// and cost a read and a roll call that a storm cannot spare.
+    fn take_inherited(&mut self, fleet: &Fleet, now: Instant, most: usize) -> impl Iterator<Item = TraceId> {
+        self.still_silent.retain(|&id| fleet.get(id).is_some_and(|host| fleet.is_silent(host, now)));
+        let is_futile = !self.still_silent.is_empty() && self.inherited.len() > LONG_INHERITANCE && fleet.is_storm();
+        std::iter::from_fn(|| self.inherited.pop_last()).take(if is_futile { most / FUTILE_SHARE } else { most })
     }
 
     /// Takes up to `most` revisits whose time has come.
@@ -153,6 +179,7 @@ impl Absences {
         let due = self.due.drain(self.due.len().saturating_sub(most - taken.len())..);
         taken.extend(due.map(|trace| (trace, Revisit::Silent)));
         self.len -= taken.len();
+        taken.extend(self.take_inherited(fleet, now, most - taken.len()).map(|trace| (trace, Revisit::Silent)));
         taken
     }
 

@@ -19,17 +19,17 @@
 //! seals from its silence, oldest first, for those that wait for it.
 
 mod recall;
+mod sorting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
-use backtrail_wire::store::{EXPIRE_MS, StoreRequest, Succession, Watched};
+use backtrail_wire::store::{EXPIRE_MS, StoreRequest, Succession};
 use foldhash::HashMap;
 
-use super::absences::MOST_TRACES;
 use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
@@ -108,6 +108,7 @@ pub(crate) struct Inherited {
     /// The latest succession that this coordinator was given.
     succession: Option<Succession>,
     reading: Option<Reading>,
+    sorting: Option<sorting::Sorting>,
     /// By their start, the slots in which a host that has returned was silent.
     slots_unread: BTreeSet<Instant>,
     /// The seals that slots have given since the last such return.
@@ -150,56 +151,6 @@ impl Inherited {
         self.reading = Some(Reading::Slot);
         let during_unix_us = clock.remote_us(start, now)..clock.remote_us(start + SLOT + DELIVERY, now);
         Some(StoreRequest::Watched { live, during_unix_us })
-    }
-
-    /// A succession's reading has the seals of all the dead, so it replaces the last.
-    pub(crate) fn take(
-        &mut self,
-        watched: &[Watched],
-        key: ClusterKey,
-        clock: RemoteClock,
-        fleet: &mut Fleet,
-        now: Instant,
-    ) {
-        if self.reading.take() == Some(Reading::Slot) {
-            self.seals_read += watched.len();
-            if self.seals_read >= MOST_TRACES {
-                self.slots_unread.clear();
-            }
-            return;
-        }
-        let mut batches = BTreeMap::<_, ([Vec<u8>; Class::ALL.len()], Vec<TraceId>)>::new();
-        let last_syncs = self.succession.iter().flat_map(|succession| &succession.last_syncs_unix_ms);
-        let mut alive_unix_ms: HashMap<u64, u64> = last_syncs.copied().collect();
-        for Watched { trace, class, sealer, watch, batch, .. } in watched {
-            let alive = alive_unix_ms.entry(*sealer).or_default();
-            *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
-            let round = (watch.round_number(), watch.is_by_notes());
-            let (fingerprints, traces) = batches.entry((watch.until_unix_s, *sealer, round, *batch)).or_default();
-            key.fingerprint(*trace).append_to(&mut fingerprints[*class as usize]);
-            traces.push(*trace);
-        }
-        let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): ((u64, _, _, _), _)| {
-            let watched_until = watch_began_by(until_unix_s, clock, now) + WATCH;
-            let is_outlived = millis(alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY;
-            let ((round, is_by_notes), is_doubted, judged_at) = (round, false, None);
-            Batch {
-                sealer,
-                round,
-                is_by_notes,
-                watched_until,
-                fingerprints,
-                traces,
-                filed_under,
-                is_doubted,
-                judged_at,
-                is_outlived,
-            }
-        };
-        (self.batches, self.read_at) = (batches.into_iter().map(batch).collect(), now);
-        (self.looks, self.ruled, self.recalls) = Default::default();
-        fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
-        self.note_absences(clock, fleet, now);
     }
 
     fn note_absences(&mut self, clock: RemoteClock, fleet: &mut Fleet, now: Instant) {

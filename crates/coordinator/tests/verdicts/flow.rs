@@ -11,7 +11,7 @@ pub fn crowd(rig: &mut Rig, class: Class) {
     flood(rig, class, 399);
 }
 
-fn flood(rig: &mut Rig, class: Class, traces: u64) {
+pub fn flood(rig: &mut Rig, class: Class, traces: u64) {
     for sequence in 1..=traces {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
         let reason = OfferReason::Fired {

@@ -11,7 +11,7 @@ use backtrail_coordinator::Settings;
 use backtrail_model::{Class, Seal, TraceId};
 
 use self::storm::{STEADY_FROM, Storm, Trouble};
-use crate::flow::{crowd, withdraw_crowd};
+use crate::flow::{crowd, flood, withdraw_crowd};
 use crate::rig::{Rig, Via};
 
 /// What a storm cost beyond one verdict and one roll call for each trace.
@@ -144,4 +144,29 @@ fn a_request_that_runs_on_is_complete_in_time_after_a_queue_that_stood_as_it_fel
     withdraw_crowd(&mut rig);
     rig.run(300);
     assert_eq!(rig.verdicts(), ["1 spans, ? unverified", "1 spans"]);
+}
+
+#[test]
+fn an_heir_in_a_storm_spends_little_on_the_seals_that_wait_for_a_dead_host_until_it_is_back() {
+    let mut rig = Rig::on_defaults(8);
+    rig.pair(Via::Direct);
+    rig.kill(2);
+    assert_eq!(rig.collect(0, 7000), ["2 spans, host-2 unverified"]);
+    rig.lost_traces = (10_000..70_000).map(TraceId::from).collect();
+    let (at_ms, seal) = rig.revisions[0].clone();
+    rig.other_seals = rig.lost_traces.iter().map(|&trace| (at_ms, Seal { trace, ..seal.clone() })).collect();
+    rig.replace_coordinator();
+    rig.run(10_000);
+    flood(&mut rig, Class::Slow, 1500);
+    rig.run(500);
+    rig.inherit(&[]);
+    rig.run(2000);
+    let revisits = rig.core.stats().revisits;
+    assert!((100..1000).contains(&revisits), "{revisits}");
+    rig.start(2);
+    rig.run(2000);
+    assert!(rig.core.stats().revisits > 3000, "{:?}", rig.core.stats());
+    rig.run(30_000);
+    assert!(rig.core.stats().revisits > 60_000, "{:?}", rig.core.stats());
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans");
 }

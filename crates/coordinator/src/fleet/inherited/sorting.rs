@@ -1,0 +1,95 @@
+//! Sorts a reading of the dead coordinators' seals into batches, a slice at a time.
+//!
+//! After a storm a reading has millions of seals. To take them in one tick would stall the heir for over a second, just as it
+//! has the dead one's traces too.
+
+use std::collections::BTreeMap;
+
+use backtrail_model::{Class, ClusterKey, TraceId};
+use backtrail_wire::store::Watched;
+use foldhash::HashMap;
+
+use super::{Batch, Inherited, OUTLIVED_BY, Reading, Replay, watch_began_by, watch_began_unix_ms};
+use crate::fleet::absences::{MOST_TRACES, Unsettled};
+use crate::fleet::{Absences, RemoteClock};
+use crate::time::{Instant, WATCH, millis};
+use crate::trace::Common;
+
+/// About 20 ms of work.
+const SEALS_AT_ONCE: usize = 50_000;
+
+/// When a batch's watch ends, its sealer, its round and whether notes narrowed that, and the number by which rulings name it.
+type BatchKey = (u64, u64, (u64, bool), Option<u64>);
+/// Its fingerprints by class, and its traces.
+type Members = ([Vec<u8>; Class::ALL.len()], Vec<TraceId>);
+
+#[derive(Debug, Default)]
+pub(super) struct Sorting {
+    unsorted: std::vec::IntoIter<Watched>,
+    batches: BTreeMap<BatchKey, Members>,
+    /// The last time at which each sealer is known to have run.
+    alive_unix_ms: HashMap<u64, u64>,
+    unsettled: Unsettled,
+}
+
+impl Sorting {
+    fn add(&mut self, &Watched { trace, class, sealer, watch, batch, .. }: &Watched, key: ClusterKey) {
+        let alive = self.alive_unix_ms.entry(sealer).or_default();
+        *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
+        let round = (watch.round_number(), watch.is_by_notes());
+        let (fingerprints, traces) = self.batches.entry((watch.until_unix_s, sealer, round, batch)).or_default();
+        key.fingerprint(trace).append_to(&mut fingerprints[class as usize]);
+        traces.push(trace);
+    }
+
+    fn into_batches(self, clock: RemoteClock, now: Instant) -> Vec<Batch> {
+        let batch = |((until_unix_s, sealer, round, filed_under), (fingerprints, traces)): (BatchKey, Members)| Batch {
+            sealer,
+            round: round.0,
+            is_by_notes: round.1,
+            watched_until: watch_began_by(until_unix_s, clock, now) + WATCH,
+            fingerprints,
+            traces,
+            filed_under,
+            is_doubted: false,
+            judged_at: None,
+            is_outlived: millis(self.alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY,
+        };
+        self.batches.into_iter().map(batch).collect()
+    }
+}
+
+impl Inherited {
+    /// Takes the store's answer. The reading lasts until [`Self::sort`] has got through it.
+    pub(crate) fn take(&mut self, watched: Vec<Watched>) {
+        if self.reading == Some(Reading::Slot) {
+            self.seals_read += watched.len();
+            if self.seals_read >= MOST_TRACES {
+                self.slots_unread.clear();
+            }
+        }
+        let alive_unix_ms = self.succession.iter().flat_map(|it| &it.last_syncs_unix_ms).copied().collect();
+        self.sorting = Some(Sorting { unsorted: watched.into_iter(), alive_unix_ms, ..Sorting::default() });
+    }
+
+    /// Sorts the next slice. A succession's reading has the seals of all the dead, so in the end it replaces the last.
+    pub(crate) fn sort(&mut self, absences: &mut Absences, common: &mut Common) {
+        let (Some(sorting), Common { settings, fleet, store_clock, now, .. }) = (&mut self.sorting, common) else {
+            return;
+        };
+        for seal in Vec::from_iter(sorting.unsorted.by_ref().take(SEALS_AT_ONCE)) {
+            absences.note_inherited(&seal, &mut sorting.unsettled);
+            if self.reading != Some(Reading::Slot) {
+                sorting.add(&seal, settings.cluster_key);
+            }
+        }
+        let Some(mut sorting) = self.sorting.take_if(|sorting| sorting.unsorted.len() == 0) else { return };
+        absences.inherit(std::mem::take(&mut sorting.unsettled), fleet, *store_clock, *now);
+        if self.reading.take() != Some(Reading::Slot) {
+            (self.batches, self.read_at) = (sorting.into_batches(*store_clock, *now), *now);
+            (self.looks, self.ruled, self.recalls) = Default::default();
+            fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
+            self.note_absences(*store_clock, fleet, *now);
+        }
+    }
+}
