@@ -155,6 +155,19 @@ fn coordinators_that_fall_silent_in_turn_store_their_backlog_once_the_load_has_e
     assert_eq!(world.oracle.revisions.len(), scenario.workload.requests);
 }
 
+/// The load is ten times what the tier can store, and one host's offers take a coordinator longer than agents usually wait.
+#[test]
+fn a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger() {
+    let scenario = starved_tier(50, 50 * MS);
+    let mut world = World::new(&scenario, None, None);
+    let has_ended = (1..=40).any(|minute| {
+        world.run_until(START + minute * 60 * SECOND);
+        let mut ledgers = world.hosts.iter().flat_map(|host| &host.agent).flat_map(|agent| agent.status().ledger);
+        ledgers.all(|counts| counts.fired == counts.stored + counts.merged)
+    });
+    assert!(has_ended, "triggers are pending after 40 minutes");
+}
+
 /// The load is about three times what the tier can store.
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a pin takes")]

@@ -51,6 +51,7 @@ pub struct Link {
     silent_ms: Option<u64>,
     /// When its last silence ended.
     pub woke_ms: Option<u64>,
+    pub lateness: super::patience::Lateness,
     pub draining: bool,
     /// It has been at its limit lately.
     pub is_busy: bool,
@@ -115,10 +116,10 @@ impl Link {
         }
     }
 
-    fn silence_due_ms(&self) -> Option<u64> {
+    fn silence_due_ms(&self, patience_ms: u64) -> Option<u64> {
         let wait_ms = if self.is_expected() { PING_AFTER_MS } else { PING_SUBSCRIBER_AFTER_MS };
         let ping_ms = (self.outstanding > 0 || self.unconfirmed).then_some(self.quiet_ms + wait_ms);
-        self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS).or(ping_ms).filter(|_| self.is_live())
+        self.pinged_ms.map(|pinged_ms| pinged_ms + SILENT_AFTER_MS + patience_ms).or(ping_ms).filter(|_| self.is_live())
     }
 
     fn has_work(&self) -> bool {
@@ -273,7 +274,8 @@ impl Links {
     }
 
     pub fn deadline_ms(&self, now_ms: u64) -> Option<u64> {
-        self.iter().filter_map(|link| if link.has_work() { Some(now_ms) } else { link.silence_due_ms() }).min()
+        let patience_ms = self.patience_ms();
+        self.iter().filter_map(|link| if link.has_work() { Some(now_ms) } else { link.silence_due_ms(patience_ms) }).min()
     }
 }
 
@@ -351,7 +353,7 @@ impl Agent {
     /// A connection has ended, or an attempt at one has failed.
     pub fn link_down(&mut self, now: Now, link: usize) {
         self.now = now;
-        let Link { id, weight, silent_ms, up, .. } = self.links[link];
+        let Link { id, weight, silent_ms, up, lateness, .. } = self.links[link];
         if up {
             for pin in self.pins.all.values_mut() {
                 pin.subscriptions.retain(|subscription| usize::from(subscription.link) != link);
@@ -366,7 +368,7 @@ impl Agent {
         if up || !self.links[link].has_ended {
             self.pins.touch_all();
         }
-        self.links[link] = Link { id, weight, silent_ms, has_ended: true, ..Link::default() };
+        self.links[link] = Link { id, weight, silent_ms, lateness, has_ended: true, ..Link::default() };
     }
 
     /// How long a connected coordinator has been silent. Its subscriptions keep their pins until the caller hangs up.
@@ -393,6 +395,7 @@ impl Agent {
         use ToAgent::{Beat, Busy, Full, Ping, RollCall, Shedding, Tier};
         if link.up && !matches!(message, Ping | RollCall(_) | Tier(_) | Busy(_) | Full(_) | Shedding(_) | Beat { .. }) {
             (link.quiet_ms, link.pinged_ms, link.unconfirmed) = (self.now.ms, None, false);
+            link.lateness.note_answer(link.is_full, self.now.ms);
             if link.silent_ms.take().is_some() {
                 link.woke_ms = Some(self.now.ms);
                 self.pins.touch_all();
@@ -414,12 +417,14 @@ impl Agent {
 
     pub(super) fn check_silence(&mut self) {
         let (now_ms, read_ms) = (self.now.ms, self.now.ms - self.links.unread_for_ms);
+        let patience_ms = self.links.patience_ms();
         for (place, link) in self.links.iter_mut().enumerate() {
-            if link.silence_due_ms().is_none_or(|due_ms| read_ms < due_ms) {
+            if link.silence_due_ms(patience_ms).is_none_or(|due_ms| read_ms < due_ms) {
                 continue;
             }
             if link.pinged_ms.is_none() {
                 link.pinged_ms = Some(now_ms);
+                link.lateness.note_ping(now_ms);
                 link.out.push(ToCoordinator::Ping);
             } else {
                 link.silent_ms = Some(now_ms);

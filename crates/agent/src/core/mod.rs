@@ -19,6 +19,7 @@ mod notes;
 mod offers;
 mod open_counts;
 mod open_visits;
+mod patience;
 mod pin;
 mod pin_redactor;
 mod pins;
