@@ -1,5 +1,7 @@
 //! What a coordinator counts.
 
+use crate::admission::Arrivals;
+
 /// Why a revision did not wait for a first export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Skip {
@@ -77,6 +79,10 @@ pub struct Stats {
     pub refused: [u64; 3],
     /// Those of the class `slow` that were only related to a flagged trace, or for a baseline.
     pub refused_related: u64,
+    pub arrivals: Arrivals,
+    /// Traces that have left the queue to be collected, and those of them that hosts or the store now owe something.
+    pub begun: u64,
+    pub walking: u64,
     pub traces: u64,
     /// Traces that wait their turn, pinned on their hosts.
     pub backlog: u64,
@@ -113,6 +119,7 @@ impl Stats {
         sum!(offers, rolled, held, complete, unverified, partial, later_revisions, conflicts, chunks);
         sum!(verdicts, traces, backlog, urgent_backlog, settling, held_bytes, in_hand_bytes);
         sum!(refused_related, first_export_gaps, revisits, prior_reads);
+        sum!(arrivals, begun, walking);
         self.skipped_waits = std::array::from_fn(|skip| parts.clone().map(|part| part.skipped_waits[skip]).sum());
         self.reopened = std::array::from_fn(|reason| parts.clone().map(|part| part.reopened[reason]).sum());
         self.refused = std::array::from_fn(|class| parts.clone().map(|part| part.refused[class]).sum());

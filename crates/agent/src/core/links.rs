@@ -275,7 +275,9 @@ impl Links {
 
     pub fn deadline_ms(&self, now_ms: u64) -> Option<u64> {
         let patience_ms = self.patience_ms();
-        self.iter().filter_map(|link| if link.has_work() { Some(now_ms) } else { link.silence_due_ms(patience_ms) }).min()
+        self.iter()
+            .filter_map(|link| if link.has_work() { Some(now_ms) } else { link.silence_due_ms(patience_ms) })
+            .min()
     }
 }
 

@@ -5,6 +5,7 @@
 use backtrail_model::{Cause, Class, Rank, TraceId};
 
 use super::Agent;
+use super::links::Links;
 
 /// Kinds that share a place share one turn.
 const KINDS: usize = 256;
@@ -32,6 +33,18 @@ impl KindTurns {
     }
 }
 
+impl Links {
+    /// Whether half of the tier has room, by weight. The weights will then move a flooded coordinator's traces there.
+    fn has_room(&self) -> bool {
+        let (mut roomy, mut all) = (0, 0);
+        for link in self.iter().filter(|link| link.is_live() && !link.draining) {
+            all += u32::from(link.weight);
+            roomy += if link.is_full || link.shed_from.is_some() { 0 } else { u32::from(link.weight) };
+        }
+        roomy > 0 && 2 * roomy >= all
+    }
+}
+
 impl Agent {
     /// Whether to refuse a new trigger here. A trace that some coordinator has already taken up is never shed.
     pub(super) fn sheds(&mut self, trace: TraceId, hash: u64, class: Class, cause: &Cause) -> bool {
@@ -45,6 +58,6 @@ impl Agent {
         let is_unwanted =
             owner.and_then(|link| self.links[link].shed_from).is_some_and(|from| trace.shed_rank() >= from);
         let is_taken_up = || self.pins.get(hash).is_some() || self.ending(hash).is_some() || self.was_called(hash);
-        is_unwanted && !is_taken_up() && !self.kind_turns.take(cause.kind(), self.now.ms)
+        is_unwanted && !self.links.has_room() && !is_taken_up() && !self.kind_turns.take(cause.kind(), self.now.ms)
     }
 }

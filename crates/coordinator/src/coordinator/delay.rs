@@ -22,6 +22,8 @@ pub(super) struct Delay {
     rate: f64,
     backlog: u64,
     urgent_backlog: u64,
+    /// Agents refuse the slow traces that would otherwise wait.
+    pub is_shedding: bool,
     noted_at: Instant,
 }
 
@@ -73,7 +75,8 @@ impl Delay {
     fn wait(&self) -> Micros {
         let wait_behind =
             |traces: u64| Micros((traces as f64 / self.rate.max(f64::MIN_POSITIVE)).min(DELIVERY.0 as f64) as i64);
-        wait_behind(self.backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog))
+        let backlog = if self.is_shedding { u64::MAX } else { self.backlog };
+        wait_behind(backlog).min(LONGEST_SLOW_WAIT + wait_behind(self.urgent_backlog))
     }
 }
 

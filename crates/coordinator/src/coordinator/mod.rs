@@ -24,7 +24,7 @@ use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;
 pub use self::turns::{Done, Job};
-use crate::admission::{Commits, Crowding, Limit, Room, Shedding};
+use crate::admission::{Commits, Crowding, Flood, Limit, Room, Shedding, Walks};
 use crate::fleet::{Absences, EntryTracker, Inherited, LinkAction, Links, Rounds};
 use crate::ids::{LinkId, MOST_PARTS, part_of_ticket, part_of_trace};
 use crate::part::{Errand, MAX_SLOTS};
@@ -47,7 +47,9 @@ pub struct Coordinator {
     was_blocked: bool,
     links: Links,
     limit: Limit,
+    walks: Walks,
     room: Room,
+    flood: Flood,
     shedding: Shedding,
     commits: Commits,
     delay: Delay,
@@ -89,7 +91,9 @@ impl Coordinator {
             lend_at: Instant::START,
             was_blocked: false,
             links: Links::default(),
+            walks: Walks::default(),
             room: Room::default(),
+            flood: Flood::default(),
             shedding: Shedding::default(),
             commits: Commits::default(),
             delay: Delay::default(),
@@ -178,7 +182,7 @@ impl Coordinator {
 
     /// Whether traces wait, or soon will, so that CPU is worth more than bytes or promptness.
     pub fn is_hurried(&self) -> bool {
-        self.stats.backlog > 0 || self.limit.is_near_target()
+        self.stats.backlog > 0 || self.limit.is_near_target() || self.flood.is_shedding()
     }
 
     /// Sends new offers to other coordinators, before a clean stop.

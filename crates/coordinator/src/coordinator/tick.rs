@@ -8,7 +8,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use super::Coordinator;
-use crate::admission::{Drain, Load, PERIOD};
+use crate::admission::{Demand, Drain, Load, PERIOD};
 use crate::fleet::Revisit;
 use crate::ids::{part_of_ticket, part_of_trace};
 use crate::part::Errand;
@@ -34,6 +34,7 @@ impl Coordinator {
             self.chores_at = now + PERIOD;
             self.inherited.sort(&mut self.absences, &mut self.common);
             self.do_chores();
+            self.review_demand();
             self.announce_load();
             self.announce_shedding();
         }
@@ -89,7 +90,7 @@ impl Coordinator {
         }
         let has_new_links = std::mem::take(&mut self.links.has_news);
         self.parts.iter_mut().for_each(|part| part.input.errands.push(Errand::Chores { has_new_links }));
-        self.make_revisits(is_blocked);
+        self.make_revisits(is_blocked || self.flood.is_shedding());
     }
 
     fn make_revisits(&mut self, is_blocked: bool) {
@@ -116,15 +117,26 @@ impl Coordinator {
         }
     }
 
+    fn review_demand(&mut self) {
+        let (Stats { arrivals, begun, walking, backlog, .. }, now) = (self.stats, self.common.now);
+        self.walks.end_period(begun, walking, backlog > 0 || self.flood.is_steering(), now);
+        let awaits_store = self.parts.iter().any(|part| part.awaits_store) && !self.limit.are_hosts_delayed();
+        self.flood.end_period(Demand { arrivals, backlog, awaits_store }, &self.walks, now);
+        self.delay.is_shedding = self.flood.is_shedding();
+        tracing::debug!(?self.walks, share = self.flood.wanted_share(), backlog, "reviewed the demand");
+    }
+
     fn announce_load(&mut self) {
-        let news = self.crowding.end_period(self.limit.are_hosts_delayed(), self.stats.backlog > 0, self.common.now);
+        let has_backlog = self.stats.backlog > 0 || self.flood.is_shedding();
+        let news = self.crowding.end_period(self.limit.are_hosts_delayed(), has_backlog, self.common.now);
         news.iter().flatten().for_each(|message| self.common.fleet.broadcast(message));
         self.common.fleet.note_full(self.crowding.is_full(), self.common.now);
     }
 
     fn announce_shedding(&mut self) {
         let admitted_share = self.parts.iter().map(|part| part.slow_share).sum::<f64>() / self.parts.len() as f64;
-        if self.shedding.end_period(admitted_share, self.stats.refused[Class::Slow as usize]) {
+        let refused = self.stats.refused[Class::Slow as usize];
+        if self.shedding.end_period(admitted_share, refused, self.flood.wanted_share()) {
             self.common.fleet.broadcast(&ToAgent::Shedding(self.shedding.shed_from()));
         }
     }

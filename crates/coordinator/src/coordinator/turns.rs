@@ -24,6 +24,7 @@ pub(super) struct Berth {
     /// As they were after its last turn.
     pub stats: Stats,
     pub slow_share: f64,
+    pub awaits_store: bool,
     /// Its seals that the store has yet to answer.
     pub committing: u64,
     /// Links that have closed, and whose last messages may be in `input`.
@@ -32,8 +33,16 @@ pub(super) struct Berth {
 
 impl Berth {
     pub(super) fn new(number: usize) -> Self {
-        let (input, stats, closed) = Default::default();
-        Self { part: Some(Box::new(Part::new(number))), input, stats, slow_share: 1.0, committing: 0, closed }
+        let (input, stats, awaits_store, closed) = Default::default();
+        Self {
+            part: Some(Box::new(Part::new(number))),
+            input,
+            stats,
+            slow_share: 1.0,
+            awaits_store,
+            committing: 0,
+            closed,
+        }
     }
 
     pub(super) fn is_at_rest(&self) -> bool {
@@ -180,6 +189,7 @@ impl Coordinator {
             limit_bytes: self.limit.bytes() / parts as u64,
             bulk_bytes: (self.limit.bytes() / 2 / parts.min(GIANTS_AT_ONCE) as u64).clamp(1, settings.memory / 8),
             window: self.commits.window(settings.export_delay.into()) / parts,
+            most_walking: self.walks.most() / parts as u64,
             committing: self.parts[number].committing,
             most_queued: self.room.traces().div_ceil(parts),
         }
@@ -206,6 +216,7 @@ impl Coordinator {
         }
         self.was_blocked |= std::mem::take(&mut part.budget.was_blocked);
         (berth.stats, berth.slow_share) = (part.stats, part.budget.slow_share);
+        berth.awaits_store = part.budget.awaits_store;
         berth.part = Some(part);
         self.stats.sum_up(self.parts.iter().map(|berth| &berth.stats));
     }

@@ -1,7 +1,7 @@
 //! A trace's way through the backlog: it is admitted or refused, kept pinned while it waits, and begun in its turn.
 
 use backtrail_model::{Attempt, Class, HostId, Rank, Refusal, RefusalReason, TraceId};
-use backtrail_wire::link::{Outcome, ToAgent};
+use backtrail_wire::link::{MOVABLE_FOR_MS, Outcome, ToAgent};
 use backtrail_wire::store::ManualOutcome;
 use smallvec::smallvec;
 
@@ -31,6 +31,7 @@ pub(crate) struct Quota {
     pub bulk_bytes: u64,
     /// The most traces that may have begun and not be stored.
     pub window: usize,
+    pub most_walking: u64,
     /// The seals that it has sent, and that the store has yet to answer.
     pub committing: u64,
     pub most_queued: usize,
@@ -53,6 +54,10 @@ impl Turn<'_> {
                 if !matches!(claim, Claim::Restart { .. }) {
                     self.make_room(trace, place, trigger.is_some() && !is_stored)?;
                 }
+                let arrivals = &mut self.shared.stats.arrivals;
+                arrivals.all += 1;
+                arrivals.slow += u64::from(trigger.is_some() && !is_stored && class == Class::Slow);
+                arrivals.belated += u64::from(place.since - fired_at >= millis(MOVABLE_FOR_MS));
                 self.backlog.open(Admitted::new(trace, is_stored, self.shared.now), place)
             }
         };
@@ -144,6 +149,7 @@ impl Turn<'_> {
             self.begin(seat);
         }
         self.budget.was_blocked |= self.backlog.len() > 0;
+        self.budget.awaits_store = self.store_bounds_filled() > 0 || self.shared.stats.held_bytes >= self.memory();
         self.backlog.end_turn(|origin, trace| {
             if !origin.is_replaced(&self.shared.fleet) {
                 self.shared.send(origin.host, ToAgent::Queued(smallvec![trace]));
@@ -162,15 +168,24 @@ impl Turn<'_> {
         // Among many parts a giant may have more than half of its part's limit, since few parts have one at once.
         let small_bytes = stats.in_hand_bytes - self.budget.bulk_bytes;
         let counted_bytes = small_bytes + self.budget.bulk_bytes.min(self.quota.limit_bytes / 2);
-        let bounds_filled = (counted_bytes / self.quota.limit_bytes.max(1))
+        // After a stall nothing is sealed until the roster has been read, so every trace that has begun is still in hand.
+        let unsealed = if self.shared.fleet.stalled_at.is_some() { self.table.walking() as u64 } else { 0 };
+        let bounds_filled = (counted_bytes.max(unsealed * self.budget.usual_bytes) / self.quota.limit_bytes.max(1))
             .max(small_bytes / self.budget.ramp.bytes(self.memory()))
-            .max(self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
-            .max((self.table.len() / self.quota.window) as u64)
+            .max(stats.walking / self.quota.most_walking)
+            .max(self.store_bounds_filled())
             .max((self.table.dirty() / DECISIONS_PER_TURN) as u64);
         [Rank::Related, Rank::Error].get(bounds_filled as usize).copied().filter(|_| has_room)
     }
 
+    fn store_bounds_filled(&self) -> u64 {
+        let settings = &self.shared.settings;
+        (self.quota.committing * self.budget.usual_bytes * settings.parts as u64 / settings.memory)
+            .max((self.table.len() / self.quota.window) as u64)
+    }
+
     fn begin(&mut self, seat: Seat) {
+        self.shared.stats.begun += 1;
         let Waiting { admitted, claims, .. } = self.backlog.remove(seat);
         let (sealer, shared) = (self.shared.settings.sealer, &mut self.shared);
         let ticket =

@@ -34,6 +34,8 @@ impl Turn<'_> {
         let Some(collection) = self.table.live(ticket) else { return };
         let former = std::mem::replace(&mut collection.schedule.charge, charge);
         self.shared.stats.in_hand_bytes = self.shared.stats.in_hand_bytes + charge.all - former.all;
+        let walks = |charge: Charge| u64::from(charge.all > charge.bulk);
+        self.shared.stats.walking = self.shared.stats.walking + walks(charge) - walks(former);
         self.budget.bulk_bytes = self.budget.bulk_bytes + charge.bulk - former.bulk;
     }
 

@@ -132,6 +132,8 @@ pub(crate) struct Budget {
     pub was_blocked: bool,
     /// The share of slow traces that it admitted at its last chores.
     pub slow_share: f64,
+    /// The store keeps traces from beginning.
+    pub awaits_store: bool,
 }
 
 /// Aligned so that no two parts write to one cache line.

@@ -142,6 +142,18 @@ fn shedding_spares_errors_rare_kinds_and_traces_that_are_being_collected() {
     assert_eq!(offered, [id(101), id(102), id(103)]);
 }
 
+#[test]
+fn one_flooded_coordinator_sheds_nothing_while_its_peers_have_room() {
+    let mut rig = Rig::new(64 << 20);
+    rig.agent.links.iter_mut().for_each(|link| link.weight = 100);
+    rig.receive(0, ToAgent::Shedding(Some(0)));
+    fire_all(&mut rig, 1..301, Class::Slow);
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 0);
+    rig.receive(1, ToAgent::Full(true));
+    fire_all(&mut rig, 301..601, Class::Slow);
+    assert!((70..130).contains(&rig.refused(Class::Slow, RefusalReason::Overload)));
+}
+
 fn queued(trace: u64) -> ToAgent {
     ToAgent::Queued([id(trace)][..].into())
 }
