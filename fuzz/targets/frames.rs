@@ -8,6 +8,7 @@ use backtrail_model::{Crumb, HostId};
 use backtrail_wire::facts;
 use backtrail_wire::frame::Codec;
 use backtrail_wire::link::{ToAgent, ToCoordinator};
+use backtrail_wire::repeats::Restorer;
 use backtrail_wire::uplink::{Parcel, Received, Sender, Shared, receive};
 
 fn read_piece(parcel: Parcel<'_>) {
@@ -34,9 +35,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let codec = &mut Codec::default();
         let (mut first, mut frames, mut second) = (Vec::<ToAgent>::new(), Vec::new(), Vec::<ToAgent>::new());
         let _ = codec.decode(input, |message| first.push(message));
+        let mut restorer = Restorer::default();
         for message in &first {
             let ToAgent::RollCall(call) = message else { continue };
             assert!(call.asked.iter().all(|batch| batch.to_vec().len() <= batch.len().min(8 * batch.size())));
+            let _ = restorer.restore(&mut call.clone());
         }
         codec.encode(&first, true, &mut frames);
         assert_eq!(codec.decode(&frames, |message| second.push(message)).unwrap(), frames.len());

@@ -73,7 +73,8 @@ pub(crate) struct Meter {
     messages: u64,
     /// Encoded bytes in both directions, apart from records.
     control_bytes: u64,
-    fingerprints: u64,
+    /// Those that were sent whole, and not as a position in an earlier round.
+    pub fingerprints: u64,
     /// As in [`Load::notes`], and how many of those each link has carried.
     notes_per_s: u64,
     notes_sent: std::collections::BTreeMap<usize, u64>,
@@ -88,7 +89,7 @@ impl Meter {
     }
 
     pub fn add_notes(&mut self, link: usize, messages: &mut Vec<ToCoordinator>, now: Time) {
-        let due = (now.min(self.steady.end) - START) * self.notes_per_s / SECOND;
+        let due = now.min(self.steady.end).saturating_sub(START) * self.notes_per_s / SECOND;
         let numbers = self.notes_sent.insert(link, due).unwrap_or(0)..due;
         if !numbers.is_empty() {
             let fingerprints =

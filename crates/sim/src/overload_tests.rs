@@ -63,6 +63,17 @@ fn a_coordinator_that_is_offered_three_times_too_much_still_stores_nine_tenths_o
     assert!(overloaded * 10 >= usual * 9, "a long overload lowers {usual} traces/s to {overloaded}");
 }
 
+#[test]
+fn a_trace_that_waits_its_turn_is_still_sent_to_each_host_once() {
+    let scenario = storm(150, FaultKind::SlowCoordinatorCpu { per_message: MS });
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START);
+    world.meter = Some(Default::default());
+    world.run_until(START + 3 * PERIOD);
+    assert_eq!(world.oracle.revisions.len(), scenario.workload.requests);
+    assert_eq!(world.meter.unwrap().fingerprints as usize, scenario.workload.requests * scenario.hosts);
+}
+
 /// The store could take any rate, but its commits are of traces that were admitted an export delay earlier.
 #[test]
 fn a_store_that_slows_down_does_not_stop_admission_for_an_export_delay() {

@@ -27,8 +27,9 @@ impl Default for Fingerprints {
 
 impl FromIterator<Fingerprint> for Fingerprints {
     fn from_iter<I: IntoIterator<Item = Fingerprint>>(all: I) -> Self {
-        let mut bytes = Vec::new();
-        all.into_iter().for_each(|fingerprint| fingerprint.append_to(&mut bytes));
+        let all = all.into_iter();
+        let mut bytes = Vec::with_capacity(all.size_hint().0 * Fingerprint::BYTES);
+        all.for_each(|fingerprint| fingerprint.append_to(&mut bytes));
         Self::Listed(bytes.into())
     }
 }
@@ -39,10 +40,17 @@ fn low_bits(count: usize) -> usize {
 
 /// The eight bytes from there on, with zeros past the end.
 #[inline]
-fn word_at(bytes: &[u8], at: usize) -> u64 {
+pub(crate) fn word_at(bytes: &[u8], at: usize) -> u64 {
     let rest = bytes.get(at..).unwrap_or_default();
     let padded = || rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
     rest.first_chunk().map_or_else(padded, |&word| u64::from_le_bytes(word))
+}
+
+/// Sets a value's bits from this one on. Eight bytes must follow that bit's.
+#[inline]
+pub(crate) fn set_bits(bytes: &mut [u8], bit: usize, value: u64) {
+    let word = word_at(bytes, bit / 8) | value << (bit % 8);
+    bytes[bit / 8..][..8].copy_from_slice(&word.to_le_bytes());
 }
 
 impl Fingerprints {
@@ -55,13 +63,9 @@ impl Fingerprints {
         let highs_at = (all.len() * low_bits).next_multiple_of(8);
         let len = (highs_at + all.len() + (1 << (BITS - low_bits))).div_ceil(8);
         let mut bits = vec![0; len + 8];
-        let mut set = |bit: usize, value: u64| {
-            let word = word_at(&bits, bit / 8) | value << (bit % 8);
-            bits[bit / 8..][..8].copy_from_slice(&word.to_le_bytes());
-        };
         for (place, Fingerprint(value)) in all.iter().enumerate() {
-            set(place * low_bits, value & ((1 << low_bits) - 1));
-            set(highs_at + place + (value >> low_bits) as usize, 1);
+            set_bits(&mut bits, place * low_bits, value & ((1 << low_bits) - 1));
+            set_bits(&mut bits, highs_at + place + (value >> low_bits) as usize, 1);
         }
         bits.truncate(len);
         Self::Packed { count: all.len() as u32, bits: bits.into() }
@@ -88,6 +92,24 @@ impl Fingerprints {
         all
     }
 
+    /// Makes it a listed batch, and returns the list.
+    pub(crate) fn unpack(&mut self) -> Bytes {
+        if let Self::Packed { .. } = self {
+            *self = self.to_vec().into_iter().collect();
+        }
+        self.bytes().clone()
+    }
+
+    /// Tells without reading either. All empty batches count as clones.
+    pub(crate) fn is_clone_of(&self, other: &Self) -> bool {
+        self.len() == other.len() && (self.is_empty() || std::ptr::eq(&self.bytes()[..], &other.bytes()[..]))
+    }
+
+    fn bytes(&self) -> &Bytes {
+        let (Self::Listed(bytes) | Self::Packed { bits: bytes, .. }) = self;
+        bytes
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Listed(bytes) => bytes.len() / Fingerprint::BYTES,
@@ -101,8 +123,7 @@ impl Fingerprints {
 
     /// The bytes that it takes.
     pub fn size(&self) -> usize {
-        let (Self::Listed(bytes) | Self::Packed { bits: bytes, .. }) = self;
-        bytes.len()
+        self.bytes().len()
     }
 
     /// Where a sorted batch has the fingerprint. A packed one is unpacked for that.

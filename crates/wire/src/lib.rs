@@ -8,6 +8,7 @@ pub mod inquiry;
 pub mod link;
 pub mod notes;
 pub mod positional;
+pub mod repeats;
 pub mod routes;
 pub mod store;
 pub mod tagged;

@@ -277,6 +277,8 @@ pub struct RollCall {
     pub since_ms: u64,
     /// Asks for notes just once, in [`RollAnswer::recalled`].
     pub recall: Option<Box<Wanted>>,
+    /// While this is set, the batches may lack fingerprints that the link has carried before. A [`Restorer`](crate::repeats::Restorer) puts them back.
+    pub repeats: Option<crate::repeats::Repeats>,
     pub pace: Option<Pace>,
 }
 

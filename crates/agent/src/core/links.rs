@@ -82,6 +82,7 @@ pub struct Link {
     /// Roll calls and pings that join `owed` behind the pieces of the next review.
     pub roll_calls: Vec<Owed>,
     pub pings: usize,
+    pub restorer: backtrail_wire::repeats::Restorer,
     /// For the next answer to a roll call.
     pub alerts: std::collections::BTreeSet<backtrail_model::Fingerprint>,
     pub named: super::handover::Named,
@@ -371,6 +372,11 @@ impl Agent {
             self.pins.touch_all();
         }
         self.links[link] = Link { id, weight, silent_ms, lateness, has_ended: true, ..Link::default() };
+    }
+
+    /// False once the agent has ended the link because of a message on it. The caller then hangs up.
+    pub fn is_linked(&self, link: usize) -> bool {
+        self.links[link].up
     }
 
     /// How long a connected coordinator has been silent. Its subscriptions keep their pins until the caller hangs up.

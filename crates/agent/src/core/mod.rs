@@ -54,8 +54,8 @@ use backtrail_rules::Judge;
 use backtrail_span::{Learner, Template};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 pub use fetching::FETCHED_TOGETHER;
+use links::Links;
 pub use links::SILENT_AFTER_MS;
-use links::{Links, Owed};
 use pins::Pins;
 pub use renewal::Renewal;
 use report::Reports;
@@ -306,10 +306,7 @@ impl Agent {
                 self.revive_for_first_revision(trace);
             }
             ToAgent::Queued(traces) => traces.into_iter().for_each(|trace| self.note_queued(link, trace)),
-            ToAgent::RollCall(call) => {
-                self.hold(link, &call.held);
-                self.links[link].roll_calls.push(Owed::RollAnswer(call));
-            }
+            ToAgent::RollCall(call) => self.take_roll_call(link, call),
             ToAgent::Release { trace, ticket, outcome } => self.release(link, trace, ticket, outcome),
             ToAgent::Covered { trace, triggers } => self.note_covered(trace, &triggers),
             ToAgent::Allow { trace, ticket, allowance } => self.allow(link, trace, ticket, allowance),

@@ -5,6 +5,7 @@ use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{HOLD_MS, Losses, RollAnswer, RollCall, ToCoordinator};
 
 use super::Agent;
+use super::links::Owed;
 use super::pin::Hold;
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
 use super::watch::Ending;
@@ -13,6 +14,15 @@ use super::watch::Ending;
 const MOST_CURSORS: usize = 128;
 
 impl Agent {
+    /// A call that cannot be restored ends its link, since an answer would say "no" to traces that the host never saw.
+    pub(super) fn take_roll_call(&mut self, link: usize, mut call: Box<RollCall>) {
+        if self.links[link].restorer.restore(&mut call).is_err() {
+            return self.link_down(self.now, link);
+        }
+        self.hold(link, &call.held);
+        self.links[link].roll_calls.push(Owed::RollAnswer(call));
+    }
+
     /// Returns its work, in bytes.
     pub(super) fn answer_roll_call(&mut self, link: usize, call: &RollCall) -> usize {
         let (mut answer, mut before) = (RollAnswer { round: call.round, ..RollAnswer::default() }, 0);
@@ -57,7 +67,7 @@ impl Agent {
     }
 
     /// Pins the traces that wait their turn at a coordinator, or renews their pins.
-    pub(super) fn hold(&mut self, link: usize, batches: &[Fingerprints; Rank::ALL.len()]) {
+    fn hold(&mut self, link: usize, batches: &[Fingerprints; Rank::ALL.len()]) {
         for (rank, batch) in Rank::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
             for (_, called) in self.pool.sift(&batch.to_vec()) {
                 let Some((trace, hash)) = self.find(called) else { continue };

@@ -171,7 +171,12 @@ impl Host {
                 if matches!(message, ToAgent::Pong | ToAgent::Ping) {
                     self.tell_progress(id);
                 }
+                let was_linked = self.agent.is_linked(place);
                 self.agent.receive(now, place, message);
+                if was_linked && !self.agent.is_linked(place) {
+                    throttled!(error, "a coordinator sent a corrupt roll call, so the agent dials it again");
+                    self.mesh.hang_up(id);
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ use backtrail_model::{
     Cause, Class, ClusterKey, Epoch, Fingerprint, HostInfo, RosterEntry, Source, Ticket, TraceId, Trigger, TriggerId,
 };
 use backtrail_wire::link::{Hello, Offer, OfferReason, Piece, RollAnswer, RollCall, ToAgent, ToCoordinator};
+use backtrail_wire::repeats::Restorer;
 use backtrail_wire::store::{SealResult, StoreReply, StoreRequest, Synced};
 use cpu_time::ThreadTime;
 use foldhash::HashMap;
@@ -55,6 +56,7 @@ pub struct Storm {
     unread: Vec<VecDeque<(Duration, Vec<ToAgent>)>>,
     /// For each host, the traces that it holds and has not been asked for.
     unasked: Vec<BTreeSet<Fingerprint>>,
+    restorers: Vec<Restorer>,
     /// The seals that had a gap.
     pub doubted: u64,
     /// From a trigger to its commit.
@@ -83,6 +85,7 @@ impl Storm {
             trouble: None,
             unread: vec![VecDeque::new(); hosts],
             unasked: vec![BTreeSet::new(); hosts],
+            restorers: (0..hosts).map(|_| Restorer::default()).collect(),
             doubted: 0,
             slowest_seal: Duration::ZERO,
             latest_seal: Duration::ZERO,
@@ -198,7 +201,7 @@ impl Storm {
             ToAgent::Ask { trace, ticket, .. } => ToCoordinator::Piece(self.piece(host, trace, ticket)?),
             ToAgent::RollCall(call) => ToCoordinator::RollAnswer(RollAnswer {
                 round: call.round,
-                hits: self.hits(host, &call),
+                hits: self.hits(host, *call),
                 watch_ms: 60_000,
                 has_kept_watches: true,
                 ..RollAnswer::default()
@@ -211,7 +214,8 @@ impl Storm {
         })
     }
 
-    fn hits(&self, host: usize, call: &RollCall) -> Vec<u32> {
+    fn hits(&mut self, host: usize, mut call: RollCall) -> Vec<u32> {
+        self.restorers[host].restore(&mut call).expect("a host has one link");
         let asked = (0..).zip(call.asked.iter().flat_map(|batch| batch.to_vec()));
         asked.filter(|(_, fingerprint)| self.unasked[host].contains(fingerprint)).map(|(place, _)| place).collect()
     }

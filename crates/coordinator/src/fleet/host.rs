@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use backtrail_model::{Epoch, HostId, HostInfo, Text};
 use backtrail_proof::Answer;
 use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
+use backtrail_wire::repeats::Abridger;
 
 use super::PROMPT;
 use super::clock::RemoteClock;
@@ -40,6 +41,7 @@ pub(crate) struct Link {
     /// The rounds that it has been sent and has not answered.
     pub rounds: VecDeque<SentRound>,
     pub(super) alerts: Alerts,
+    pub(super) abridger: Abridger,
     /// Which version of the followed slots it knows.
     pub(super) slots_version: Option<u64>,
     /// How many lost entries this coordinator had declared when it last told the host of them.
@@ -71,6 +73,7 @@ impl Link {
             slow_at: LONG_AGO,
             rounds,
             alerts: Alerts::default(),
+            abridger: Abridger::default(),
             slots_version: None,
             losses_told: 0,
         }

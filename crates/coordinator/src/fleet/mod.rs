@@ -12,6 +12,7 @@ mod lost_entries;
 mod narrowing;
 mod outboxes;
 mod pacing;
+mod repeats;
 mod roster;
 mod rounds;
 mod services;

@@ -17,6 +17,7 @@ use backtrail_wire::link::{Cursor, HOLD_MS, Pace, RollAnswer, RollCall, ToAgent}
 use super::closing::{Alert, Standing};
 use super::host::SentRound;
 use super::narrowing::Scope;
+use super::repeats::RecentRounds;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::notes::{Candidate, Notebook};
@@ -179,6 +180,7 @@ pub(crate) struct Rounds {
     pub notebook: Private<Notebook>,
     /// Hosts are asked for the notes of some slot.
     pub(super) is_following: bool,
+    recent: Private<RecentRounds>,
     filling: Private<Vec<Entrant>>,
     unasked: Private<Option<Unasked>>,
     next_at: Instant,
@@ -274,6 +276,8 @@ impl Rounds {
             held: held.map(|batch| Fingerprints::packed(&batch)),
             ..RollCall::default()
         };
+        let asked = self.notebook.sheet(number).map_or(&call.asked, |sheet| &sheet.broad).clone();
+        self.recent.add(RollCall { asked, ..call.clone() }, now);
         for &named in BTreeSet::from_iter(&named_in) {
             self.get_mut(named).into_iter().for_each(|round| round.closed_by.push(number));
         }
@@ -419,7 +423,10 @@ impl Rounds {
             }
             let sent = SentRound { number, bytes, at: now, look_since, standing, scope };
             unanswered += sent.bytes;
-            host.link.iter_mut().for_each(|link| link.rounds.push_back(sent));
+            if let Some(link) = &mut host.link {
+                link.rounds.push_back(sent);
+                self.recent.get(number).into_iter().for_each(|round| link.abridger.abridge(&mut call, round));
+            }
             fleet.send(index, ToAgent::RollCall(call));
         }
     }

@@ -134,11 +134,10 @@ impl World<'_> {
         self.drain(host);
         let now = clocks(&self.applications.hosts[host], self.now);
         for message in messages {
-            self.hosts[host].agent.as_mut().expect("only a running agent has a link").receive(
-                now,
-                coordinator,
-                message,
-            );
+            let agent = self.hosts[host].agent.as_mut().expect("only a running agent has a link");
+            let must_stay_linked = matches!(message, ToAgent::RollCall(_)) && agent.is_linked(coordinator);
+            agent.receive(now, coordinator, message);
+            assert!(!must_stay_linked || agent.is_linked(coordinator), "an agent can restore every roll call");
         }
         self.advance_agent(host);
     }

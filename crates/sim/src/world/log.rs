@@ -4,6 +4,7 @@ use backtrail_model::record::{Body, records};
 use backtrail_model::{Ticket, TraceId};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{Piece, ToAgent, ToCoordinator};
+use backtrail_wire::repeats::Restorer;
 use backtrail_wire::store::{StoreReply, StoreRequest};
 
 use super::World;
@@ -13,10 +14,13 @@ use crate::application::Machine;
 use crate::network::Link;
 
 /// The trace to follow, and what stands for it in messages, by coordinator.
+#[derive(Default)]
 pub struct Follow {
     pub trace: TraceId,
     pub tickets: Vec<(usize, Ticket)>,
     pub rounds: Vec<(usize, u64)>,
+    /// By link.
+    pub restorers: std::collections::BTreeMap<usize, Restorer>,
 }
 
 impl World<'_> {
@@ -67,6 +71,8 @@ impl World<'_> {
                 format!("Weights {:?}", tier.members.iter().map(|&(_, weight)| weight).collect::<Vec<_>>())
             }
             ToAgent::RollCall(call) => {
+                let mut call = call.clone();
+                follow.restorers.entry(link).or_default().restore(&mut call).expect("the log sees every call");
                 let has = |batch: &Fingerprints| batch.to_vec().contains(&KEY.fingerprint(follow.trace));
                 if call.held.iter().any(has) {
                     "Hold".into()

@@ -165,7 +165,7 @@ impl<'a> World<'a> {
             room,
             scenario,
             bug,
-            follow: follow.map(|trace| log::Follow { trace, tickets: Vec::new(), rounds: Vec::new() }),
+            follow: follow.map(|trace| log::Follow { trace, ..log::Follow::default() }),
             rng,
             now: 0,
             events: 0,

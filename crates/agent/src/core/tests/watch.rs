@@ -359,3 +359,35 @@ fn a_quiet_job_whose_trace_has_a_later_trigger_refused_still_has_its_end_offered
         assert!(is_quiet_jobs_end_offered(rig), "{restarts}");
     }
 }
+
+/// A hold of trace 1, and then a roll call that names it only by its position in that hold.
+fn hold_and_abridged_call() -> [ToAgent; 2] {
+    use backtrail_wire::repeats::{Abridger, Dictionary};
+    let (mut dictionary, mut abridger) = (Dictionary::default(), Abridger::default());
+    [roll_call(&[], &[1]), roll_call(&[1], &[])].map(|message| {
+        let ToAgent::RollCall(mut call) = message else { unreachable!() };
+        let round = dictionary.add(RollCall::clone(&call));
+        abridger.abridge(&mut call, &round);
+        assert!(call.asked[0].is_empty());
+        ToAgent::RollCall(call)
+    })
+}
+
+#[test]
+fn a_roll_call_by_position_finds_a_record_that_came_after_the_hold() {
+    let (mut rig, [hold, call]) = (Rig::new(1 << 20), hold_and_abridged_call());
+    rig.receive(0, hold);
+    rig.record(&[span(1, 0, 50)]);
+    assert!(!rig.is_pinned(1));
+    rig.receive(0, call);
+    assert!(rig.is_pinned(1));
+}
+
+#[test]
+fn a_roll_call_that_refers_to_another_links_round_ends_its_link_unanswered() {
+    let (mut rig, [hold, call]) = (Rig::new(1 << 20), hold_and_abridged_call());
+    rig.receive(0, hold);
+    rig.receive(1, call);
+    rig.wait(100);
+    assert!(!rig.agent.is_linked(1) && rig.agent.output(1).is_empty());
+}

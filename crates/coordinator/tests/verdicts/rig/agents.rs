@@ -14,6 +14,7 @@ use super::Rig;
 pub struct Host {
     pub info: HostInfo,
     pub(super) link: Option<(LinkId, Intake)>,
+    pub(super) restorer: backtrail_wire::repeats::Restorer,
     pub records: Vec<u8>,
     /// The ticket, its asks, and the bytes sent.
     pub(super) stream: Option<(Ticket, u32, usize)>,
@@ -146,8 +147,11 @@ impl Rig {
         self.hosts[host].holds_back_roll_calls.take().into_iter().flatten().for_each(|call| self.answer(host, call));
     }
 
-    pub(super) fn answer(&mut self, index: usize, message: ToAgent) {
+    pub(super) fn answer(&mut self, index: usize, mut message: ToAgent) {
         let host = &mut self.hosts[index];
+        if let ToAgent::RollCall(call) = &mut message {
+            host.restorer.restore(call).unwrap();
+        }
         if let (ToAgent::RollCall(_), Some(held)) = (&message, &mut host.holds_back_roll_calls) {
             return held.push(message);
         }

@@ -12,6 +12,7 @@ impl Rig {
         self.links += 1;
         self.hosts[host].info.uncounted |= self.hosts[host].info.export_delay_ms > 0;
         self.hosts[host].link = Some((LinkId(self.links), Intake::default()));
+        self.hosts[host].restorer = Default::default();
         let (info, key_check) = (self.hosts[host].info.clone(), ClusterKey::default().check());
         let source = Box::new(Source {
             host: info.name.clone(),
