@@ -1,10 +1,11 @@
 //! Measures the traffic between agents and coordinators in a fleet of any size, and the verdicts that it gets. Nodes take no
 //! simulated time to compute, so the figures are counts, not capacities.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use backtrail_model::GapReason;
-use backtrail_wire::frame::Codec;
+use backtrail_wire::frame::{Codec, HEADER_LEN};
 use backtrail_wire::link::{ToAgent, ToCoordinator};
 use backtrail_wire::notes::Notes;
 
@@ -73,11 +74,13 @@ pub(crate) struct Meter {
     messages: u64,
     /// Encoded bytes in both directions, apart from records.
     control_bytes: u64,
+    /// The bytes of the messages to agents, by kind.
+    pub sent_bytes: BTreeMap<&'static str, u64>,
     /// Those that were sent whole, and not as a position in an earlier round.
     pub fingerprints: u64,
     /// As in [`Load::notes`], and how many of those each link has carried.
     notes_per_s: u64,
-    notes_sent: std::collections::BTreeMap<usize, u64>,
+    notes_sent: BTreeMap<usize, u64>,
 }
 
 impl Meter {
@@ -107,6 +110,14 @@ impl Meter {
 
     pub fn going_down(&mut self, messages: &[ToAgent], now: Time) {
         for message in messages {
+            let kind = match message {
+                ToAgent::RollCall(_) => "rounds",
+                ToAgent::Ask { .. } => "asks",
+                ToAgent::Release { .. } | ToAgent::Covered { .. } => "releases",
+                _ => "other",
+            };
+            self.codec.encode(&[message], false, &mut self.frame);
+            *self.sent_bytes.entry(kind).or_default() += (self.frame.drain(..).len() - HEADER_LEN) as u64;
             if let ToAgent::RollCall(call) = message {
                 self.fingerprints += call
                     .asked
@@ -130,6 +141,7 @@ pub struct Cost {
     pub messages_per_s: f64,
     pub control_bytes_per_s: f64,
     pub fingerprints_per_s: f64,
+    sent_bytes: BTreeMap<&'static str, u64>,
     /// Shares of the traces: some revision says `complete` wrongly; the last revision lacks a span.
     pub falsely_complete: f64,
     pub never_whole: f64,
@@ -231,6 +243,7 @@ impl Load {
             messages_per_s: meter.messages as f64 / seconds,
             control_bytes_per_s: meter.control_bytes as f64 / seconds,
             fingerprints_per_s: meter.fingerprints as f64 / seconds,
+            sent_bytes: meter.sent_bytes,
             falsely_complete: wrong.len() as f64 / waits.len() as f64,
             never_whole: never_whole as f64 / waits.len() as f64,
             whole: whole as f64 / waits.len() as f64,
@@ -256,6 +269,9 @@ impl fmt::Display for Cost {
                 "{name}, each second: {frames:.0} frames, {messages:.0} messages, {kilobytes:.1} kB of control, {fingerprints:.0} fingerprints"
             )?;
         }
+        let traces = u64::from(self.load.traces_per_s) * u64::from(self.load.seconds);
+        let kinds = Vec::from_iter(self.sent_bytes.iter().map(|(kind, bytes)| format!("{kind} {}", bytes / traces)));
+        writeln!(f, "bytes to hosts for a trace: {}", kinds.join(", "))?;
         writeln!(f, "revision 1: {:.1}% whole, {:.1}% complete", 100.0 * self.whole, 100.0 * self.complete)?;
         let (wrong, short) = (100.0 * self.falsely_complete, 100.0 * self.never_whole);
         write!(
