@@ -329,6 +329,11 @@ pub struct RollAnswer {
     pub watch_ms: u64,
     /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).
     pub has_kept_watches: bool,
+    /// The same, apart from the rounds that it declined with a `watch_ms` of zero. Only those need a last look.
+    pub has_kept_accepted_watches: bool,
+    /// It has declined no round since. Given only for a round that is [inherited](RollCall::INHERITED), since an heir does not
+    /// know which of the dead's rounds were declined.
+    pub declined_at_ms: Option<u64>,
     /// Most of its room for pins is taken, or it is about to leave, so no trace should keep one only to wait.
     pub is_short_of_pins: bool,
     /// It would soon be short of pins if queues grew further.

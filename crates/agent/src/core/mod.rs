@@ -198,6 +198,10 @@ pub struct Agent {
     is_in_a_hurry: bool,
     /// When a consumer's span last came without some of its links.
     dropped_links_ms: Option<u64>,
+    /// When it may last have overlooked late work of a trace whose watch it had accepted.
+    overlooked_ms: Option<u64>,
+    /// It has had room to watch every round since.
+    declined_ms: Option<u64>,
 }
 
 impl Agent {
@@ -251,6 +255,8 @@ impl Agent {
             examined_ms: 0,
             is_in_a_hurry: false,
             dropped_links_ms: None,
+            overlooked_ms: None,
+            declined_ms: None,
             carried_read_ms: 0,
             pool,
             settings,

@@ -46,8 +46,11 @@ impl Agent {
         }
         if call.round < RollCall::INHERITED {
             answer.alerts = std::mem::take(&mut self.links[link].alerts).into_iter().collect();
+        } else {
+            answer.declined_at_ms = self.declined_ms;
         }
         self.take_pace(link, call);
+        answer.has_kept_accepted_watches = self.has_kept_accepted_watches();
         self.answer_for_notes(link, call, &mut answer);
         let horizon_ms = self.settings.horizon_ms;
         let watch_ms = if is_watched || call.is_last_look { horizon_ms } else { 0 };

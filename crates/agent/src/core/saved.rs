@@ -279,6 +279,7 @@ impl Agent {
         pool.evicted.recover(&pool.memory)?;
         pool.stored.recover(&pool.memory)?;
         pool.called.recover(&pool.memory)?;
+        [self.overlooked_ms, self.declined_ms] = [pool.called.forgotten_ms(&pool.memory); 2];
         let (visits, sources) = (&mut self.visits, &mut self.sources);
         pool.log.recover(&mut pool.memory, key, committed, |header, kind, came_ms| {
             match kind {

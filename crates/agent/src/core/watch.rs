@@ -130,7 +130,8 @@ impl Agent {
         let has_room = called.make_room(memory, batches.iter().map(Vec::len).sum(), ended_ms);
         let Some(caller) = callers.place(memory, self.links[link].id, ended_ms, self.now.ms).filter(|_| has_room)
         else {
-            self.need_last_looks();
+            called.leave_out(memory, self.now.ms);
+            self.declined_ms = Some(self.now.ms);
             return false;
         };
         for batch in batches {
@@ -145,8 +146,14 @@ impl Agent {
         unwatched_ms.is_none_or(|ms| ms + self.watch_ms() <= self.now.ms)
     }
 
+    /// The same, apart from the rounds that it declined.
+    pub(super) fn has_kept_accepted_watches(&self) -> bool {
+        self.overlooked_ms.is_none_or(|ms| ms + self.watch_ms() <= self.now.ms)
+    }
+
     /// The host may overlook late work of any trace that is watched now, so it vouches for none of them.
     pub(super) fn need_last_looks(&mut self) {
+        self.overlooked_ms = Some(self.now.ms);
         self.pool.called.leave_out(&mut self.pool.memory, self.now.ms);
     }
 

@@ -204,6 +204,7 @@ impl Storm {
                 hits: self.hits(host, *call),
                 watch_ms: 60_000,
                 has_kept_watches: true,
+                has_kept_accepted_watches: true,
                 ..RollAnswer::default()
             }),
             ToAgent::Welcome | ToAgent::Ping => {

@@ -12,8 +12,8 @@
 //!     ◄───────────── RollAnswer, with cursors       and so on, until none is left
 //! ```
 //!
-//! The heir also takes the last look that the dead would have taken as each watch ends, since a host's table of watches
-//! may have overflowed. If a host loses records or its pool before that look, the heir [rules](crate::rulings) on the dead's seals.
+//! The heir also takes the last look that the dead would have taken as each watch ends, on each host that may have
+//! declined or lost that watch. If a host loses records or its pool before that look, the heir [rules](crate::rulings) on the dead's seals.
 //!
 //! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
 //! seals from its silence, oldest first, for those that wait for it.
@@ -34,7 +34,7 @@ use super::looks::TIME_TO_VOUCH;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{self, Loss, Lost, Rulings};
-use crate::time::{DELIVERY, Instant, Micros, WATCH, millis, next_beat};
+use crate::time::{DELIVERY, Instant, LONG_AGO, Micros, WATCH, millis, next_beat};
 
 /// A call is filled to about this size, and a host has one at a time, so that a replay leaves room for asks.
 const CALL_BYTES: usize = 512 << 10;
@@ -70,6 +70,11 @@ impl Batch {
     fn began_at(&self) -> Instant {
         self.watched_until - WATCH - millis(1000)
     }
+
+    /// Whether its sealer may not have finished with a host that it had not heard since then.
+    fn is_unfinished(&self, unheard_since: Instant) -> bool {
+        !self.is_outlived || unheard_since <= self.watched_until + OUTLIVED_BY
+    }
 }
 
 /// How far a host has got with one succession's batches.
@@ -78,12 +83,9 @@ pub(super) enum Replay {
     #[default]
     Unasked,
     /// On the link of this generation. Its answer comes after all the batches before `next`.
-    Asked {
-        generation: u32,
-        round: u64,
-        next: usize,
-    },
-    Done(Epoch),
+    Asked { generation: u32, round: u64, next: usize },
+    /// The pool has been sent every batch, and has declined none since `declined_at`.
+    Done { epoch: Epoch, declined_at: Instant },
 }
 
 /// How far a host has got with the last looks.
@@ -177,7 +179,7 @@ impl Inherited {
             let is_due = match host.replay {
                 Replay::Unasked => true,
                 Replay::Asked { generation, .. } => generation != host.generation,
-                Replay::Done(epoch) => epoch != host.info.epoch,
+                Replay::Done { epoch, .. } => epoch != host.info.epoch,
             };
             if is_due && host.link.is_some() {
                 self.replay(fleet, index, Default::default(), 0);
@@ -275,11 +277,11 @@ impl Inherited {
             return self.doubt(looks.next..ended, host, None, now);
         } else if self.awaits_notes(host, last_end) {
             return;
-        } else if host.watching.vouched_at >= last_end
-            && host.clock.latest(host.pool_made_at_ms, now).instant() <= first_end
-        {
-            self.doubt(looks.next..ended, host, host.watching.dropped_at_ms, now);
-            looks = Looks { next: ended, ..Looks::default() };
+        }
+        let Some(kept) = self.kept_by(host, looks.next..ended, now) else { return };
+        if !kept.is_empty() {
+            looks = Looks { next: kept.end, ..Looks::default() };
+            self.doubt(kept, host, host.watching.dropped_at_ms, now);
         } else {
             let (asked, next) = fill(&self.batches[..ended], looks.next, |_| true);
             // A batch's time is rounded up, and has passed through the store's clock.
@@ -288,6 +290,20 @@ impl Inherited {
             looks.asked = Some((host.generation, self.call(fleet, index, call), next));
         }
         self.looks.insert(id, looks);
+    }
+
+    /// The first of the batches, as far as the pool has vouched for their watches. `None` until it has said when it last declined one.
+    fn kept_by(&self, host: &Host, ended: Range<usize>, now: Instant) -> Option<Range<usize>> {
+        let Replay::Done { epoch, declined_at } = host.replay else { return None };
+        let made_at = host.clock.latest(host.pool_made_at_ms, now).instant();
+        let unheard_since = self.away_since.get(&host.id).copied().unwrap_or(now);
+        let is_kept = |batch: &&Batch| {
+            let may_have_declined =
+                declined_at >= batch.began_at() - TIME_TO_VOUCH && batch.is_unfinished(unheard_since);
+            (made_at..=host.watching.kept_accepted_at).contains(&batch.watched_until) && !may_have_declined
+        };
+        let kept = self.batches[ended.clone()].iter().take_while(is_kept).count();
+        (epoch == host.info.epoch).then_some(ended.start..ended.start + kept)
     }
 
     /// Puts in doubt those of the batches, all ended, that no ruling can name and whose watch began before the host's latest loss.
@@ -315,9 +331,8 @@ impl Inherited {
     /// The places of those of the batches that a loss at that time concerns, and whose sealer may not have dealt with it.
     fn owed_for(&self, batches: Range<usize>, host: &Host, lost_at: Instant) -> impl Iterator<Item = usize> {
         let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
-        let is_owed = move |batch: &Batch| !batch.is_outlived || unheard_since <= batch.watched_until + OUTLIVED_BY;
         let watched = batches.take_while(move |&place| self.batches[place].began_at() <= lost_at);
-        watched.filter(move |&place| is_owed(&self.batches[place]))
+        watched.filter(move |&place| self.batches[place].is_unfinished(unheard_since))
     }
 
     pub(crate) fn take_answer(
@@ -348,6 +363,9 @@ impl Inherited {
             }
             self.doubt(looked_at, host, answer.losses.dropped_at_ms.max(forgot_at_ms), now);
         }
+        if let (Replay::Done { declined_at, .. }, 0) = (&mut host.replay, answer.watch_ms) {
+            *declined_at = now;
+        }
         let Replay::Asked { round, next, .. } = host.replay else { return };
         if round != answer.round {
             return;
@@ -363,7 +381,10 @@ impl Inherited {
             !has_had && pool_made_at <= batch.watched_until
         };
         match fill(&self.batches, next, is_missed) {
-            (asked, _) if asked.iter().all(Fingerprints::is_empty) => host.replay = Replay::Done(host.info.epoch),
+            (asked, _) if asked.iter().all(Fingerprints::is_empty) => {
+                let declined_at = answer.declined_at_ms.map_or(LONG_AGO, |ms| host.clock.latest(ms, now).instant());
+                host.replay = Replay::Done { epoch: host.info.epoch, declined_at };
+            }
             (asked, next) => self.replay(fleet, index, asked, next),
         }
     }

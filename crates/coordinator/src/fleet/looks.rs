@@ -5,7 +5,7 @@
 //! | the host | gets |
 //! | --- | --- |
 //! | had no room to watch a round | A look every few seconds, until it has room or the watch ends |
-//! | did not say, after a round's watch had ended, that it had kept all its watches | A last look, whenever it is back |
+//! | never had room to watch a round, or did not say after its watch that it had kept those that it accepted | A last look, whenever it is back |
 //! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | A [ruling](crate::rulings) that gives the round's traces its doubt |
 //! | has not kept all its watches | A look at each round with traces that had no roll call, which it then watches like the rest |
 //! | says goodbye while it is owed a look | Its gap in each watched trace that it still held |
@@ -41,7 +41,12 @@ pub(crate) struct Watching {
     pub(super) declined_at: Instant,
     looked_at: Instant,
     /// It has kept every watch that ended before then.
-    pub(super) vouched_at: Instant,
+    vouched_at: Instant,
+    /// The same, apart from the rounds that it declined. All hosts' tables fill together, so if one declined round voided
+    /// their word for the others, a minute's fingerprints would go to the whole fleet again.
+    pub(super) kept_accepted_at: Instant,
+    /// It may have declined a round before this number that `unwatched` no longer lists.
+    unlisted_until: u64,
     /// When the latest call that it has answered was sent, and the last drop that it told of.
     pub(super) answered_at: Instant,
     pub(super) dropped_at_ms: Option<u64>,
@@ -60,6 +65,8 @@ impl Default for Watching {
             declined_at: LONG_AGO,
             looked_at: LONG_AGO,
             vouched_at: LONG_AGO,
+            kept_accepted_at: LONG_AGO,
+            unlisted_until: 0,
             answered_at: LONG_AGO,
             dropped_at_ms: None,
             doubted_until: 0,
@@ -73,6 +80,11 @@ impl Watching {
     /// The time from which a look at the round asks.
     pub(super) fn look_since(&self, number: u64, round: &Round) -> Instant {
         self.unwatched.get(&number).copied().unwrap_or(round.watched_since)
+    }
+
+    fn is_owed_last_look(&self, number: u64, ended_at: Instant) -> bool {
+        let vouched_at = if number < self.unlisted_until { self.vouched_at } else { self.kept_accepted_at };
+        vouched_at < ended_at || self.unwatched.contains_key(&number)
     }
 
     pub(super) fn forget_before(&mut self, number: u64) {
@@ -97,9 +109,10 @@ impl Rounds {
         self.watched_from = from + ended.len() as u64;
         for index in fleet.indices().into_iter().filter(|_| !ended.is_empty()) {
             let Host { watching, departure: None, .. } = &mut fleet[index] else { continue };
-            let is_owed =
-                |(number, end): &&(u64, Instant)| watching.vouched_at < *end || watching.unwatched.contains_key(number);
-            watching.looks_unsent.extend(ended.iter().filter(is_owed).map(|&(number, _)| number));
+            for &(number, end) in &ended {
+                let owed = watching.is_owed_last_look(number, end).then_some(number);
+                watching.looks_unsent.extend(owed);
+            }
             self.catch_up(fleet, index, now);
         }
     }
@@ -136,6 +149,9 @@ impl Rounds {
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
         }
+        if answer.has_kept_accepted_watches {
+            watching.kept_accepted_at = sent.at;
+        }
         if answer.watch_ms == 0 {
             watching.declined_at = now;
         }
@@ -146,6 +162,7 @@ impl Rounds {
             let forgot_at = answer.losses.forgot_at_ms.map(|at_ms| clock.latest(at_ms, now).instant());
             if let Some(at) = forgot_at.filter(|&at| was_unwatched && at >= sent.look_since.unwrap_or(round.asked_at)) {
                 self.doubt(self.with_closing_rounds(sent.number), *id, &loss(Lost::Forgotten, at));
+                watching.unlisted_until = watching.unlisted_until.max(sent.number + 1);
             } else if answer.watch_ms == 0 && sent.number >= self.watched_from {
                 // A host's first look comes a whole interval after the first round that it declines.
                 watching.looked_at =

@@ -42,6 +42,61 @@ fn a_host_with_no_room_to_watch_is_named_if_it_evicts_or_forgets_between_two_loo
     }
 }
 
+/// Lets time pass with a round every two seconds, in whose answers hosts vouch for their watches.
+fn run_with_rounds(rig: &mut Rig, seconds: u64) {
+    let ours = rig.trace;
+    for _ in 0..seconds / 2 {
+        rig.trace = u128::from(rig.now_ms).into();
+        rig.fire(2, Class::Slow);
+        rig.trace = ours;
+        rig.run(2000);
+    }
+}
+
+#[test]
+fn a_host_that_declines_later_rounds_gets_no_last_look_at_one_that_it_accepted() {
+    for has_heir in [false, true] {
+        let mut rig = Rig::new(4);
+        watched(&mut rig);
+        if has_heir {
+            rig.replace_coordinator();
+            rig.inherit(&[]);
+        }
+        rig.run(10_000);
+        (rig.hosts[3].has_full_watch_table, rig.hosts[3].rolls_heard) = (true, 0);
+        run_with_rounds(&mut rig, 80);
+        assert_eq!(rig.hosts[3].rolls_heard, 0, "{has_heir}");
+    }
+}
+
+#[test]
+fn an_heir_takes_a_last_look_at_a_declined_round_though_the_host_has_had_room_ever_since() {
+    for unattended_ms in [0, 100_000] {
+        let mut rig = Rig::new(5);
+        rig.hosts[3].has_full_watch_table = true;
+        watched(&mut rig);
+        rig.hosts[3].has_full_watch_table = false;
+        rig.replace_coordinator();
+        rig.run(unattended_ms);
+        run_with_rounds(&mut rig, 2);
+        rig.inherit(&[]);
+        run_with_rounds(&mut rig, 80);
+        assert_eq!([3, 4].map(|host| rig.hosts[host].last_looks_heard), [1, 0], "{unattended_ms}");
+    }
+}
+
+#[test]
+fn a_declined_round_keeps_its_last_look_though_the_host_has_been_doubted_for_it() {
+    let mut rig = Rig::new(4);
+    rig.hosts[3].has_full_watch_table = true;
+    watched(&mut rig);
+    rig.hosts[3].forgot_ms = Some(rig.now_ms);
+    rig.run(50_000);
+    rig.hosts[3].rolls_heard = 0;
+    run_with_rounds(&mut rig, 30);
+    assert!(rig.hosts[3].rolls_heard > 0);
+}
+
 #[test]
 fn a_new_pool_is_asked_about_a_watch_that_ended_while_its_host_was_away() {
     let mut rig = Rig::new(4);

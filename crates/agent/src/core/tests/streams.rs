@@ -132,6 +132,8 @@ fn a_roll_call_finds_held_and_evicted_traces_and_owns_up_to_losses() {
             losses: Losses::default(),
             watch_ms: HORIZON_MS,
             has_kept_watches: true,
+            has_kept_accepted_watches: true,
+            declined_at_ms: None,
             is_short_of_pins: false,
             is_crowded: false,
             dropped_links_at_ms: None,

@@ -55,6 +55,19 @@ fn a_restarted_agent_asks_for_last_looks() {
 }
 
 #[test]
+fn a_declined_round_is_dated_for_an_heir_and_leaves_the_accepted_watches_kept() {
+    let mut rig = Rig::new(1 << 20);
+    let declined_ms = rig.now.ms;
+    let answer = rig.call_roll(0, &Vec::from_iter(1..4000));
+    assert_eq!((answer.watch_ms, answer.has_kept_watches, answer.has_kept_accepted_watches), (0, false, true));
+    rig.wait(1000);
+    rig.agent.answer_roll_call(1, &RollCall { round: RollCall::INHERITED, ..RollCall::default() });
+    let Some(ToCoordinator::RollAnswer(answer)) = rig.agent.output(1).pop() else { panic!("it answers") };
+    assert_eq!(answer.declined_at_ms, Some(declined_ms));
+    assert!(!rig.restart().call_roll(0, &[]).has_kept_accepted_watches);
+}
+
+#[test]
 fn a_host_says_which_of_its_noes_rest_on_a_stored_revision() {
     let mut rig = Rig::new(1 << 20);
     rig.record(&[span(1, 0, 50)]);

@@ -51,6 +51,7 @@ pub struct Host {
     /// It says that it has this many bytes left, as a large piece does.
     pub left: u64,
     pub has_full_watch_table: bool,
+    pub(super) declined_ms: Option<u64>,
     /// It has room for new watches, but vouches for none.
     pub has_forgotten_endings: bool,
     /// While there is a list, roll calls wait in it, as those of a long replay wait behind asks.
@@ -216,6 +217,9 @@ impl Rig {
         let alerts = is_alerted.then(|| ClusterKey::default().fingerprint(self.trace)).into_iter().collect();
         let recall = call.recall.iter().filter(|wanted| host.newest_ms >= Some(wanted.since_ms));
         let recalled = recall.map(|_| ClusterKey::default().fingerprint(self.trace)).collect();
+        let declines = is_full && call.asked.iter().any(|batch| !batch.is_empty());
+        host.declined_ms = declines.then_some(self.now_ms).or(host.declined_ms);
+        let (has_kept_accepted_watches, declined_at_ms) = (!host.has_forgotten_endings, host.declined_ms);
         let dropped_links_at_ms = host.dropped_links_ms;
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
         self.send(
@@ -227,8 +231,10 @@ impl Rig {
                 visits: 0,
                 hits,
                 losses,
-                watch_ms: if is_full && call.asked.iter().any(|batch| !batch.is_empty()) { 0 } else { 60_000 },
+                watch_ms: if declines { 0 } else { 60_000 },
                 has_kept_watches,
+                has_kept_accepted_watches,
+                declined_at_ms,
                 is_short_of_pins,
                 is_crowded: is_short_of_pins,
                 dropped_links_at_ms,
