@@ -104,6 +104,7 @@ pub(crate) struct Fleet {
     heard_round_trip: Micros,
     /// The waits that a host gets beyond the usual one.
     further_waits: i64,
+    is_outpaced: bool,
     /// See [`Self::is_storm`].
     is_storm: bool,
     storm_until: Instant,
@@ -268,6 +269,12 @@ impl Fleet {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
+        self.is_outpaced = weight < FULL_WEIGHT / 2;
+    }
+
+    /// Whether it is so much slower than its peers that it has under half its weight.
+    pub(crate) fn is_outpaced(&self) -> bool {
+        self.is_outpaced
     }
 
     pub(crate) fn is_congested(&self) -> bool {

@@ -165,6 +165,9 @@ impl Collection {
         if let Some(stall) = judged.wait_ends.and_then(|_| self.stall_ends(judged, times, common)) {
             return Break(Next::Wait(stall.min(beat)));
         }
+        if let Some(until) = self.queued_answers_due(judged.roll, findings, common) {
+            return Break(Next::Wait(Timer::Stall.at(until).min(beat)));
+        }
         if let Some(until) = self.relinked_piece_due(common) {
             return Break(Next::Work(Timer::Silence.at(until)));
         }
@@ -188,6 +191,16 @@ impl Collection {
             until = until.max(times.deadline.min(dates.fired_at + TAKEOVER_DEADLINE));
         }
         (until > common.now).then_some(Timer::Stall.at(until))
+    }
+
+    /// On an outpaced coordinator's narrow link, a question to a busy host can queue for over a second. Until when the seal
+    /// waits for a host that has only just gone quiet. A storm's seals have [their own rule](Round::is_held_up_here).
+    fn queued_answers_due(&self, roll: Roll<'_>, findings: &[Finding], common: &Common) -> Option<Instant> {
+        let fleet = Some(&common.fleet).filter(|fleet| fleet.is_outpaced() && !fleet.is_storm())?;
+        let unreachable = findings.iter().filter(|found| found.gap.reason == GapReason::Unreachable);
+        let late = unreachable.filter_map(|found| found.host).chain(roll.tally.into_iter().flat_map(RollCall::awaited));
+        let stalled_until = late.filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
+        Some(stalled_until.min(self.dates.fired_at + DEADLINE + SILENCE)).filter(|&until| until > common.now)
     }
 
     /// A host that has just changed its link claims its records again at the closing round. Until when the seal waits for
