@@ -2,13 +2,15 @@
 //!
 //! A coordinator frees most blocks on another thread than the one that made them, and seconds later. mimalloc hands such a
 //! block back to its page, and later follows a list that runs through the blocks themselves, with a cache miss for each. An
-//! array of addresses touches no block. journal/a-traces-bytes.md has the measurements.
+//! array of addresses touches no block. Threads pass their surplus to each other through a *depot* of such arrays.
+//! journal/a-traces-bytes.md and journal/cold-caches.md have the measurements.
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use mimalloc::MiMalloc;
 
@@ -17,6 +19,10 @@ const LARGEST: usize = 16 << 10;
 const CLASSES: usize = class_of(LARGEST).0 + 1;
 /// A thread keeps at most 14 MB.
 const MOST_OF_A_CLASS: usize = 128;
+/// Blocks go to and from the depot so many at a time.
+const BATCH: usize = MOST_OF_A_CLASS / 2;
+/// Of one class, the depot keeps at most so many blocks and bytes. One round of a storm frees thousands of traces at once.
+const MOST_IN_DEPOT: (usize, usize) = (8192, 8 << 20);
 
 static IS_ON: AtomicBool = AtomicBool::new(false);
 
@@ -43,6 +49,48 @@ fn served(layout: Layout) -> (Option<usize>, Layout) {
     (Some(class), Layout::from_size_align(size, ALIGN).unwrap_or(layout))
 }
 
+/// The free blocks of one class that any thread may take.
+struct Depot {
+    len: usize,
+    batches: [[*mut u8; BATCH]; MOST_IN_DEPOT.0 / BATCH],
+}
+
+// SAFETY: the blocks are free, and belong to no thread.
+unsafe impl Send for Depot {}
+
+impl Depot {
+    fn of(class: usize) -> MutexGuard<'static, Self> {
+        static ALL: [Mutex<Depot>; CLASSES] =
+            [const { Mutex::new(Depot { len: 0, batches: [[std::ptr::null_mut(); _]; _] }) }; _];
+        ALL[class].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn pop(&mut self) -> Option<[*mut u8; BATCH]> {
+        self.len = self.len.checked_sub(1)?;
+        Some(self.batches[self.len])
+    }
+
+    fn push(&mut self, batch: [*mut u8; BATCH], block_size: usize) -> Option<()> {
+        *self.batches.get_mut(self.len).filter(|_| self.len * BATCH * block_size < MOST_IN_DEPOT.1)? = batch;
+        self.len += 1;
+        Some(())
+    }
+}
+
+/// Call it now and then, since each block in the depot keeps its page from going back to the system.
+pub fn empty_depot() {
+    for class in 0..CLASSES {
+        let batches = std::iter::from_fn(|| Depot::of(class).pop()).take(MOST_IN_DEPOT.0 / BATCH);
+        batches.flatten().for_each(give_back);
+    }
+}
+
+/// For a block that has just left a cache or the depot.
+fn give_back(block: *mut u8) {
+    // SAFETY: mimalloc made the block, and it is free.
+    unsafe { libmimalloc_sys::mi_free(block.cast()) }
+}
+
 /// Each address is of a free block of its class, which nothing else refers to.
 struct Cache {
     lens: [Cell<usize>; CLASSES],
@@ -63,27 +111,51 @@ impl Cache {
     }
 
     #[inline(always)]
-    fn pop(&self, class: usize) -> Option<*mut u8> {
-        let len = self.lens[class].get().checked_sub(1)?;
+    fn pop(&self, class: usize, layout: Layout) -> Option<*mut u8> {
+        let len = self.lens[class].get().checked_sub(1).or_else(|| self.refill(class, layout))?;
         self.lens[class].set(len);
         Some(self.blocks[class].get(len)?.get())
     }
 
     #[inline(always)]
-    fn push(&self, class: usize, block: *mut u8) -> Option<()> {
-        self.blocks[class].get(self.lens[class].get())?.set(block);
+    fn push(&self, class: usize, block: *mut u8, size: usize) -> Option<()> {
+        self.blocks[class].get(self.lens[class].get()).or_else(|| self.unload(class, size))?.set(block);
         self.lens[class].update(|len| len + 1);
         Some(())
+    }
+
+    /// Gives an empty class a batch from the depot or else a new one, and returns the place of its last block.
+    #[cold]
+    fn refill(&self, class: usize, layout: Layout) -> Option<usize> {
+        let kept = Depot::of(class).pop();
+        // SAFETY: a class's layout is not empty.
+        let batch = kept.unwrap_or_else(|| std::array::from_fn(|_| unsafe { MiMalloc.alloc(layout) }));
+        let places = self.blocks[class].iter().zip(batch.into_iter().filter(|block| !block.is_null()));
+        places
+            .fold(0usize, |len, (place, block)| {
+                place.set(block);
+                len + 1
+            })
+            .checked_sub(1)
+    }
+
+    /// Moves a batch of a full class to the depot or else to mimalloc, and returns the first free place.
+    #[cold]
+    fn unload(&self, class: usize, size: usize) -> Option<&Cell<*mut u8>> {
+        let surplus = self.blocks[class].last_chunk()?;
+        let batch = surplus.each_ref().map(Cell::get);
+        if Depot::of(class).push(batch, size).is_none() {
+            batch.into_iter().for_each(give_back);
+        }
+        self.lens[class].set(MOST_OF_A_CLASS - BATCH);
+        surplus.first()
     }
 }
 
 impl Drop for Cache {
     fn drop(&mut self) {
-        for class in 0..CLASSES {
-            while let Some(block) = self.pop(class) {
-                // SAFETY: mimalloc made the block, and it is free.
-                unsafe { libmimalloc_sys::mi_free(block.cast()) }
-            }
+        for (blocks, len) in self.blocks.iter().zip(&self.lens) {
+            blocks[..len.take()].iter().map(Cell::get).for_each(give_back);
         }
     }
 }
@@ -97,7 +169,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let (class, layout) = served(layout);
         // SAFETY: the layout is no smaller than the caller's.
-        Cache::with(|cache| cache.pop(class?)).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        Cache::with(|cache| cache.pop(class?, layout)).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
     #[inline]
@@ -110,7 +182,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let (class, layout) = served(layout);
         // SAFETY: mimalloc made the block with this layout.
-        Cache::with(|cache| cache.push(class?, block)).unwrap_or_else(|| unsafe { MiMalloc.dealloc(block, layout) });
+        Cache::with(|cache| cache.push(class?, block, layout.size()))
+            .unwrap_or_else(|| unsafe { MiMalloc.dealloc(block, layout) });
     }
 
     #[inline]

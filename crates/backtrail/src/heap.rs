@@ -118,6 +118,7 @@ fn tend(arena: &MmapRaw) {
     // The allocator returns pages only while it is being used, and a node may be idle after a storm.
     loop {
         std::thread::sleep(RETURN_EVERY / 6);
+        crate::allocator::empty_depot();
         // SAFETY: any thread may call it at any time, and it frees no block that is in use.
         unsafe { mi::mi_collect(false) }
     }
