@@ -26,6 +26,7 @@ mod obligation;
 mod roll_call;
 mod search;
 mod shape;
+mod sorted;
 
 pub use backtrail_model::time::Instant;
 pub use closing::Closing;

@@ -2,13 +2,19 @@
 //!
 //! One tally serves every trace of its round, and a trace pays only for the hosts that are in doubt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use backtrail_model::{Crumb, Doubt, HostId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Instant;
+use crate::sorted::Sorted;
+
+/// A tally's answers are split into so many shards by their hosts' IDs. A coordinator's frames leave by the same rule, so the
+/// answers of one moment change few shards.
+const SHARDS: u64 = 32;
 
 /// A host's word that it holds no record which it has not sent or claimed, given after it had read all its sources. Each
 /// moment is the latest at which that loss can have happened.
@@ -81,18 +87,19 @@ impl Answer {
     }
 }
 
+/// It is cheap to clone, since each snapshot of a coordinator has the tally as it then stood.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RollCall {
     asked_at: Instant,
-    awaited: BTreeSet<HostId>,
-    answers: BTreeMap<HostId, Answer>,
+    awaited: Sorted<HostId>,
+    answers: BTreeMap<u64, Arc<BTreeMap<HostId, Answer>>>,
     /// The hosts that have answered, by their latest loss of each sort.
-    lost: BTreeSet<(Instant, HostId)>,
-    forgot: BTreeSet<(Instant, HostId)>,
+    lost: Sorted<(Instant, HostId)>,
+    forgot: Sorted<(Instant, HostId)>,
     /// Likewise, by when they joined.
-    joined: BTreeSet<(Instant, HostId)>,
-    first_pools: BTreeSet<(Instant, HostId)>,
-    stock_hosts: BTreeSet<HostId>,
+    joined: Sorted<(Instant, HostId)>,
+    first_pools: Sorted<(Instant, HostId)>,
+    stock_hosts: Sorted<HostId>,
 }
 
 impl RollCall {
@@ -111,12 +118,13 @@ impl RollCall {
         self.joined.extend(answer.joined_at.map(|at| (at, host)));
         self.first_pools.extend(answer.first_pool_at.map(|at| (at, host)));
         self.stock_hosts.extend(answer.has_stock_sdk.then_some(host));
-        self.answers.insert(host, answer);
+        Arc::make_mut(self.answers.entry(host.0 % SHARDS).or_default()).insert(host, answer);
     }
 
     /// Amends a host's answer. It claimed a trace that it had not pinned, and may have forgotten that since.
     pub fn hear_of_forgetting(&mut self, host: HostId, forgot_at: Instant) {
-        let Some(answer) = self.answers.get_mut(&host) else { return };
+        let shard = self.answers.get_mut(&(host.0 % SHARDS));
+        let Some(answer) = shard.and_then(|shard| Arc::make_mut(shard).get_mut(&host)) else { return };
         answer.has_nothing_new = false;
         if answer.forgot_at < Some(forgot_at) {
             answer
@@ -141,7 +149,7 @@ impl RollCall {
     }
 
     pub fn answer(&self, host: HostId) -> Option<&Answer> {
-        self.answers.get(&host)
+        self.answers.get(&(host.0 % SHARDS))?.get(&host)
     }
 
     /// The hosts that have answered, and have a stock SDK.
@@ -151,30 +159,30 @@ impl RollCall {
 
     /// The hosts whose first known pool was made then or later.
     pub(crate) fn first_pools_since(&self, moment: Instant) -> impl Iterator<Item = HostId> + '_ {
-        self.first_pools.range((moment, HostId(0))..).map(|&(_, host)| host)
+        self.first_pools.starting_at((moment, HostId(0))).map(|&(_, host)| host)
     }
 
     /// The hosts that have lost anything then or later, or may have joined since. One may come more than once.
     pub(crate) fn changed_since(&self, moment: Instant) -> impl Iterator<Item = HostId> + '_ {
         let lists = [&self.lost, &self.forgot, &self.joined].into_iter();
-        lists.flat_map(move |list| list.range((moment, HostId(0))..)).map(|&(_, host)| host)
+        lists.flat_map(move |list| list.starting_at((moment, HostId(0)))).map(|&(_, host)| host)
     }
 
     /// The losses of any age that its hosts have told of: up to two for each.
     pub(crate) fn losses(&self) -> usize {
-        self.lost.len() + self.forgot.len()
+        self.lost.iter().len() + self.forgot.iter().len()
     }
 
     /// The hosts that are silent or have lost records. One may come twice.
     ///
     /// An earlier roll call has vouched for the time before `vouched_until`, but not for a host that joined after it.
     pub(crate) fn unable(&self, since: Since, vouched_until: Instant) -> impl Iterator<Item = (HostId, Doubt)> + '_ {
-        let from = |moment| (moment, HostId(0))..;
+        let from = |moment| (moment, HostId(0));
         let lately = Since { lost: since.lost.max(vouched_until), forgot: since.forgot.max(vouched_until) };
-        let lossy = self.lost.range(from(lately.lost)).chain(self.forgot.range(from(lately.forgot)));
-        let newcomers = (lately != since).then(|| self.joined.range(from(vouched_until))).into_iter().flatten();
+        let lossy = self.lost.starting_at(from(lately.lost)).chain(self.forgot.starting_at(from(lately.forgot)));
+        let newcomers = (lately != since).then(|| self.joined.starting_at(from(vouched_until))).into_iter().flatten();
         let lossy = lossy.chain(newcomers).flat_map(move |&(_, host)| {
-            let answer = &self.answers[&host];
+            let answer = &self.answers[&(host.0 % SHARDS)][&host];
             let since = if answer.joined_at >= Some(vouched_until) { since } else { lately };
             answer.losses(since).map(move |doubt| (host, doubt))
         });
