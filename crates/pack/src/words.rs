@@ -29,7 +29,7 @@ const FIRST_SHORT: usize = LONGEST + 1;
 const FIRST_LONG: usize = 192;
 const SHORT_WORDS: usize = FIRST_LONG - FIRST_SHORT;
 const NUMBERED_WORDS: usize = SHORT_WORDS + ((256 - FIRST_LONG) << 8);
-const MOST_SLOTS: usize = 1 << 12;
+const MOST_PAIRS: usize = 1 << 11;
 /// Text is looked at this many bytes at a time.
 const WINDOW: usize = 64;
 /// For the codes of a window, which has at most 32 words.
@@ -39,14 +39,16 @@ pub const SLACK: usize = WINDOW + 16;
 
 /// Writes words, reusing its table.
 pub struct Encoder {
-    /// The latest word with each hash: its bytes, padded to 13; its length; and its code, whose first byte is the low.
-    /// The word that it displaced is in the other slot of its pair.
-    slots: Box<[[u8; 16]; MOST_SLOTS]>,
+    pairs: Box<[Pair; MOST_PAIRS]>,
 }
+
+/// The first word with some hash, which is likely to be a common one, and the latest. Each is its bytes, padded to 13; its
+/// length; and its code, whose first byte is the low.
+type Pair = [[u8; 16]; 2];
 
 impl Default for Encoder {
     fn default() -> Self {
-        Self { slots: Box::new([[0; 16]; _]) }
+        Self { pairs: Box::new([Pair::default(); _]) }
     }
 }
 
@@ -82,9 +84,9 @@ impl Encoder {
     pub fn encode(&mut self, texts: [(&[u8], &[Range<u32>]); 2], codes: &mut Vec<u8>, letters: &mut Vec<u8>) {
         let parts = texts.into_iter().flat_map(|(bytes, parts)| parts.iter().map(move |part| (bytes, part)));
         let len: usize = parts.clone().map(|(_, part)| part.len()).sum();
-        let last_slot = (((len / 2).next_power_of_two() - 1) % MOST_SLOTS) | 1;
-        self.slots[..=last_slot].fill([0; 16]);
-        let mut table = Table { slots: &mut self.slots, last_slot, count: 0, letters };
+        let last_pair = ((len / 4).next_power_of_two() - 1) % MOST_PAIRS;
+        self.pairs[..=last_pair].fill(Pair::default());
+        let mut table = Table { pairs: &mut self.pairs, last_pair, count: 0, letters };
         for (bytes, part) in parts {
             if part.len() > LONGEST_PART && bytes[part.start as usize..][..LONGEST_PART].contains(&b'\n') {
                 codes.push(VERBATIM);
@@ -102,9 +104,9 @@ impl Encoder {
 }
 
 struct Table<'a> {
-    slots: &'a mut [[u8; 16]; MOST_SLOTS],
-    /// A short text uses only the first slots, so that it need not clear them all.
-    last_slot: usize,
+    pairs: &'a mut [Pair; MOST_PAIRS],
+    /// A short text uses only the first pairs, so that it need not clear them all.
+    last_pair: usize,
     count: usize,
     letters: &'a mut Vec<u8>,
 }
@@ -127,17 +129,18 @@ impl Table<'_> {
             let ample = u8x16::from_array(*window[start % WINDOW..].first_chunk().expect("slack follows"));
             let word = ample & u8x16::from_array(FRAMES[len][0]) | u8x16::from_array(FRAMES[len][1]);
             let [low, high]: [u64; 2] = bytemuck::cast(word);
-            let place = ((low ^ high).wrapping_mul(ODD) >> 52) as usize & self.last_slot;
-            let is_it = |slot: &[u8; 16]| u8x16::from_array(*slot).simd_eq(word).to_bitmask() & 0x3fff == 0x3fff;
-            let is_known = is_it(&self.slots[place]) || {
-                self.slots.swap(place, place ^ 1);
-                is_it(&self.slots[place])
+            let pair = &mut self.pairs[((low ^ high).wrapping_mul(ODD) >> 53) as usize & self.last_pair];
+            // One branch serves both slots, since which of them has a word cannot be predicted. No word's code is zero.
+            let code_in = |slot: &[u8; 16]| {
+                let is_it = u8x16::from_array(*slot).simd_eq(word).to_bitmask() & 0x3fff == 0x3fff;
+                select_unpredictable(is_it, u16::from_le_bytes([slot[14], slot[15]]), 0)
             };
-            let slot = &mut self.slots[place];
-            let code = if is_known {
-                [slot[14], slot[15]]
+            let known = code_in(&pair[0]) | code_in(&pair[1]);
+            let code = if known != 0 {
+                known.to_le_bytes()
             } else {
                 if self.count < NUMBERED_WORDS {
+                    let slot = &mut pair[usize::from(pair[0][LONGEST] != 0)];
                     *slot = word.to_array();
                     slot[14..].copy_from_slice(&code(self.count));
                     self.count += 1;
