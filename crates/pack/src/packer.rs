@@ -57,6 +57,8 @@ impl<'a> Item<'a> {
         if let Some(seal) = self.seal() {
             fetch(&seal.triggers[..]);
             fetch(&seal.skeleton[..]);
+            seal.headline.cause.as_deref().inspect(|&cause| fetch(cause));
+            seal.headline.longest_wait.as_deref().inspect(|&wait| fetch(wait));
         }
     }
 

@@ -47,6 +47,8 @@ impl Strings {
         self.bytes.clear();
         self.known.clear();
         self.new_text.clear();
+        // Stale slots would do no harm, but filling them in order brings them into the cache for far less than misses do.
+        self.slots.fill(0);
     }
 
     /// Writes the string that has been appended to `bytes` from `start` on, and returns its xxh3.

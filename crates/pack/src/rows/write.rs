@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::proto::{read_varint, write_varint};
 use backtrail_rules::has_failed;
 use backtrail_span::group::Fixed;
@@ -69,6 +70,7 @@ impl RowWriter {
     pub fn begin_block(&mut self) {
         self.shape.clear();
         self.noise.bytes.clear();
+        fetch(&*self.noise.slots);
         self.strings.begin_block();
         self.templates.clear();
         self.layouts.clear();
