@@ -30,7 +30,7 @@ impl Coordinator {
         Ok(())
     }
 
-    pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares }: Inbound) {
+    pub(crate) fn handle_inbound(&mut self, now: Duration, Inbound { reads, messages, shares, .. }: Inbound) {
         self.set_time(now);
         let mut messages = messages.into_iter();
         let handle = |read: &Read| {

@@ -15,9 +15,9 @@ use crate::ids::{LinkId, MOST_PARTS};
 /// Waiting for more than this would save nothing.
 const MOST_READS: usize = 128;
 const MOST_ITEMS_IN_A_SHARE: usize = 128;
-const USUAL_ITEMS: usize = 16;
+const FEWEST_ITEMS: usize = 8;
 /// The usual length of a piece's facts, digest and spans.
-const USUAL_ITEM_BYTES: usize = 512;
+const USUAL_ITEM_BYTES: usize = 448;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbound {
@@ -25,9 +25,29 @@ pub(crate) struct Inbound {
     /// Those that concern no one trace, in the order of the reads.
     pub messages: Vec<ToCoordinator>,
     pub shares: [Share; MOST_PARTS],
+    /// A moving mean of the items in the largest share of each earlier batch.
+    usual_items: usize,
 }
 
 impl Inbound {
+    /// Leaves an empty batch that expects to grow as large.
+    pub(crate) fn take(&mut self) -> Self {
+        let largest = self.shares.iter().map(|share| share.items.len()).max().unwrap_or(0);
+        let usual_items = (3 * self.usual_items + largest.min(MOST_ITEMS_IN_A_SHARE)) / 4;
+        std::mem::replace(self, Self { usual_items, ..Self::default() })
+    }
+
+    /// A part's share, which has room for a usual batch.
+    pub(crate) fn share(&mut self, part: usize) -> &mut Share {
+        let (share, items) = (&mut self.shares[part], self.usual_items + FEWEST_ITEMS);
+        if share.items.capacity() == 0 {
+            share.items.reserve(items);
+            share.contents.spans.reserve(items);
+            share.contents.bytes.reserve(items * USUAL_ITEM_BYTES);
+        }
+        share
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.reads.len() >= MOST_READS || self.shares.iter().any(|share| share.items.len() >= MOST_ITEMS_IN_A_SHARE)
     }
@@ -54,16 +74,6 @@ pub(crate) struct Share {
 }
 
 impl Share {
-    /// Makes room at once for a usual batch.
-    pub(crate) fn open(&mut self) -> &mut Self {
-        if self.items.capacity() == 0 {
-            self.items.reserve(USUAL_ITEMS);
-            self.contents.spans.reserve(USUAL_ITEMS);
-            self.contents.bytes.reserve(USUAL_ITEMS * USUAL_ITEM_BYTES);
-        }
-        self
-    }
-
     /// Another core has written it. Most of its bytes are not read yet.
     pub(crate) fn fetch(&self) {
         fetch(&self.items[..]);

@@ -152,13 +152,13 @@ impl LinkIntake {
             }
         };
         let place = sorter.inbound.reads.len() as u32;
-        sorter.inbound.shares[part].open().items.push((place, item));
+        sorter.inbound.share(part).items.push((place, item));
         Ok(())
     }
 
     fn unpack(&self, parcel: Parcel<'_>, part: usize, sorter: &mut Sorter) -> Result<Arrival, IntakeError> {
         self.has_hello.then_some(()).ok_or(IntakeError::NoHello)?;
-        let contents = &mut sorter.inbound.shares[part].open().contents;
+        let contents = &mut sorter.inbound.share(part).contents;
         let (facts, digest) = (contents.add_bytes(parcel.facts), contents.add_bytes(parcel.digest));
         let mut spans = Places::after(&contents.spans);
         for group in parcel.groups() {

@@ -45,7 +45,7 @@ pub(super) fn hand_over(inbox: &Inbox) {
 
 fn push(inbound: &mut Inbound, inbox: &Inbox) {
     if !inbound.reads.is_empty() {
-        inbox.push(Event::Messages(Box::new(std::mem::take(inbound))));
+        inbox.push(Event::Messages(Box::new(inbound.take())));
     }
 }
 
