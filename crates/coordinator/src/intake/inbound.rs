@@ -74,6 +74,10 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    pub(crate) fn offers(&self) -> impl Iterator<Item = &Offer> {
+        self.items.iter().filter_map(|(_, item)| if let Item::Offer(offer) = item { Some(&**offer) } else { None })
+    }
+
     /// Another core has written it. Most of its bytes are not read yet.
     pub(crate) fn fetch(&self) {
         fetch(&self.items[..]);

@@ -41,10 +41,11 @@ impl Turn<'_> {
 
     pub(super) fn advance_due(&mut self) {
         let mut due = self.table.take_due(self.shared.now, DECISIONS_PER_TURN);
+        let fleet = &self.shared.common().fleet;
         self.each_fetched(
             due.drain(..),
             |&ticket| Some(ticket),
-            |collection, _| collection.fetch_for_decision(),
+            |collection, _| collection.fetch_for_decision(fleet),
             Self::advance,
         );
     }

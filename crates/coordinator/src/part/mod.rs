@@ -15,6 +15,7 @@ mod table;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
 use backtrail_wire::store::{Manual, StoreReply};
 
@@ -224,6 +225,7 @@ impl Part {
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());
+            turn.fetch_for_offers(&share);
             turn.handle_share(share, &senders);
         }
         turn.read_waiting_offers();
@@ -273,6 +275,17 @@ impl Turn<'_> {
             }
             handle(self, item);
         }
+    }
+
+    /// Each offer is looked up in tables that no cache holds. Looking them all up in a row lets those misses overlap.
+    fn fetch_for_offers(&self, share: &Share) {
+        share.offers().for_each(fetch);
+        for offer in share.offers() {
+            self.table.ticket_of(offer.trace).inspect(|&ticket| self.table.fetch(0, ticket, |_| ()));
+            std::hint::black_box(self.recently.stored.contains(offer.trace.spread(0)));
+        }
+        let tickets = share.offers().filter_map(|offer| self.table.ticket_of(offer.trace));
+        tickets.for_each(|ticket| self.table.fetch(1, ticket, |_| ()));
     }
 
     /// Nothing may read a trace's round before this.

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Thread;
 use std::time::Duration;
 
+use backtrail_model::fetch::fetch;
 use backtrail_node::{Incoming, throttled};
 use backtrail_wire::link::ToAgent;
 use foldhash::HashMap;
@@ -107,11 +108,21 @@ impl Lane {
                 Order::Serve(id, incoming) => drop(spawn_local(Rc::clone(&self).serve(id, *incoming))),
                 Order::Act(actions) => {
                     // The runtime would otherwise refuse a task's 129th write.
-                    unconstrained(async { actions.into_iter().for_each(|(id, action)| self.act(id, action)) }).await;
+                    unconstrained(async { self.act_on_all(actions) }).await;
                     hand_over(&self.inbox);
                     yield_now().await;
                 }
             }
+        }
+    }
+
+    fn act_on_all(&self, actions: Vec<(LinkId, LinkAction)>) {
+        let mut actions = actions.into_iter();
+        while let Some((id, action)) = actions.next() {
+            if let Some((_, LinkAction::Send(next))) = actions.as_slice().first() {
+                fetch(&next[..]);
+            }
+            self.act(id, action);
         }
     }
 

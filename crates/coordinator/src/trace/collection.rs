@@ -321,13 +321,17 @@ impl Collection {
         self.spool.fetch_ends();
     }
 
-    pub(crate) fn fetch_for_decision(&self) {
+    pub(crate) fn fetch_for_decision(&self, fleet: &Fleet) {
         fetch(self.walk.iter().as_slice());
         fetch(&self.evidence.facts.visits[..]);
         fetch(&self.evidence.facts.calls[..]);
         if self.rolls.last.is_some() {
             self.evidence.unread.fetch();
             fetch(&self.triggers.notes[..]);
+            for host in self.walk.iter().take(super::USUAL).map(|stream| &fleet[stream.host]) {
+                fetch(&host.clock);
+                fetch(&host.info);
+            }
         }
     }
 
