@@ -63,7 +63,7 @@ impl Origin for LinkOrigin {
     }
 }
 
-/// The templates of a block's spans, in order. A fleet has far more templates than a cache holds, and five pointers lead
+/// The templates of a block's spans, in order. A fleet has far more templates than a cache holds, and four pointers lead
 /// to each. So they are looked up together, where the misses overlap, and each is prefetched shortly before its turn.
 pub struct Upcoming<'a> {
     /// `None` for a number that its link has not defined.

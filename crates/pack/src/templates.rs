@@ -46,11 +46,12 @@ pub(crate) fn shared_bytes(bytes: &[u8]) -> Arc<[u8]> {
 #[derive(Debug)]
 pub struct Prepared {
     pub layout: Arc<Layout>,
-    /// The layout's address, and the content of each constant field after its length. Templates that differ only in how
-    /// their values begin share it, and are one template in a block.
-    constants: Arc<[u8]>,
-    /// The start of each variable field that has a length, each after its length.
-    pub prefixes: Box<[u8]>,
+    /// Templates that differ only in how their values begin share it, and are one template in a block.
+    identity: Arc<[u8]>,
+    /// The content of each constant field, and then the prefixes, each after its length. A usual template has them inline,
+    /// since each further allocation would cost its spans a miss in the TLB.
+    texts: SmallVec<[u8; 208]>,
+    constants_len: u32,
     /// The hashes of its constants' terms, but for endpoints, which depend on the service.
     pub terms: SmallVec<[u64; 3]>,
     /// The xxh3 of each constant name. Only a malformed span has several.
@@ -89,11 +90,12 @@ impl Prepared {
             texts.extend_from_slice(constant_of(field));
             texts
         };
-        let prefixes = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(Vec::new(), append);
-        let bytes = layout.constants.iter().fold(Arc::as_ptr(&layout).addr().to_ne_bytes().into(), append);
-        let constants = shared_bytes(&bytes);
+        let constants = layout.constants.iter().fold(Vec::with_capacity(template.as_bytes().len()), append);
+        let identity = shared_bytes(&[&Arc::as_ptr(&layout).addr().to_ne_bytes()[..], &constants].concat());
+        let constants_len = constants.len() as u32;
+        let texts = layout.variables.iter().filter(|field| tag::has_length(field.tag)).fold(constants, append);
         let (may_fail, whole) = (template.may_tell_outcome(is_status_key), OnceLock::new());
-        Self { layout, constants, prefixes: prefixes[..].into(), terms, names, may_fail, whole }
+        Self { layout, identity, texts: SmallVec::from_slice(&texts), constants_len, terms, names, may_fail, whole }
     }
 
     fn layout_of(template: &Template) -> Arc<Layout> {
@@ -106,7 +108,7 @@ impl Prepared {
     }
 
     fn slots(&self) -> impl Iterator<Item = SlotRef<'_>> {
-        let (mut constants, mut prefixes) = (self.constants(), texts(&self.prefixes));
+        let (mut constants, mut prefixes) = (self.constants(), texts(self.prefixes()));
         self.layout.template.slots().zip(&self.layout.varies).map(move |(slot, &varies)| {
             let constant = match varies {
                 _ if !slot.role.has_content() => None,
@@ -125,19 +127,26 @@ impl Prepared {
     /// While both live, two templates have the same identity only if they have the same layout and constant fields.
     #[inline(always)]
     pub fn identity(&self) -> usize {
-        Arc::as_ptr(&self.constants).addr()
+        Arc::as_ptr(&self.identity).addr()
     }
 
     /// The content of each of the layout's constant fields.
     #[inline(always)]
     pub fn constants(&self) -> impl Iterator<Item = &[u8]> {
-        texts(&self.constants[size_of::<usize>()..])
+        texts(&self.texts[..self.constants_len as usize])
+    }
+
+    /// The start of each variable field that has a length, each after its length.
+    #[inline(always)]
+    pub fn prefixes(&self) -> &[u8] {
+        &self.texts[self.constants_len as usize..]
     }
 
     pub fn fetch_parts(&self) {
-        fetch(&self.prefixes[..]);
-        fetch(&self.constants[..]);
-        fetch(&self.terms[..]);
+        if self.texts.spilled() {
+            fetch(&self.texts[..]);
+        }
+        self.whole.get().inspect(|&whole| fetch(&**whole));
     }
 }
 

@@ -104,7 +104,7 @@ impl RowWriter {
         for &name in &template.names {
             terms.extend(origin.services().iter().map(|&service| term::endpoint_hash(service, name)));
         }
-        let (layout, mut prefixes, values) = (&*template.layout, &*template.prefixes, &mut &*all_values);
+        let (layout, mut prefixes, values) = (&*template.layout, template.prefixes(), &mut &*all_values);
         let duration = unzigzag(read_varint(values)?);
         for &field in &layout.variables {
             match field.kind {
