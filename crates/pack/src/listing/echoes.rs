@@ -19,7 +19,6 @@ use backtrail_span::{unzigzag, zigzag};
 
 use super::Head;
 use super::sources::host_id;
-use crate::ODD;
 use crate::ample::push_short;
 
 mod kind {
@@ -61,8 +60,8 @@ impl<'a> Spans<'a> {
 
 /// Finds echoes, reusing its table.
 pub struct Finder {
-    /// By a hash of its word, the place of a key. It may be stale.
-    slots: Box<[u16; SLOTS]>,
+    /// By a hash of its word, the word's first two bytes and the place of its key. It may be stale.
+    slots: Box<[(u16, u16); SLOTS]>,
     keys: Vec<Key>,
 }
 
@@ -76,7 +75,7 @@ struct Key {
 
 impl Default for Finder {
     fn default() -> Self {
-        Self { slots: Box::new([0; _]), keys: Vec::new() }
+        Self { slots: Box::new([(0, 0); _]), keys: Vec::new() }
     }
 }
 
@@ -91,14 +90,8 @@ impl Finder {
     ) {
         let last_slot = self.index(&spans.heads[..spans.heads.len().min(MOST_HEADS)], hosts);
         let (mut done, mut at, mut last_place, mut last_start) = (0, 0, 0, 0);
-        while let Some(&word) = skeleton[at..].first_chunk().filter(|_| !self.keys.is_empty()) {
-            let word = u64::from_le_bytes(word);
-            let found = usize::from(self.slots[slot_of(word << 16) & last_slot]);
-            let key = self.keys[found.min(self.keys.len() - 1)];
-            if key.word != word << 16 {
-                at += 1;
-                continue;
-            }
+        while let Some((skipped, word, key)) = self.next_key(&skeleton[at..], last_slot) {
+            at += skipped;
             let (place, rest) = (usize::from(key.head), &skeleton[at..]);
             let head = &spans.heads[place];
             let (kind, len) = if key.is_host {
@@ -123,13 +116,23 @@ impl Finder {
         literals.extend_from_slice(&skeleton[done..]);
     }
 
+    /// The first place in `bytes` at which a key's word begins, the eight bytes there, and that key.
+    #[inline(always)]
+    fn next_key(&self, bytes: &[u8], last_slot: usize) -> Option<(usize, u64, Key)> {
+        bytes.array_windows().map(|&word| u64::from_le_bytes(word)).enumerate().find_map(|(at, word)| {
+            let (start, place) = self.slots[slot_of(word) & last_slot];
+            let key = if start == word as u16 { *self.keys.get(usize::from(place))? } else { return None };
+            (key.word == word << 16).then_some((at, word, key))
+        })
+    }
+
     /// Returns the last slot in use. A usual trace uses few, which then stay in the cache.
     fn index(&mut self, heads: &[Head], hosts: &[u64]) -> usize {
         let (last_slot, mut source) = (((32 * heads.len()).next_power_of_two() - 1) % SLOTS, None);
         self.keys.clear();
         for (&Head { id, source: its_source, .. }, head) in heads.iter().zip(0..) {
             let mut add = |word: u64, is_host| {
-                self.slots[slot_of(word << 16) & last_slot] = self.keys.len() as u16;
+                self.slots[slot_of(word) & last_slot] = (word as u16, self.keys.len() as u16);
                 self.keys.push(Key { word: word << 16, head, is_host });
             };
             add(id, false);
@@ -141,9 +144,10 @@ impl Finder {
     }
 }
 
+/// Only the first six bytes count. The factor is not that by which near IDs differ.
 #[inline(always)]
 fn slot_of(word: u64) -> usize {
-    ((word ^ word >> 29).wrapping_mul(ODD) >> 48) as usize % SLOTS
+    (word.wrapping_mul(0xbf58_476d_1ce5 << 16) >> (64 - SLOTS.ilog2())) as usize
 }
 
 /// `bytes` begin with the head's ID. If that begins its node, returns the node's kind and length.
