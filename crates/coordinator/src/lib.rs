@@ -27,6 +27,7 @@ mod rulings;
 mod settings;
 mod shell;
 mod snapshot;
+mod spare;
 mod stats;
 mod time;
 mod trace;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::{ClusterKey, OperationKey, Text, Ticket};
 use backtrail_rules::Merger;
 use backtrail_wire::store::{SealResult, StoreRequest};
@@ -12,8 +13,11 @@ pub(super) struct Names(BTreeMap<Ticket, Vec<(Text, OperationKey, Text)>>);
 
 impl Names {
     pub(super) fn note_seals(&mut self, requests: &[StoreRequest], key: ClusterKey, merger: &Merger) {
-        for request in requests {
-            let StoreRequest::Seal(seal) = request else { continue };
+        let seals =
+            || requests.iter().filter_map(|it| if let StoreRequest::Seal(seal) = it { Some(&**seal) } else { None });
+        seals().for_each(fetch);
+        seals().for_each(|seal| fetch(&seal.triggers[..]));
+        for seal in seals() {
             let causes = seal.triggers.iter().map(|note| (&note.cause.service, &note.cause.operation));
             for (service, name) in causes.chain([(&seal.headline.service, &seal.headline.operation)]) {
                 let operation = key.operation(name);

@@ -31,6 +31,12 @@ impl Fleet {
         self.contacts[index as usize] = contact;
     }
 
+    /// Reading the tables in order costs far less than missing each of their lines by itself.
+    pub(crate) fn fetch_contacts(&self) {
+        self.contacts.chunks(256).for_each(fetch);
+        self.by_id.values().for_each(fetch);
+    }
+
     fn contact(&self, index: HostIndex) -> Option<&Contact> {
         self.contacts.get(index as usize).filter(|contact| contact.generation != 0)
     }

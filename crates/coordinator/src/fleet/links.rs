@@ -164,8 +164,8 @@ impl Links {
     }
 
     fn send(&mut self, link: &mut Link, outbox: &mut Outbox, now: Instant) {
-        let room = outbox.messages.len() + 4;
-        let mut messages = std::mem::replace(&mut outbox.messages, Vec::with_capacity(room.min(64)));
+        let room = outbox.messages.len() * 5 / 4 + 4;
+        let mut messages = std::mem::replace(&mut outbox.messages, Vec::with_capacity(room.min(1024)));
         let wants_answer = |message: &ToAgent| {
             matches!(message, ToAgent::Ask { .. } | ToAgent::Allow { .. } | ToAgent::RollCall(_) | ToAgent::Ping)
         };

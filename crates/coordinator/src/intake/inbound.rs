@@ -11,6 +11,7 @@ use backtrail_wire::link::{Offer, ToCoordinator};
 use backtrail_wire::uplink::Label;
 
 use crate::ids::{LinkId, MOST_PARTS};
+use crate::spare::fetch_spare;
 
 /// Waiting for more than this would save nothing.
 const MOST_READS: usize = 128;
@@ -74,6 +75,14 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    /// Adds an item whose contents have been added, with the place of its read.
+    pub(crate) fn push(&mut self, read: u32, item: Item) {
+        self.items.push((read, item));
+        fetch_spare(&mut self.items, 1);
+        fetch_spare(&mut self.contents.spans, 1);
+        fetch_spare(&mut self.contents.bytes, USUAL_ITEM_BYTES);
+    }
+
     pub(crate) fn offers(&self) -> impl Iterator<Item = &Offer> {
         self.items.iter().filter_map(|(_, item)| if let Item::Offer(offer) = item { Some(&**offer) } else { None })
     }

@@ -152,7 +152,7 @@ impl LinkIntake {
             }
         };
         let place = sorter.inbound.reads.len() as u32;
-        sorter.inbound.share(part).items.push((place, item));
+        sorter.inbound.share(part).push(place, item);
         Ok(())
     }
 

@@ -52,6 +52,8 @@ pub(crate) type Senders = Arc<[Option<Sender>]>;
 
 /// A few milliseconds' work. An offer that is left unread has no pins.
 const OFFERS_PER_TURN: usize = 6000;
+/// Prefetching so many hosts' contacts takes about as long as one item's cache misses on them.
+const HOSTS_FETCHED_FOR_AN_ITEM: usize = 16;
 /// What a trace is taken to hold until some have been measured: the design's 40 spans of 500 bytes.
 const USUAL_BYTES: u64 = 20_000;
 
@@ -222,6 +224,11 @@ impl Part {
         turn.sort_out_giants(input);
         input.errands.retain(|errand| !turn.renumber(errand));
         input.errands.retain(|errand| !matches!(*errand, Errand::Hit(hit) if turn.take_early_hit(hit)));
+        if HOSTS_FETCHED_FOR_AN_ITEM * input.shares.iter().map(|(share, _)| share.items.len()).sum::<usize>()
+            > common.fleet.len()
+        {
+            common.fleet.fetch_contacts();
+        }
         let mut shares = input.shares.drain(..);
         while let Some((share, senders)) = shares.next() {
             shares.as_slice().first().inspect(|(next, _)| next.fetch());

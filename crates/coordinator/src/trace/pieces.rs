@@ -130,6 +130,9 @@ impl Collection {
         if !(has_work && facts.marks.is_empty() && facts.visits.iter().all(Visit::is_whole)) {
             return None;
         }
+        if facts.calls.len() > 1 {
+            self.walk.fetch_room();
+        }
         self.evidence.unread_root = evidence.unread_root.or_else(|| root_host(&facts.visits, self.trace));
         let dialled = Leads::dialled(&facts.calls, fleet);
         self.keep_unread(from, piece, delivered, shared);

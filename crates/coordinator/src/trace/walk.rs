@@ -11,6 +11,7 @@ use super::few::Few;
 use super::grants::FIRST_ALLOWANCE;
 use crate::fleet::Fleet;
 use crate::ids::HostIndex;
+use crate::spare::fetch_spare;
 
 /// One host of the walk, and its stream of records.
 #[derive(Debug)]
@@ -239,6 +240,12 @@ impl Walk {
 
     pub(crate) fn reserve_usual(&mut self) {
         self.streams.reserve(USUAL.saturating_sub(self.streams.len()));
+        self.fetch_room();
+    }
+
+    /// For the hosts that one piece or offer usually names.
+    pub(super) fn fetch_room(&mut self) {
+        fetch_spare(&mut self.streams, USUAL / 4);
     }
 
     pub(crate) fn entry(&mut self, index: HostIndex, id: HostId) -> &mut Stream {
