@@ -17,7 +17,7 @@ use backtrail_model::plain::append;
 use backtrail_model::{Crumb, HostId};
 use backtrail_proof::{Begin, Call, CallId, FRESH, Facts, Mark, Reply, Sent, Visit, VisitId};
 use serde::de::DeserializeOwned;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 mod visit_flag {
     pub const BEGAN: u16 = 1;
@@ -52,7 +52,8 @@ const PLACED: u64 = 1 << 34;
 /// Set in the place of [`IDENTIFIED`] where the identities have the span's name in their frame. They cannot be compared with today's.
 const FORMERLY_IDENTIFIED: u64 = 1 << 32;
 
-pub type Crumbs = SmallVec<[Crumb; 32]>;
+/// A usual piece's are inline, and yet move without a call.
+pub type Crumbs = SmallVec<[Crumb; 7]>;
 
 /// The bytes are not facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,18 +67,29 @@ fn pool_of(visit: &Visit) -> Crumb {
     Crumb { host: visit.id.host, epoch_tag: visit.epoch_tag }
 }
 
-/// Appends [tidy](Facts::tidy) facts, and any further `crumbs`. A visit or mark of host zero is the writer's own.
-pub fn write(facts: &Facts, mut crumbs: Crumbs, out: &mut Vec<u8>) {
+/// In the crumbs' own order, and compared without a branch.
+fn number(crumb: Crumb) -> u128 {
+    u128::from(crumb.host.0) << 64 | u128::from(crumb.epoch_tag)
+}
+
+/// Appends [tidy](Facts::tidy) facts, and any `further` crumbs. A visit or mark of host zero is the writer's own.
+pub fn write(facts: &Facts, further: Crumbs, out: &mut Vec<u8>) {
     const OWN: Crumb = Crumb { host: HostId(0), epoch_tag: 0 };
-    crumbs.push(OWN);
+    let mut crumbs: SmallVec<[Crumb; 32]> = smallvec![OWN];
     crumbs.extend(facts.visits.iter().map(pool_of));
-    crumbs.extend(facts.visits.iter().filter_map(|visit| visit.begin?.caller));
-    crumbs.extend(facts.calls.iter().filter_map(|call| call.reply?.replier));
+    crumbs.sort_unstable();
+    // In a whole trace every caller and replier has a visit, and then the list is in order already.
+    let (visited, callers) = (crumbs.len(), facts.visits.iter().filter_map(|visit| visit.begin?.caller));
+    for crumb in callers.chain(facts.calls.iter().filter_map(|call| call.reply?.replier)).chain(further) {
+        if crumbs[..visited].binary_search_by_key(&number(crumb), |&it| number(it)).is_err() {
+            crumbs.push(crumb);
+        }
+    }
     crumbs.sort_unstable();
     crumbs.dedup();
-    let place = |crumb: Crumb| crumbs.partition_point(|&listed| listed < crumb);
+    let place = |crumb: Crumb| crumbs.partition_point(|&listed| number(listed) < number(crumb));
     append(&(crumbs.len() - 1), out);
-    for crumb in &crumbs[1..] {
+    for &crumb in &crumbs[1..] {
         out.extend_from_slice(&(u128::from(crumb.host.0) << 24 | u128::from(crumb.epoch_tag)).to_le_bytes()[..9]);
     }
 

@@ -20,7 +20,7 @@ use crate::time::{Micros, millis};
 /// began, and in no larger buffer than this.
 pub(super) const LONGEST_UNREAD: Micros = millis(1500);
 const LARGEST_BUFFER: usize = 256 << 10;
-/// A larger trace's pieces are read as they come.
+/// A larger trace's pieces are read as they come. A piece's place must fit in a byte.
 const MOST_PIECES: usize = 128;
 
 /// The [`Contents`] of a batch of pieces, whose bytes their traces can keep.
@@ -117,9 +117,15 @@ impl Collection {
         }
         evidence.facts.visits.reserve(pieces.len());
         evidence.facts.calls.reserve(pieces.len());
-        for &Piece { ref bytes, pool, stream, facts, digest, .. } in &pieces {
+        pieces.iter().for_each(|piece| evidence.digest.add(&piece.bytes[piece.digest.range()]));
+        // Facts are large, and are then nearly tidy as they are read.
+        let mut order: SmallVec<[u64; 2 * USUAL]> =
+            pieces.iter().zip(0..).map(|(piece, place)| piece.pool.host.0 << 8 | place).collect();
+        order.sort_unstable();
+        for &Piece { ref bytes, pool, stream, facts, .. } in
+            order.into_iter().map(|key| &pieces[usize::from(key as u8)])
+        {
             facts::read(&bytes[facts.range()], pool, stream, &mut evidence.facts).expect("they were read as they came");
-            evidence.digest.add(&bytes[digest.range()]);
         }
         let count = pieces.iter().map(|piece| piece.groups.len()).sum();
         let groups = pieces.iter_mut().flat_map(|Piece { bytes, pool, groups, .. }| {
