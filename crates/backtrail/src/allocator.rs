@@ -114,6 +114,7 @@ impl Cache {
     fn pop(&self, class: usize, layout: Layout) -> Option<*mut u8> {
         let len = self.lens[class].get().checked_sub(1).or_else(|| self.refill(class, layout))?;
         self.lens[class].set(len);
+        branches::prefetch_read_data::<u8, 0>(self.blocks[class].get(len.saturating_sub(1))?.get());
         Some(self.blocks[class].get(len)?.get())
     }
 
