@@ -18,7 +18,7 @@ const FRAMES_PER_S_STRAINED: i64 = 1000;
 const MAX_FLUSH_INTERVAL: Micros = millis(100);
 const PHASE_STEP: Micros = MAX_FLUSH_INTERVAL.over(PHASES as i64);
 /// Phases are flushed together only up to this many links, so that no queue in the network gets a large burst.
-const LINKS_IN_A_STEP: i64 = 32;
+const LINKS_IN_A_STEP: i64 = 128;
 /// A frame waits this long for the answer to the last one, so that a slow host or network gets fewer, larger frames.
 const AWAIT_ANSWER: Micros = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
@@ -58,7 +58,7 @@ impl Links {
 
     /// How often parts are lent. A walk waits for its frames anyway, and each turn costs a snapshot and a thread's wake-up.
     pub(crate) fn turn_interval(&self) -> Micros {
-        (self.interval / 8).max(PHASE_STEP)
+        (self.interval / 4).max(PHASE_STEP)
     }
 
     /// How often frames fall due. Waking a thread costs as much as several frames, so a small fleet's phases go together.

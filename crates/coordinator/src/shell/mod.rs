@@ -45,7 +45,7 @@ pub struct Config {
     /// The store nodes, as host:port.
     #[arg(long, env = "BACKTRAIL_STORES", default_value = "127.0.0.1:7430", value_delimiter = ',', value_parser = parse::peer_address)]
     pub stores: Vec<String>,
-    /// The cores to use. Decisions and packing can each use them all, and links half. The default is every core, up to 8.
+    /// The cores to use. Decisions and packing can each use them all. The default is every core, up to 8.
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// Memory for spans. Past it, pulls are delayed. The process needs about twice this at its busiest.
@@ -84,9 +84,9 @@ impl Config {
         self.threads.map_or(cores, std::num::NonZeroUsize::get)
     }
 
-    /// The number of threads that the runtime should have. The links get as many again.
+    /// The number of threads that the runtime should have. The links get as many again. Each further one wakes with cold caches.
     pub fn worker_threads(&self) -> usize {
-        self.cores().div_ceil(2)
+        self.cores().isqrt()
     }
 }
 
