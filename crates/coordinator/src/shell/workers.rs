@@ -1,7 +1,7 @@
 //! The threads that run the parts' turns.
 //!
-//! A thread that wakes finds its caches cold, and memory is dear to free on another thread than made it. So each part stays
-//! with one thread, and only as many threads as keep up have any: the *crew*. See journal/parts-on-snapshots.md.
+//! A thread that wakes finds its caches cold. So each takes job after job, and only as many are woken as the jobs' last
+//! lengths call for. See journal/cold-caches.md.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,43 +11,36 @@ use std::time::{Duration, Instant};
 use super::driver::{Event, Inbox};
 use super::strain::Strain;
 use crate::Job;
+use crate::ids::MOST_PARTS;
 
-/// The crew doubles when a job has waited this long, so a long turn holds up no other part.
-const LONGEST_WAIT: Duration = Duration::from_millis(10);
-/// It halves after a period in which its threads were at work for under a fifth of the time.
-const PERIOD: Duration = Duration::from_millis(500);
-const SLACK: u32 = 5;
+/// A thread is woken for about this much work. A job that has waited as long gets a thread of its own, so a long turn holds
+/// up no other part.
+const STINT: Duration = Duration::from_millis(10);
 
 struct Queue {
     /// Each with the time at which it came.
     jobs: VecDeque<(Job, Instant)>,
-    /// A power of two, or all the threads. A part's thread is its number modulo this.
-    crew: usize,
-    /// By thread, whether it waits to be woken.
-    is_idle: Vec<bool>,
-    /// The time that jobs have taken since the crew was last reviewed.
-    worked: Duration,
-    reviewed_at: Instant,
+    /// The threads that wait to be woken. They go in turn, so that one is busy only if all are.
+    idle: Vec<usize>,
+    /// By part, how long its last turn took.
+    took: [Duration; MOST_PARTS],
 }
 
 impl Queue {
     /// A thread that finds no job counts as idle from then on.
-    fn next_job(&mut self, thread: usize, last_took: Duration) -> Option<Job> {
-        let place = self.jobs.iter().position(|(job, _)| job.part() % self.crew == thread);
-        (self.worked, self.is_idle[thread]) = (self.worked + last_took, place.is_none());
-        self.jobs.remove(place?).map(|(job, _)| job)
+    fn next_job(&mut self, thread: usize) -> Option<Job> {
+        self.idle.extend(self.jobs.is_empty().then_some(thread));
+        self.jobs.pop_front().map(|(job, _)| job)
     }
 
-    fn review_crew(&mut self, now: Instant) {
-        let period = now - self.reviewed_at;
-        if self.jobs.front().is_some_and(|&(_, came_at)| period.min(now - came_at) > LONGEST_WAIT) {
-            self.crew = (2 * self.crew).min(self.is_idle.len());
-        } else if period < PERIOD {
-            return;
-        } else if SLACK * self.worked < period * self.crew as u32 {
-            self.crew = self.crew.next_power_of_two().div_ceil(2);
+    /// For the jobs that have come `now`, or for all if one has waited too long.
+    fn threads_wanted(&self, now: Instant) -> usize {
+        if self.jobs.front().is_some_and(|&(_, came_at)| now - came_at > STINT) {
+            return self.jobs.len();
         }
-        (self.worked, self.reviewed_at) = (Duration::ZERO, now);
+        let new = self.jobs.iter().filter(|&&(_, came_at)| came_at == now);
+        let work_ns: u128 = new.map(|(job, _)| self.took[job.part()].min(STINT).as_nanos().max(1)).sum();
+        work_ns.div_ceil(STINT.as_nanos()) as usize
     }
 }
 
@@ -60,12 +53,11 @@ fn run_job(job: Job, inbox: &Inbox) {
 }
 
 fn run_jobs(queue: &Mutex<Queue>, thread: usize, inbox: &Inbox) {
-    let mut took = Duration::ZERO;
     loop {
-        let Some(job) = lock(queue).next_job(thread, took) else { return };
-        let began = Instant::now();
+        let Some(job) = lock(queue).next_job(thread) else { return };
+        let (part, began) = (job.part(), Instant::now());
         run_job(job, inbox);
-        took = began.elapsed();
+        lock(queue).took[part] = began.elapsed();
     }
 }
 
@@ -78,8 +70,8 @@ pub(super) struct Workers {
 
 impl Workers {
     pub(super) fn start(count: usize, inbox: &Arc<Inbox>, strain: &mut Strain) -> std::io::Result<Self> {
-        let (jobs, is_idle, reviewed_at) = (VecDeque::new(), vec![true; count], Instant::now());
-        let queue = Arc::new(Mutex::new(Queue { jobs, crew: 1, is_idle, worked: Duration::ZERO, reviewed_at }));
+        let queue =
+            Arc::new(Mutex::new(Queue { jobs: VecDeque::new(), idle: (0..count).collect(), took: <_>::default() }));
         let start = |thread| {
             let ((waker, wakes), rests) = (mpsc::channel(), strain.add_thread());
             let (queue, inbox) = (Arc::clone(&queue), Arc::clone(inbox));
@@ -104,17 +96,15 @@ impl Workers {
     /// Call it after every tick, even with no jobs.
     pub(super) fn run(&self, jobs: impl Iterator<Item = Job>) {
         let (queue, now) = (&mut *lock(&self.queue), Instant::now());
-        queue.review_crew(now);
         for job in jobs {
             match job.is_long() {
                 true => self.run_apart(job),
                 false => queue.jobs.push_back((job, now)),
             }
         }
-        for thread in queue.jobs.iter().map(|(job, _)| job.part() % queue.crew) {
-            if std::mem::take(&mut queue.is_idle[thread]) {
-                self.wakers[thread].send(()).expect("a worker outlives its waker");
-            }
+        let count = queue.threads_wanted(now).min(queue.idle.len());
+        for thread in queue.idle.drain(..count) {
+            self.wakers[thread].send(()).expect("a worker outlives its waker");
         }
     }
 }
