@@ -48,7 +48,7 @@ pub struct Config {
     /// The cores to use. Decisions and packing can each use them all. The default is every core, up to 8.
     #[arg(long, env = "BACKTRAIL_THREADS")]
     pub threads: Option<std::num::NonZeroUsize>,
-    /// Memory for spans. Past it, pulls are delayed. The process needs about twice this at its busiest.
+    /// Memory for spans. Past it, pulls are delayed. The process needs up to three times this at its busiest.
     #[arg(long, env = "BACKTRAIL_MEMORY", default_value = "2GiB", value_parser = memory)]
     pub memory: u64,
     /// Traces to collect or keep waiting at once, at about 3 kB each. Past this they are refused, slow ones first.
