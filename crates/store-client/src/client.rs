@@ -40,8 +40,8 @@ const MAX_ITEM_BYTES: usize = MAX_FRAME / 2;
 const LONGEST_PERIOD: Duration = Duration::from_millis(250);
 const MOST_HALVINGS: f64 = 6.0;
 const BUSY_RATE: f64 = 800.0;
-/// Where the longest period would gather more than this, half of it does as well, and a storm holds less memory.
-const AMPLE_BYTES: f64 = 1e6;
+/// Where the longest period would gather more than this, it is halved, since a full pack leaves out of step with its peers'.
+const AMPLE_BYTES: f64 = crate::lane::PACK_BYTES as f64;
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 /// While seals wait, new requests are looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(25);

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A pack leaves once its items take this much before compression.
-const PACK_BYTES: usize = 4 << 20;
+pub const PACK_BYTES: usize = 4 << 20;
 const PACK_ITEMS: usize = 4096;
 /// With this much in each of its items, and one item of the largest size, a pack still fits in a message.
 const USUAL_SOURCE_BYTES: usize = 16 << 10;
