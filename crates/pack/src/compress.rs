@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use zstd::zstd_safe::CCtx;
+use zstd::zstd_safe::CParameter::{CompressionLevel, HashLog, MinMatch};
 
 const LZ4: u8 = 1;
 const ZSTD: u8 = 2;
@@ -103,10 +104,19 @@ impl Compressor {
         }
         let len = match effort {
             Effort::Fast => lz4_flex::block::compress_into(stream, &mut self.buffer).ok(),
-            Effort::Small => self.zstd.compress(&mut self.buffer[..], stream, 1).ok(),
+            Effort::Small => self.compress_in_cache(stream),
             Effort::Smallest => self.zstd.compress(&mut self.buffer[..], stream, 5).ok(),
         };
         &self.buffer[..len.expect("the buffer has room for the worst case")]
+    }
+
+    /// The fastest level, with a table no larger than the stream. By itself zstd gives a stream of 15 kB one of 128 KiB.
+    fn compress_in_cache(&mut self, stream: &[u8]) -> Option<usize> {
+        let slots_log = (stream.len() / size_of::<u32>()).clamp(1 << 10, 1 << 14).ilog2();
+        for parameter in [CompressionLevel(1), MinMatch(6), HashLog(slots_log)] {
+            self.zstd.set_parameter(parameter).ok()?;
+        }
+        self.zstd.compress2(&mut self.buffer[..], stream).ok()
     }
 }
 
