@@ -43,7 +43,7 @@ impl Coordinator {
             match effect {
                 Effect::Send(host, generation, message) => {
                     if let ToAgent::Ask { trace, .. } = message {
-                        rounds.rulings.note_ask(fleet[host].id, trace);
+                        rounds.rulings.note_ask(fleet.id_of(host), trace);
                     }
                     fleet.outboxes.send(host, generation, message)
                 }

@@ -47,8 +47,6 @@ impl Coordinator {
         let unix_ms = self.common.store_clock.remote_us(now, now) / 1000;
         let sync = self.report.tick(&self.common, &self.delay, &self.tier, || self.merger.to_save(unix_ms));
         self.to_store.extend(sync);
-        let is_hurried = self.is_hurried();
-        self.links.flush(&mut self.common.fleet, is_hurried, now);
     }
 
     fn do_chores(&mut self) {

@@ -152,7 +152,7 @@ impl Coordinator {
         }
     }
 
-    /// Gives a turn to each part that is here. One with no trace has too little to do to be worth a snapshot.
+    /// Gives a turn to each part that is here, and flushes the links. A part with no trace has too little to do to be worth a snapshot.
     pub(super) fn take_turns(&mut self, may_lend: bool) {
         let now = self.common.now;
         let is_due = now >= std::mem::replace(&mut self.lend_at, next_beat(now, self.links.turn_interval()));
@@ -162,6 +162,9 @@ impl Coordinator {
                 self.take_turn(number, true);
             }
         }
+        // Each frame changes its host, which would have to be copied if the snapshot came first.
+        let is_hurried = self.is_hurried();
+        self.links.flush(&mut self.common.fleet, is_hurried, now);
         for number in 0..self.parts.len() {
             if may_lend
                 && is_due
