@@ -25,6 +25,9 @@ pub(super) struct Gatherer {
     facts: Facts,
     pub crumbs: Crumbs,
     longest_loose_ms: u64,
+    /// Each call's visit and number, and where its two names begin, meet and end in `names`. Most are never sent.
+    targets: Vec<((u64, u32), [usize; 3])>,
+    names: Vec<u8>,
 }
 
 impl Gatherer {
@@ -59,8 +62,11 @@ impl Gatherer {
             }
             Body::Span(_) | Body::Templated { .. } => {}
             Body::Call { span, number, dialled, service } => {
-                let target = Some(Box::new(Target { dialled: name(dialled), service: name(service) }));
-                let sent = Some(Sent { span, is_message: flags & flag::MESSAGE != 0, target });
+                let start = self.names.len();
+                self.names.extend_from_slice(dialled);
+                self.names.extend_from_slice(service);
+                self.targets.push(((visit.id, number), [start, start + dialled.len(), self.names.len()]));
+                let sent = Some(Sent { span, is_message: flags & flag::MESSAGE != 0, target: None });
                 self.facts.calls.push(Call { number, sent, ..call });
             }
             Body::Reply { number, trail } => {
@@ -106,11 +112,19 @@ impl Gatherer {
     /// Appends the piece's facts, and returns how long its longest loose span took, or zero.
     pub(super) fn finish(&mut self, out: &mut Vec<u8>) -> u64 {
         self.facts.tidy();
-        for Call { sent, reply, .. } in &mut self.facts.calls {
+        self.targets.sort_unstable();
+        for Call { visit, number, sent, reply, .. } in &mut self.facts.calls {
             // A direct reply's crumb names the callee, and so its other names are not worth keeping.
             let is_named = reply.is_some_and(|reply| reply.is_direct && reply.replier.is_some());
-            sent.iter_mut().filter(|_| is_named).for_each(|sent| sent.target = None);
+            if let Some(sent) = sent.as_mut().filter(|_| !is_named) {
+                let place = self.targets.partition_point(|&(call, _)| call < (visit.id, *number));
+                let (_, [start, middle, end]) = self.targets[place];
+                let (dialled, service) = (name(&self.names[start..middle]), name(&self.names[middle..end]));
+                sent.target = Some(Box::new(Target { dialled, service }));
+            }
         }
+        self.targets.clear();
+        self.names.clear();
         facts::write(&self.facts, std::mem::take(&mut self.crumbs), out);
         self.facts.visits.clear();
         self.facts.calls.clear();

@@ -3,6 +3,7 @@
 //! Spans cross the link as the pool holds them, as templates' values. Each connection numbers templates for itself, and
 //! is sent a template's definition just before the first piece that needs it.
 
+mod buffers;
 mod gather;
 mod originals;
 mod sender;
@@ -10,6 +11,7 @@ mod sender;
 use backtrail_model::Ticket;
 use serde::{Deserialize, Serialize};
 
+pub use self::buffers::Buffers;
 pub use self::gather::mark_hash;
 pub use self::originals::Originals;
 pub use self::sender::{Sender, Shared};

@@ -14,7 +14,7 @@ use foldhash::HashMap;
 
 use super::gather::Gatherer;
 use super::originals::Original;
-use super::{Group, Label, MOST_TEMPLATE_BYTES, Parcel, Received};
+use super::{Buffers, Group, Label, MOST_TEMPLATE_BYTES, Parcel, Received};
 use crate::frame::{Batch, Codec};
 use crate::link::{Piece, ToCoordinator};
 
@@ -100,6 +100,7 @@ impl Groups {
 /// One serves all of an agent's links, and reuses its buffers.
 #[derive(Debug, Default)]
 pub struct Sender {
+    pub buffers: Buffers,
     gatherer: Gatherer,
     digests: backtrail_digest::Builder,
     groups: Groups,
@@ -237,6 +238,7 @@ impl Sender {
             longest_loose_ms,
         };
         batch.push(&Received::Piece(Parcel { label, facts, digest, groups: &groups.closed }));
+        self.buffers.give_back(piece.records);
         for buffer in [facts, digest, scratch, &mut groups.closed, &mut groups.spans] {
             buffer.clear();
             buffer.shrink_to(KEPT_BYTES);
