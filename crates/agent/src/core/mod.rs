@@ -5,6 +5,7 @@
 //! Everything between two commits is one transaction: a kill keeps all of it or none.
 
 mod backoff;
+mod behind;
 mod checkpoints;
 mod clock;
 mod fetching;
@@ -196,6 +197,9 @@ pub struct Agent {
     carried_read_ms: u64,
     /// The host is leaving and has little time left, so no trace should keep a pin here only to wait.
     is_in_a_hurry: bool,
+    /// Each of these halves what one `advance` sends, so that a host which is short of CPU is soon back at its triggers and pins.
+    pub slice_halvings: u32,
+    pub piece_buffers: backtrail_wire::uplink::Buffers,
     /// When a consumer's span last came without some of its links.
     dropped_links_ms: Option<u64>,
     /// When it may last have overlooked late work of a trace whose watch it had accepted.
@@ -254,6 +258,8 @@ impl Agent {
             sweep_ms: now.ms,
             examined_ms: 0,
             is_in_a_hurry: false,
+            slice_halvings: 0,
+            piece_buffers: Default::default(),
             dropped_links_ms: None,
             overlooked_ms: None,
             declined_ms: None,
@@ -364,6 +370,7 @@ impl Agent {
         self.check_silence();
         self.announce();
         self.review_losses();
+        (0..self.links.len()).for_each(|link| self.refuse_stale_triggers(link));
         self.review_pins();
         (0..self.links.len()).for_each(|link| self.send_notes_if_due(link));
         (0..self.links.len()).for_each(|link| self.serve(link));

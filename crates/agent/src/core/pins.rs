@@ -5,6 +5,7 @@ use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::num::NonZeroU64;
 
+use backtrail_model::fetch::fetch;
 use backtrail_model::record::Record;
 use backtrail_model::work::step;
 use backtrail_model::{ClusterKey, Rank, TraceId};
@@ -116,7 +117,10 @@ impl Pins {
 
     /// The pins that have an offer or a pending trigger.
     pub fn on_offer(&self) -> impl Iterator<Item = &Pin> {
-        self.on_offer.keys().inspect(step).filter_map(|&hash| self.get(hash))
+        // They have left the cache. Each pass is so short that its misses overlap.
+        let pins = Vec::from_iter(self.on_offer.keys().inspect(step).filter_map(|&hash| self.get(hash)));
+        pins.iter().for_each(|pin| fetch(&pin.pending[..]));
+        pins.into_iter()
     }
 
     /// Has the offered pins reviewed, since their traces may be better off with another coordinator. Weights change several

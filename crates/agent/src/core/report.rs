@@ -147,9 +147,8 @@ impl Agent {
 
     /// Whether a goodbye would lose nothing unseen: no trigger is pending, and no watched trace lacks work that has ended here.
     pub fn may_say_goodbye(&self) -> bool {
-        let is_watched = |hash| self.ending(hash).is_some() || self.was_called(hash);
         let is_late =
-            |hash, pin: &Pin| pin.revisions.unstored && is_watched(hash) && !self.visits.is_running(pin.trace);
+            |hash, pin: &Pin| pin.revisions.unstored && self.is_watched(hash) && !self.visits.is_running(pin.trace);
         let has_late_work =
             !self.pins.put_off.is_empty() || self.pins.all.iter().any(|(&hash, pin)| is_late(hash, pin));
         !has_late_work && self.pins.all.values().all(|pin| pin.pending.is_empty())

@@ -125,7 +125,7 @@ impl Agent {
     }
 
     /// The newest trace in the pool with this fingerprint, and its hash.
-    fn find(&mut self, called: Fingerprint) -> Option<(TraceId, u64)> {
+    pub(super) fn find(&mut self, called: Fingerprint) -> Option<(TraceId, u64)> {
         let (number, hash) = self.pool.log.matches(called).map(|(number, extent)| (number, extent.hash)).next()?;
         if let Some(pin) = self.pins.get(hash) {
             return Some((pin.trace, hash));

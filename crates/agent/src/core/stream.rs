@@ -86,17 +86,18 @@ impl Agent {
 
     /// Sends a slice of what the link is due: pieces by class and in turn, and then the answers that it is owed.
     pub(super) fn serve(&mut self, link: usize) {
-        let mut work = 0;
-        while work < SLICE_BYTES
+        let (mut work, slice) = (0, SLICE_BYTES >> self.slice_halvings);
+        while work < slice
             && !self.links[link].is_congested
             && let Some(hash) = self.links[link].turns.iter_mut().rev().find_map(|turns| turns.pop_front())
         {
             work += self.send_piece(link, hash, true);
         }
         let Link { owed, roll_calls, pings, .. } = &mut self.links[link];
+        let added = roll_calls.len() + *pings;
         owed.extend(roll_calls.drain(..).chain((0..std::mem::take(pings)).map(|_| Owed::Pong)));
         let mut work = 0;
-        while work < SLICE_BYTES
+        while work < slice
             && let Some(owed) = self.links[link].owed.pop_front()
         {
             match owed {
@@ -105,6 +106,7 @@ impl Agent {
                 Owed::Pong => self.send_pong(link),
             }
         }
+        self.hold_unanswered(link, added);
         self.trim_turns(link);
     }
 
@@ -148,9 +150,9 @@ impl Agent {
             && !subscription.told_repeat
             && stored > (0, 0);
         if has_records {
-            piece
-                .records
-                .reserve(pin.records.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
+            piece.records = self
+                .piece_buffers
+                .take(pin.records.bytes.saturating_sub(subscription.read).min(MAX_PIECE_BYTES as u64) as usize);
             'parts: while let Some(part) = pin.records.parts.get(subscription.part as usize) {
                 let (mut offset, came_ms) = (0, part.extent.map_or(0, |extent| self.pool.log.extent_ms(extent)));
                 newest_at_ms = newest_at_ms.max(part.extent.map(|extent| self.pool.log.extent_last_ms(extent)));

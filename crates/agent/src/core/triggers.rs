@@ -146,7 +146,7 @@ impl Agent {
                 self.links[usize::from(link)].out.push(ToCoordinator::GaveUp { trace: pin.trace, rank: pin.rank });
             }
             self.links.detach(&mut pin);
-            let is_watched = self.ending(hash).is_some() || self.was_called(hash);
+            let is_watched = self.is_watched(hash);
             // A revision that calls a visit running is owed its end, however long after the watch that comes.
             let may_be_stored = !pin.ending && (pin.revisions.may_exist || self.ending(hash).is_some());
             if pin.revisions.unstored && pin.held.is_none() && is_watched

@@ -180,6 +180,10 @@ impl Agent {
         self.pool.called.matches(&self.pool.memory, fingerprint(hash)).next().is_some()
     }
 
+    pub(super) fn is_watched(&self, hash: u64) -> bool {
+        self.ending(hash).is_some() || self.was_called(hash)
+    }
+
     /// Whether a coordinator other than this link's has called the roll for the trace.
     pub(super) fn was_called_by_another(&self, hash: u64, link: usize) -> bool {
         let mut calls = self.pool.called.matches(&self.pool.memory, fingerprint(hash));

@@ -41,6 +41,12 @@ impl Window {
         self.waiting.pop_last().map(|(.., hash)| hash)
     }
 
+    /// Takes the hash of a waiting slow pin whose trigger fired before then.
+    pub fn take_slow_before(&mut self, time_ms: u64) -> Option<u64> {
+        let oldest = *self.waiting.range((Rank::Slow, 1, 0)..(Rank::Slow, time_ms.max(1), 0)).next()?;
+        self.waiting.take(&oldest).map(|(.., hash)| hash)
+    }
+
     /// Forgets the pins that have ended, once they outnumber the `pins` that there are.
     pub fn trim(&mut self, pins: usize, is_pinned: impl Fn(u64) -> bool) {
         if self.waiting.len() > 2 * Rank::ALL.len() * pins {

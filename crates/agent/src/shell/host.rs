@@ -136,11 +136,14 @@ impl Host {
         if now.ms >= self.chores_ms {
             self.chores(now);
         }
+        std::mem::swap(&mut self.agent.piece_buffers, &mut self.sender.buffers);
         self.agent.advance(now);
+        std::mem::swap(&mut self.agent.piece_buffers, &mut self.sender.buffers);
         self.progress.update(&self.agent);
         let ended = super::now();
         self.agent.note_pings_left(ended.ms);
         self.send(ended);
+        self.agent.slice_halvings = super::pace::next_halvings(self.agent.slice_halvings, super::now().ms - now.ms);
         let held = self.mesh.links.iter().filter_map(|link| {
             let place = self.agent.link_to(link.id);
             (!self.agent.output(place).is_empty()).then(|| link.beat.overdue_ms())

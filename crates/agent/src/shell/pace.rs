@@ -17,6 +17,18 @@ const BURST: u64 = 16;
 /// An exporter waits for each of its requests, so the thread does not sleep for this long after one.
 const AFTER_EXPORT_MS: u64 = 1_000;
 
+/// A trigger and a hold each wait for up to two turns. With a core of its own, an agent's longest take about half of this.
+const LONG_TURN_MS: u64 = 50;
+const MOST_HALVINGS: u32 = 4;
+
+/// [`Agent::slice_halvings`](crate::Agent::slice_halvings) after a turn that took so long, apart from its drain.
+pub fn next_halvings(halvings: u32, took_ms: u64) -> u32 {
+    match took_ms {
+        LONG_TURN_MS.. => MOST_HALVINGS.min(halvings + 1),
+        _ => halvings.saturating_sub((took_ms < LONG_TURN_MS / 2).into()),
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Pace {
     /// When the turns so far would have ended, had each taken [`TURN_MS`].

@@ -1,5 +1,7 @@
 //! An agent that is behind, and so takes many turns over what it owes a link.
 
+use backtrail_wire::link::OFFER_WINDOW;
+
 use super::*;
 
 /// Passes in more asks than one turn answers, and then the messages.
@@ -52,4 +54,38 @@ fn a_trace_that_is_queued_at_its_coordinator_hides_no_eviction() {
     rig.receive(0, ToAgent::Queued([id(1)][..].into()));
     rig.receive(0, roll_call(&[1], &[]));
     assert!(is_told_by_the_answer(&mut rig));
+}
+
+#[test]
+fn a_roll_call_pins_its_traces_though_its_answer_has_to_wait() {
+    let mut rig = Rig::new(4 << 20);
+    rig.record(&[span(1, 0, 30)]);
+    receive_behind_a_backlog(&mut rig, [roll_call(&[1], &[])]);
+    assert!(!rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::RollAnswer(_))));
+    assert!(rig.is_pinned(1));
+    assert!(is_told_by_the_answer(&mut rig));
+    rig.wait(2_100);
+    assert_eq!(rig.offered_to(), [0], "a hit that no ask follows is late work, as usual");
+}
+
+#[test]
+fn only_a_shedding_coordinators_stale_slow_triggers_are_refused_for_want_of_a_window() {
+    let mut rig = Rig::new(16 << 20);
+    (1..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    let triggers = Vec::from_iter((0..2 * OFFER_WINDOW).map(|trace| fired(100 + trace, Class::Error)));
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+    [(1, Class::Slow), (2, Class::Error), (3, Class::Slow)]
+        .into_iter()
+        .for_each(|(trace, class)| rig.fire(trace, class));
+    rig.ask(0, 3, Class::Slow);
+    rig.wait(1_100);
+    rig.fire(4, Class::Slow);
+    assert_eq!([1, 2, 3, 4].map(|trace| rig.is_pinned(trace)), [true; 4]);
+
+    rig.receive(0, ToAgent::Shedding(Some(u16::MAX)));
+    assert_eq!([1, 2, 3, 4].map(|trace| rig.is_pinned(trace)), [false, true, true, true]);
+    assert_eq!(rig.refused(Class::Slow, RefusalReason::Overload), 1);
+    rig.offers();
+    rig.receive(0, ToAgent::OffersRead(2 * OFFER_WINDOW));
+    assert_eq!(Vec::from_iter(rig.offers().iter().map(|(_, offer)| offer.trace)), [2, 4, 3].map(id));
 }

@@ -1,0 +1,64 @@
+//! Keeping pins prompt while the agent or its coordinator is behind. See journal/late-pins.md.
+
+use backtrail_model::{Class, RefusalReason};
+use backtrail_wire::link::{HOLD_MS, RollCall};
+
+use super::Agent;
+use super::links::Owed;
+use super::pin::Hold;
+
+/// A trigger that is offered later than this is unlikely to be pinned on other hosts within the promised 2 s.
+const LATEST_OFFER_MS: u64 = 1_000;
+
+impl Agent {
+    /// Holds the traces of the roll calls among the `newest` answers that the link is owed. An answer pins them itself, but it
+    /// can wait for seconds behind pieces.
+    pub(super) fn hold_unanswered(&mut self, link: usize, newest: usize) {
+        let owed = std::mem::take(&mut self.links[link].owed);
+        for waiting in owed.iter().rev().take(newest) {
+            if let Owed::RollAnswer(call) = waiting {
+                self.hold_asked(link, call);
+            }
+        }
+        self.links[link].owed = owed;
+    }
+
+    fn hold_asked(&mut self, link: usize, call: &RollCall) {
+        // The answer to a look can pass over a trace, and so leave it held.
+        let groups = [&call.asked, &call.noted].into_iter().filter(|_| call.since_ms == 0);
+        for (class, batch) in groups.flat_map(|group| Class::ALL.into_iter().zip(group)) {
+            for (_, called) in self.pool.sift(&batch.to_vec()) {
+                let Some((trace, hash)) = self.find(called) else { continue };
+                if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, class.into(), 0) {
+                    let hold = Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS };
+                    self.pins.get_mut(hash).expect("it was just pinned").held = Some(hold);
+                    self.pins.raise(hash, class.into());
+                }
+            }
+        }
+    }
+
+    /// Refuses the slow triggers that a shedding coordinator's window has kept out for too long. Newer ones go first, so these
+    /// would have no pins on other hosts until the overload had ended.
+    pub(super) fn refuse_stale_triggers(&mut self, link: usize) {
+        let before_ms = self.now.ms.saturating_sub(LATEST_OFFER_MS);
+        while self.links[link].shed_from.is_some()
+            && let Some(hash) = self.links[link].window.take_slow_before(before_ms)
+        {
+            let is_watched = self.is_watched(hash);
+            let Some(pin) = self.pins.get_mut(hash) else { continue };
+            let is_taken_up = is_watched || pin.asked.is_some() || pin.held.is_some() || pin.revisions.may_exist;
+            let is_stale = pin.pending.iter().all(|it| it.class == Class::Slow && !it.offered);
+            // An earlier agent may have offered what fired before this one started.
+            let is_own = pin.pending.first().is_some_and(|first| first.since_ms >= self.links.started_ms);
+            if is_taken_up || !is_stale || !is_own {
+                self.links[link].window.wait(pin.rank, 0, hash);
+                continue;
+            }
+            let (trace, refused) = (pin.trace, std::mem::take(&mut pin.pending));
+            refused.iter().for_each(|pending| self.refuse_pending(trace, pending, RefusalReason::Overload));
+            self.end_pin(hash);
+            self.pins.changed(hash);
+        }
+    }
+}
