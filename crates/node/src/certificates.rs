@@ -71,7 +71,7 @@ impl Subject {
     }
 }
 
-/// P-256 is as strong as the key exchange. rcgen's default is P-384, whose handshakes take several times the CPU.
+/// P-256 is as strong as the links' AES-128. With rcgen's default, P-384, a handshake takes nearly twice the CPU.
 pub(crate) fn new_key() -> Result<rcgen::KeyPair, rcgen::Error> {
     rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -46,7 +46,7 @@ impl Context {
             _ if fleet.is_certified(&issued) => Ok(()),
             Some(key) => Err(format!(
                 "the name {name} belongs to the key {key}. If that machine is gone, the name is free after five \
-                 minutes, or after `backtrail remove-host {name}`"
+                 minutes, or at once if you remove its host or revoke that key"
             )),
             None => Err("the store lists too many certificates".into()),
         })
