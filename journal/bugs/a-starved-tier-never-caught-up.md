@@ -1,0 +1,26 @@
+# A starved tier never caught up
+
+**Symptom.** The simulator offers three coordinators 8 s of load, and each message costs them a fixed time. The case that [had not ended](../an-overload-that-ends.md), 1,500 traces/s at 1 ms, now ended in 75 s.
+But six of fourteen other loads still had pending triggers after 20 minutes. In each, all three coordinators had begun nearly every trace and sealed none.
+
+**Cause.** A coordinator that takes 15 s to answer is hung up on. On the new connection the host offers a thousand traces again, and is asked again for all its pieces. Reading those takes over 15 s, so the next host hangs up.
+Each such pause also counts as a stall, after which nothing is sealed until the roster has been read. A trace that waits for the roster was no work in hand, so the limit let every trace begin.
+
+A cell has the seconds until the tier was idle, or its state after 20 to 40 minutes. Each is one seed, and a small change can double a time.
+
+| Traces/s, and ms a message | 50, 50 | 200, 20 | 300, 10 | 400, 7 | 600, 10 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 324 pending | 1,441 pending | 1,467 pending | 622 pending | 4,231 pending |
+| The wait before a hang-up doubles each time, and traces that await the roster count as in hand | All stored, still busy | All stored, still busy | 1,840 | 1,880 | 3,917 pending |
+| In place of that doubling: agents wait twice the longest late answer, while every coordinator is full and has been late twice | 760 | 1,428 pending | 600 | 520 | 4,435 pending |
+| **Also without `Full`, after two answers that took 15 s** | 960 | 1,360 | 600 | 520 | All stored, still busy |
+
+Our first guess was that the hang-ups were the whole loop. But a false silence alone has each host of a trace offer it to the next coordinator, which pulls it again. The longer wait prevents both.
+In the two deepest cases the coordinators had begun everything, so they had no queue and did not say that they were full.
+
+**Cost.** If a coordinator really hangs while all are full and late, its traces move later, by twice the longest late answer of the promptest one.
+
+**Left.** Each coordinator still collects most traces, so these backlogs take five to twelve times as long as the work needs. The last column, at about 24 times the capacity, was not run until it was idle.
+These coordinators are hundreds of times slower than a real one. None of this was run on processes.
+
+**Test.** `a_tier_that_is_hung_up_on_for_its_lateness_ends_every_trigger`.
