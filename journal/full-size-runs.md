@@ -232,3 +232,8 @@ A healthy trace costs 15 kB outward, of which its fingerprints are 8 and its pac
 There were 17,000 to 112,000 holds a second. Packs waited behind them, commits took 1.3 to 5.9 s, and live hosts looked silent. The split of the bytes is by arithmetic.
 
 Weights also still swung among full coordinators, which cost up to 9,000 conflicts and 22,000 reads of stored traces a second.
+
+## The question after the full link
+
+A fingerprint now crosses a link once, agents refuse a flood's slow traces before they queue, a failover is paced, and coordinators are cheaper. No link fills on one machine, so:
+**does a coordinator's link now stay under its bound through a zone's loss, twice the storm and a rolling upgrade?**
