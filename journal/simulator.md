@@ -160,3 +160,7 @@ empty. That fix (11d328f) has no test of its own. With it, `overload-faults` 20 
 - **Harsh 2108535.** A host served a visit in a pool that was lost before it could register, so its crumb looked forged, and the host was only `unverified`.
 - **Harsh 2117875.** A host answered, was cut off, and served again in a new pool. Its silence began after the last ask, which made that crumb look forged too.
   My first fix called such a host `running`, and three seeds with real forgeries failed. It is `unreachable`.
+
+## What a seed costs
+
+A plain seed took 75 ms of CPU in an optimised build on a crowded machine, so a million take 21 hours of one core. The profile has no easy gain: coordinators' ticks take half, choosing the slots for notes is 11% of the whole, and no function has over 6%.

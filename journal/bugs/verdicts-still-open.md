@@ -36,11 +36,17 @@ Without that it would be listed for a stall that it has already got past. If its
 **A host that left just before a request can cast doubt on it.** Found by the simulator (seed 100052112). The store dates a departure by when a coordinator passes it on, and a restarted coordinator has only that date. The doubt is needless, and hides nothing. No fix was tried.
 
 **A request that ended in time can have the gap for a first export.** Found by the simulator, in about one seed of 3,500. In three of the six that were read (100070879 among them) a host stalled as the wait ended, and [the seal gave the wait up](new-stock-sdk-that-nothing-points-to.md).
-In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. It dates a trigger by the offer's arrival, so after its own pause it waits afresh (harsh seed 304592 with the wait).
+In two (100090089) an overloaded coordinator took the trace up many seconds late, and still had no room to wait. [Two of its causes are fixed](needless-gaps-for-a-first-export.md).
 
 **A visit that began while its agent hung is `crashed`, if the next agent has a new pool.** Found by a tester of the fixes. Its record waited in a ring, and is yet older than the end of the lost pool's link, so it
 [passes for one in a copy](reasons-after-a-return-or-a-restore.md). Its end corrects the gap. Counting from when the pool was last heard was weighed: an idle agent is heard only every 10 s, and a visit in a real copy would then stay `running` for good.
 It is fixed since. The coordinator had been guessing what the agent knows, so a pool that is a copy now says in its `Hello` when its newest record came. That also lets a coordinator that never saw the lost pool give the right gap.
 
 **A hung visit stays `running` after a reboot, if the coordinators restarted long after its last revision.** Found by a tester of histories. Only the sealer's memory lists such traces, and an heir reads back five minutes of seals.
-A fix would have a host offer its running stored visits to each new coordinator, or the store find them by host. Neither was tried.
+A host [offers such visits again](running-after-a-reboot.md) whenever a link opens or closes. The scripted hosts do not, so the test went on failing for a case that was fixed, as the simulator's `hang_tests.rs` now shows.
+What is left is a host that goes down with its coordinator. Only the store then knows of the visit, and it has no index of running visits. Reading back millions of seals at each lost pool would cost most just after a zone's loss, so that was not built.
+
+**A gap for a silent host can outlast its return.** Found by the simulator (harsh seeds 813730382, 812410655 and 813370511 at 81b6128f). In the first, the store committed a seal 15 s late, after its coordinator had been replaced, so no heir read it.
+In the second, a flaky store that was full took the seal on a repeat. The third was not read. The gap hides nothing. No fix was tried.
+
+**A lost first pool can read as `joined`.** Found by the simulator (seeds 811680063 and 812701088). By reading, a seal that loses its race takes the doubt from the stored revision, and its cause from the lost pool's answer. One scripted test did not reproduce it, and no fix was tried.

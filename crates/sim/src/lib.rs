@@ -7,6 +7,8 @@ mod bug;
 mod cost;
 #[cfg(test)]
 mod failover_tests;
+#[cfg(test)]
+mod hang_tests;
 mod host;
 mod network;
 mod oracle;
