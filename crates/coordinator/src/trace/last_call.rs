@@ -5,7 +5,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use backtrail_model::GapReason;
-use backtrail_proof::RollCall;
+use backtrail_proof::{Obligation, RollCall};
 
 use super::collection::{Collection, LastCall, Phase};
 use super::decide::{Step, Timetable};
@@ -94,7 +94,8 @@ impl Collection {
             return next;
         }
         // As for a [batch](super::Batch::fate), a storm's seals name a host that has stalled.
-        let may_name = common.fleet.is_storm() && !common.fleet.is_mostly_mute(common.now);
+        let may_name =
+            (common.fleet.is_storm() || has_other_gaps(&judged, &findings)) && !common.fleet.is_mostly_mute(common.now);
         match judged.roll.tally.filter(|_| !may_name && self.is_closing_stalled(judged.roll, common)) {
             Some(closing) => self.seal_without(closing, times, shared),
             None => self.seal(judged, shared),
@@ -221,6 +222,14 @@ impl Collection {
         let is_stalled = |host: &Host| may_be_stalled(host, common);
         roll.tally.zip(named).is_some_and(|(last, named)| is_held_up_only_by(last, named, &common.fleet, is_stalled))
     }
+}
+
+/// Whether the seal has a gap whatever its stalled hosts say, and its closing round rules out a first export on all the others.
+fn has_other_gaps(Judged { verdict, roll, .. }: &Judged<'_>, findings: &[Finding]) -> bool {
+    let is_awaited = |found: &&Finding| found.host.zip(roll.tally).is_some_and(|(id, tally)| tally.awaits(id));
+    !verdict.open.contains(&Obligation::FirstExport)
+        && findings.iter().filter(is_awaited).all(|found| found.gap.reason == GapReason::Unverified)
+        && !findings.iter().all(|found| is_awaited(&found))
 }
 
 /// Whether a host that owes an answer may only be stalled, has just changed its link, or has lost it with most others.

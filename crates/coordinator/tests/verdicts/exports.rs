@@ -422,3 +422,17 @@ fn a_partial_trace_that_had_no_room_to_wait_says_so_too() {
     rig.run(20_000);
     assert_eq!(rig.verdicts()[1..], ["1 spans, host-0 evicted"]);
 }
+
+#[test]
+fn a_seal_that_has_a_gap_in_any_case_keeps_its_closing_round_and_names_the_host_that_missed_it() {
+    let mut rig = Rig::on_defaults(8);
+    let entry = rig.begin(0, 0, "");
+    rig.send_call(entry, 1, Via::Queue);
+    rig.end(&[entry], 0);
+    rig.collect(0, 5300);
+    rig.hosts[2].stalled_until_ms = rig.now_ms + 4000;
+    rig.run(1800);
+    assert_eq!(rig.verdicts(), ["1 spans, ? unanswered, host-2 unverified"]);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts()[1..], ["1 spans, ? unanswered"]);
+}
