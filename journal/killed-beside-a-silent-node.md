@@ -43,11 +43,30 @@ Raft's ordinary crash recovery would. Anything else hears every voter, as before
   same receipt with A, while C is silent. A test elected leaders without the acknowledged traces. Two uses of one receipt must meet in some other node. So a receipt lists the nodes that its writer heard last, up to 15, and a process that uses it must have called
   most of them, or half with the first. They need not hold the group. Only a node that has run since it heard the writer counts, so other nodes' lineages are no longer saved: two machines that went back together would have vouched for each other.
 
+## Three nodes: coordinators break the tie
+
+In a cluster of three, B has two witnesses. The one that it heard last used to decide, so writes stalled if that very node fell silent as B died, or while B was down.
+No rule among store nodes avoids that. B's files are the same whichever of A and C falls silent, and if they let it go on with either, a snapshot of them does so with both.
+
+| option | verdict |
+| --- | --- |
+| Go on with either witness | It lost acknowledged traces, as above. |
+| A lease: every use of a receipt waits until T after its writer's last call, and must have begun before then | Safe if clocks run at the right rate. But each restart then stalls for T, and a later one stalls for good, even where B knew who was silent. |
+| Ask A whether it heard B in between | A may have been cut off both ways. |
+| **Coordinators are witnesses too** | Chosen. They poll every node already, and without one there are no writes to stall. |
+
+A coordinator remembers each node's last eight processes, and sends that list with each poll. A receipt names up to seven coordinators that had heard its writer.
+Most of the store nodes still decide, and the coordinators are counted only if exactly half of the nodes testify. A unit test checks that any two quorums share a witness.
+
+- **A coordinator's word counts only once its list ends with the process that asks.** Otherwise B could go on by the word of one that never noted it, and that would tell a second B the same.
+- **Only the very processes in the receipt count.** A restarted coordinator knows nothing, as a restarted node does not. A test rolls B back with its memory and replaces every coordinator, and B waits.
+- **Coordinators are not equals of the nodes.** A plain majority of both would let a rolling restart of six coordinators stall a store whose nodes all agree.
+- **A coordinator drops out of the receipt after 2 s of silence,** and a node after 5. So one that is lost together with C soon leaves the tie to the others.
+
 ## What remains
 
-In a cluster of three, B's deciding witness is the node that it heard last. If that very node falls silent within half a second of B's death, or while B is down, B waits for it. No rule avoids that: B's files are the same whichever of A and C
-falls silent, and if they let it go on with either, a snapshot of them does so with both. From four nodes on, any one may fall silent at any time. Two voters that restart together beside a silent third wait too.
-A known issue's test shows the stall, and stores its traces once the rule of witnesses is switched off. Only a third witness from outside the store, such as a coordinator, could break the tie. That has not been built.
+B still waits if most of its coordinators are lost or restart along with it and C. In one narrow case that is new: most coordinators fall silent together with C, under 2 s before B is killed. A alone used to decide there.
+Two voters that restart together beside a silent third wait too.
 
 A *reboot* beside a silent voter still waits, since it cannot be told from a machine that was restored from a snapshot. So does a pod that is replaced, as opposed to a container that is
 restarted. A clean shutdown first has the silent node lose its vote, so this takes a loss of power in the 30 s before that happens by itself.
