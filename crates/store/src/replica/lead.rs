@@ -248,9 +248,9 @@ impl Replica {
         };
         let (what, nodes, change) = match step {
             Step::HandOver(heir) => {
-                // The node that has just given up the lead in order to stop looked steady at the last poll.
+                // A node that has just resigned in order to stop, and may be starting again, looked steady at the last poll.
                 let status = self.context.view.peer(named(&[heir].into()).first()?).next_status().await?;
-                (!status.is_parting).then_some(())?;
+                (!status.is_parting && status.replica(self.group)?.is_running).then_some(())?;
                 raft.trigger().transfer_leader(heir).await.ok()?;
                 tokio::time::sleep(STEP_PATIENCE).await;
                 return Some(());
