@@ -72,3 +72,26 @@ Medians in ms, from two alternating pairs among 200,000 traces:
 | Read by ID | 1.8, 1.5 | 1.7, 1.8 |
 | Newest; by host | 21, 29; 45, 74 | 22, 30; 45, 76 |
 | An attribute of one trace; of none | 26, 51; 31, 49 | 37, 51; 32, 48 |
+
+## A third measurement
+
+**The sum is 0.76 to 0.77 of 0.5.0's, so the aim of 0.65 is still missed.** So is the disk's goal of 12 kB. The only change since the second try is that followers write their copies of a run past the page cache, which was not measured by itself.
+A profile of twelve nodes in a storm, with call graphs, had no entry over 6%. The designs that could close either gap change what a pack or a segment holds, as [above](#what-is-left) and in [a trace's bytes](a-traces-bytes.md#not-built), and were not built.
+
+These are three pairs of `--traces 200000 --index --rate 0 --rounds 30`, in memory. Each pair ran at once, on six cores each of a crowded machine. Both builds had no LTO, and indexed after 20 s in place of 120. Queries are medians in ms.
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| Storing, µs | 38, 49, 47 | 40, 47, 48 |
+| Indexing, µs | 72, 71, 73 | 45, 44, 44 |
+| Disk on all replicas, kB | 19.6, 20.2, 20.2 | 19.6, 19.5, 19.3 |
+| Read by ID | 2.5, 2.7, 2.5 | 2.2, 2.2, 1.9 |
+| Newest | 22, 30, 27 | 23, 23, 25 |
+| By host | 55, 57, 63 | 48, 47, 51 |
+| By service, class and duration | 13, 14, 20 | 12, 15, 13 |
+| An attribute of one trace; of none | 15, 12, 14; 14, 11, 12 | 8, 9, 13; 7, 8, 10 |
+| Kinds; of a service | 46, 54, 50; 65, 76, 74 | 33, 34, 37; 40, 41, 43 |
+| A million spans as protobuf, s | 2.8, 2.7, 3.3 | 3.1, 2.6, 3.6 |
+| As JSON; as an outline, s | 4.3, 3.6, 4.9; 1.6, 1.6, 2.0 | 5.0, 4.8, 5.1; 2.0, 1.9, 2.1 |
+
+Ordinary reads and searches are no slower. **A million spans as JSON or as an outline take 5 to 32% longer.** The JSON is 4% larger, and rows must first become OTLP, but we did not profile it.

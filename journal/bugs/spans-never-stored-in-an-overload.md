@@ -10,7 +10,7 @@ The player must keep its pace while the nodes starve. All four runs had seed 181
 | --- | --- |
 | The same command | Neither finding. The player left out 24% of the load, and nothing was refused. |
 | Everything on six cores, stopped during the read-back | Neither. The player left out more. |
-| 90 s, the nodes on seven cores and the lab on twenty, `--check-seconds 30` | Void. Four store nodes grew to 6 to 9 GB each during the read-back, and the shared machine ran out of memory and killed them. That growth is unexplained. |
+| 90 s, the nodes on seven cores and the lab on twenty, `--check-seconds 30` | Void. Four store nodes grew to 6 to 9 GB each during the read-back, and the shared machine ran out of memory and killed them. That was [probably reads of priors](../the-store-in-an-overload.md#the-memory). |
 | `--hosts 60 --coordinators 3 --stores 3 --seconds 60 --threads 3 --check-seconds 15`, the nodes on three cores until the load's end and then on ten | Both, with no ring overflow. 24% of the traces were read back. |
 
 For the last run the checker was patched to log each look, and to look again for up to 120 s at any trace that lacked spans.
