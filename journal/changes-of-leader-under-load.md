@@ -32,8 +32,9 @@ A leader takes no writes during a transfer, so the shard stood until that timed 
 | --- | --- |
 | The heir waits a while before it hands anything over | Not built. It misses a node that stops just as another group is about to give it a lead. |
 | **Poll the node first, and give it the lead only if it is not stopping** | Chosen. A test in which polls cannot reach the stopping node had a second election in ten rounds of ten, and now passes. |
-| **And only if its replica runs** | Added. With the first check alone, `tier-upgrade --stores 12` still had 4 and 1 failed transfers in about 30, against 3 and 3. The lab restarts a node within 100 ms, so the new process answered the poll. |
+| **And only if its replica runs** | Added. With the first check alone, `tier-upgrade --stores 12` still had 4 and 1 failed transfers in about 30, against 3 and 3. The lab restarts a node within 100 ms, so the new process answered the poll. With both checks none of 85 failed, in three runs. |
 
 With the first check alone, three runs of `--roll` under a load average of 170 had longest waits of 1.5 to 4.3 s, so **they show no gain in time.**
+Nor does `tier-upgrade`, whose slowest trace took 2.5 to 3.1 s with and without the checks. It restarts the coordinators too.
 
 A stopping node still chooses its own heir by its last poll. If that node has just stopped too, the transfer fails in the same way.
