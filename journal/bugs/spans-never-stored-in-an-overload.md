@@ -1,6 +1,6 @@
-# Spans "never stored", and wrong reasons, in an overload (open)
+# Spans "never stored", and wrong reasons, in an overload
 
-**Seen:** `fleet-overload --hosts 120` on ten cores reported 3 and 5 "spans of a live host never stored", and 8 to 17 wrong reasons. No examples were kept, so what follows is from other runs. Nothing has been changed.
+**Seen:** `fleet-overload --hosts 120` on ten cores reported 3 and 5 "spans of a live host never stored", and 8 to 17 wrong reasons. No examples were kept, so what follows is from other runs.
 
 ## Reproducing it
 
@@ -34,4 +34,28 @@ The checker accepts `evicted`, but would have reported all thirty. `Audit::exami
 
 The last six were first revisions, none `complete`, and their latest revisions had the spans or an `evicted` gap. Their visits ran 21 to 22 s into the load, on two hosts that other traces of that time list as `evicted`.
 
-**Not ruled out:** those hosts may have said "no" to a roll call for records that they had evicted or not yet drained, without telling of a loss. An open call kept these six partial. A visit that no call points to, such as a mirrored one, would have no such guard, and its trace could be called `complete`.
+## Two ways in which a starved agent said "no" wrongly
+
+Both were found by reading, and each has a test that failed. An open call kept the six traces partial. A visit that no reply names has no such guard, so either could have given a false `complete`. No run has shown one.
+
+**An ask overtook a roll call's answer.** Answers wait in one queue behind pieces, for seconds on a starved host, but an ask subscribes at once.
+A pin whose records were all evicted has nothing to send, so its new subscription counted as caught up, and the queued answer left the trace out. Only the piece, further back in the queue, told of the eviction.
+That fits the six: their hosts were behind, were evicting that second, and told of it later. An origin whose trace was queued at its coordinator had the same fault. An eviction is now a hit until a piece has told of it.
+
+**A drain dated everything by its start.** It reads the ring's count of drops last, and can take seconds. A drop could so seem older than the request that it hit, and the host then vouched for that request.
+The clock is now read for each batch of a ring or a spool, after the batch has been copied.
+
+Our first guesses were the sieve, the evicted set's check for repeats, and hits that outlive a round's tickets. We found no fault in those.
+
+## The lab's other findings in saturated storms
+
+The runs in [storms against 0.5.0](../storms-against-0.5.0.md) kept no examples, so these are from the checker's code and one new run.
+
+| Finding | What it is | Change |
+| --- | --- | --- |
+| "spans of a live host never stored" | The checker gave up at a trace's first lasting finding, as above. Spans that were really lost were lost to [late pins](../late-pins.md), and had a gap. | It reports the lasting finding, and goes on looking until the time to settle is over. |
+| "refusals without cause" | Any refusal in a scenario that should fit. The ledger had counted them. | Renamed. It still fails the run. |
+| "neither stored nor refused", "not stored" | A trace that had no outcome when the checker stopped, 30 s or more after the load. Most likely the backlog: the run with a million of them also had pending triggers. | A trace that reads `pending` has a finding of its own. |
+
+The new run was `storm --hosts 60 --rps 40000 --seconds 15` on twelve crowded cores, with 120 s to settle. The player fell 10 s behind and 172,252 traces were refused. Every trigger had an outcome, the last after 36 s, and only the refusals' finding came.
+So the third row's cause is inferred, and was not reproduced.

@@ -89,3 +89,15 @@ fn only_a_shedding_coordinators_stale_slow_triggers_are_refused_for_want_of_a_wi
     rig.receive(0, ToAgent::OffersRead(2 * OFFER_WINDOW));
     assert_eq!(Vec::from_iter(rig.offers().iter().map(|(_, offer)| offer.trace)), [2, 4, 3].map(id));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a trigger waits for its offer")]
+fn known_issue_a_trigger_in_an_overload_is_offered_or_refused_in_time_for_its_pins() {
+    let mut rig = Rig::new(16 << 20);
+    (1..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    let triggers = Vec::from_iter((1..=OFFER_WINDOW + 1).map(|trace| fired(trace, Class::Slow)));
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+    rig.wait(2_000);
+    let handled = rig.offers().len() + rig.refused(Class::Slow, RefusalReason::Overload) as usize;
+    assert_eq!(handled, triggers.len(), "KNOWN ISSUE: a trigger waits for its offer");
+}
