@@ -38,3 +38,16 @@ With the first check alone, three runs of `--roll` under a load average of 170 h
 Nor does `tier-upgrade`, whose slowest trace took 2.5 to 3.1 s with and without the checks. It restarts the coordinators too.
 
 A stopping node still chooses its own heir by its last poll. If that node has just stopped too, the transfer fails in the same way.
+
+## One silent zone at full size
+
+Five groups were taken over within the same second, one or two seconds before any poll had timed out. Yet the four surviving coordinators' median commits then rose to 2.8 to 5.3 s. **The cause was not found.**
+
+| guess | evidence |
+| --- | --- |
+| Packs that are sent again | No: at most two a second on a coordinator, in the seconds that we read. |
+| Two store nodes that lost 36 to 53% of their CPU | Unlikely. All coordinators use the same shards, and one's median rose from 0.5 to 3.8 s while another's fell from 1.7 to 0.6. |
+| Each coordinator's own machine | Likely. On the three that we read, the tunnel's one thread was 78 to 85% busy. |
+| Four packs in flight for each shard, and four in transit to each node | Open. At about 300 traces a pack, the first binds once a pack takes 0.8 s. No metric times a single pack. |
+
+The bounds were left alone. If the tunnel is the limit, more packs in flight would only move the queue out of the lanes, where errors can still overtake.
