@@ -44,10 +44,24 @@ Each row is one run of `fleet-overload --hosts 120`. The two changes were not me
 | The swinging share, begun after 0.7 s; quiet; 50 | 88% | 79% | 9,100 | 19 |
 | The same, three at once, aiming at 0.6, 0.4 and 0.25 of the bound | 61, 70, 61% | 55, 62, 55% | 6,600 to 6,800 | 57 to 95 |
 | The slow share, at three quarters of the load; crowded, twelve cores; 60 | 90% | Over 80% | 12,300 | 569 |
-| **As built**; crowded, twelve cores; 90 | 95% | Over 80% | 7,900, of a steady 9,000 | 267 |
+| The slow share; crowded, twelve cores; 90 | 95% | Over 80% | 7,900, of a steady 9,000 | 267 |
 
 The crowded runs had 10 or 20 threads for the player, and got only seven to nine cores. Their player lagged by 10 s, so their overload began more gently and ended later than planned, and the phase after it had refusals.
-In the last run the queue was nearly empty from 9 s after shedding had reached its full depth, and holds fell from 3,400 a second to under 100. **The version as built has not run on a quiet machine.**
+In the last run the queue was nearly empty from 9 s after shedding had reached its full depth, and holds fell from 3,400 a second to under 100.
+
+## At full size it shed a load that fitted
+
+All those versions steered toward walks of 0.6 s. With churn at full size, walks took a second or more beside prompt hosts, since many only waited for a dead or stalled one. Four coordinators then shed to the end, on machines that were 30 to 50% idle,
+and 3.6 million slow triggers were refused. The bound on walks also made queues by itself. Twice the storm fell from 89,000 stored a second and 82% of errors in time to 74,000 and 75%, on worse machines. Our wrong guess was that a long walk means load.
+
+| Correction | In the model |
+| --- | --- |
+| Only a backlog lowers the share, which otherwise always rises. | With walks of 1.5 s after a flood, a minute's refusals fell from 201,741 to none. |
+| Walks are bounded only while hosts answer 125 ms late. | Not measured alone. |
+| A flood begins only at a backlog of 2 s of work, in place of 0.25 s or a surge of arrivals. | Not measured alone. |
+
+The share now finds the capacity by reaching it. In the model's overload errors wait up to 0.3 s and slow traces 0.9 s, where no error waited before, and 95% of the capacity is used in place of 92%.
+Slower rises, and also lowering the share for walks beside slow hosts, did not end that wait. **The corrected version has run only in that model and the tests.** It sheds later, so `fleet-overload` is probably worse than in the table.
 
 ## What still misses
 

@@ -8,21 +8,19 @@ use super::walks::{RATE_OVER, Walks, follow, seconds};
 use crate::time::{Instant, Micros, SILENCE, millis};
 
 /// A flood begins once a backlog of so many traces, and of so much work, is still growing after a second.
-const LEAST_BACKLOG: (f64, Micros) = (2_000.0, millis(250));
-/// Or once traces have come this many times as fast as walks end, for so long.
-const SURGE: f64 = 1.25;
-const SURGE_FOR: Micros = millis(1_200);
+const LEAST_BACKLOG: (f64, Micros) = (2_000.0, SILENCE.times(2));
+/// Until the flood has ended, so much work is enough to begin shedding again.
+const LEAST_RENEWED_BACKLOG: Micros = millis(500);
 /// It ends once every slow trace has been wanted for this long, by when their seals have reached the store too.
 const CALM_FOR: Micros = SILENCE.times(7);
 const EXCUSED_FOR: Micros = SILENCE.times(15);
 /// Walks that end at under this share of their recent rate have stalled.
 const STALLED: f64 = 1.0 / 3.0;
-/// The share of the bound on walks to aim at. The rest is slack, so that nothing waits.
-const WALKS_FILLED: f64 = 0.6;
-/// How much the arrivals change in a second, as a share of the rate, for each share of that aim that is unused or overrun.
-/// They rise slowly, since half of a trace's cost comes an export delay after its walk.
-const RISE: f64 = 0.2;
-const FALL: f64 = 2.0;
+/// How much the arrivals rise in a second, as a share of the rate: while hosts are slow to answer, and otherwise. Half of a
+/// trace's cost comes an export delay after its walk, so a quick rise would overshoot.
+const RISE: (f64, f64) = (0.08, 0.16);
+/// How much they fall for each second's work that waits. Nothing else lowers them, so shedding ends soon after the queue.
+const FALL: f64 = 4.0;
 /// These traces show how many there are in all.
 const LEAST_SHARE: f64 = 1.0 / 64.0;
 
@@ -56,7 +54,6 @@ impl std::iter::Sum for Arrivals {
 pub(crate) struct Flood {
     arrivals: Arrivals,
     noted_at: Instant,
-    all_per_s: f64,
     slow_per_s: f64,
     /// The traces that a failover, a stall or the store has lately held up. They are no sign of a flood.
     excused: f64,
@@ -65,8 +62,6 @@ pub(crate) struct Flood {
     mean_shed: f64,
     /// Since when traces have waited for want of time, and the most that have.
     backlog: Option<(Instant, u64)>,
-    /// When walks last ended about as fast as traces came.
-    kept_up_at: Instant,
     ends_at: Instant,
 }
 
@@ -87,21 +82,18 @@ impl Flood {
     pub(crate) fn end_period(&mut self, demand: Demand, walks: &Walks, now: Instant) {
         let elapsed = (now - std::mem::replace(&mut self.noted_at, now)).max(Micros(1));
         self.measure(demand, walks, elapsed);
-        let begins = self.is_outrun(demand, walks, now) | self.is_surging(demand, walks, now);
-        if begins && now >= self.ends_at {
+        if self.is_outrun(demand, walks, now) {
             self.shed = 1.0 - LEAST_SHARE;
         }
-        if begins || self.is_shedding() {
+        if self.is_shedding() {
             self.ends_at = now + CALM_FOR;
+            self.shed = 1.0 - self.steer(demand.backlog, walks, elapsed);
         }
-        let is_flooded = now < self.ends_at && (self.is_shedding() || !demand.awaits_store);
-        self.shed = if is_flooded { 1.0 - self.steer(demand.backlog, walks, elapsed) } else { 0.0 };
     }
 
     fn measure(&mut self, Demand { arrivals, awaits_store, .. }: Demand, walks: &Walks, elapsed: Micros) {
         let before = std::mem::replace(&mut self.arrivals, arrivals);
         let per_s = |count: u64| count as f64 / seconds(elapsed);
-        follow(&mut self.all_per_s, per_s(arrivals.all - before.all), elapsed, RATE_OVER);
         follow(&mut self.slow_per_s, per_s(arrivals.slow - before.slow), elapsed, RATE_OVER);
         follow(&mut self.excused, 0.0, elapsed, EXCUSED_FOR);
         let is_held_up = awaits_store || walks.flow() < STALLED;
@@ -113,32 +105,17 @@ impl Flood {
     fn is_outrun(&mut self, Demand { backlog, awaits_store, .. }: Demand, walks: &Walks, now: Instant) -> bool {
         let (since, most) = self.backlog.unwrap_or((now, 0));
         self.backlog = (backlog > 0 && !awaits_store).then_some((since, most.max(backlog)));
-        let is_large = self.fresh(backlog) >= LEAST_BACKLOG.0.max(walks.ended_per_s * seconds(LEAST_BACKLOG.1));
+        let least_work = if now < self.ends_at { LEAST_RENEWED_BACKLOG } else { LEAST_BACKLOG.1 };
+        let is_large = backlog as f64 - self.excused >= LEAST_BACKLOG.0.max(walks.best_per_s * seconds(least_work));
         self.backlog.is_some() && is_large && backlog > most && now - since >= SILENCE
-    }
-
-    /// Whether far more traces come than ever lately ended. That needs no backlog to show, and every second's delay would let
-    /// in seconds of work.
-    fn is_surging(&mut self, Demand { backlog, awaits_store, .. }: Demand, walks: &Walks, now: Instant) -> bool {
-        if awaits_store || self.all_per_s <= SURGE * walks.best_per_s {
-            self.kept_up_at = now;
-        }
-        let is_behind = self.fresh(backlog + walks.walking) > walks.most_at(self.all_per_s);
-        is_behind && now - self.kept_up_at >= SURGE_FOR && walks.flow() > 1.0 / SURGE
-    }
-
-    fn fresh(&self, traces: u64) -> f64 {
-        traces as f64 - self.excused
     }
 
     /// The next share of slow traces.
     fn steer(&self, backlog: u64, walks: &Walks, elapsed: Micros) -> f64 {
-        let most_walking = walks.most_at(walks.ended_per_s);
-        let room = WALKS_FILLED * most_walking / walks.walking.max(1) as f64 - 1.0;
-        let for_walks = if room > 0.0 { RISE * room } else { FALL * room };
-        let change = for_walks.min(FALL / 2.0) - 2.0 * FALL * backlog as f64 / most_walking;
+        let per_s = walks.best_per_s.max(LEAST_BACKLOG.0);
+        let change_per_s = if walks.are_hosts_slow() { RISE.0 } else { RISE.1 } * per_s - FALL * backlog as f64;
         let slow_in_all_per_s = self.slow_per_s.max(1.0) / (1.0 - self.mean_shed);
-        (self.wanted_share() + change * most_walking / slow_in_all_per_s * seconds(elapsed)).clamp(LEAST_SHARE, 1.0)
+        (self.wanted_share() + change_per_s / slow_in_all_per_s * seconds(elapsed)).clamp(LEAST_SHARE, 1.0)
     }
 }
 
@@ -161,6 +138,8 @@ mod tests {
         begun: u64,
         ended: u64,
         is_stalled: bool,
+        /// The further periods for which each walk waits, at any load.
+        idle_periods: usize,
         /// Newest first: the share, all that had begun, and the walks that ended.
         past: VecDeque<(f64, u64, u64)>,
     }
@@ -178,7 +157,8 @@ mod tests {
             for _ in 0..periods {
                 let ago = |periods: usize| self.past.get(periods - 1).copied().unwrap_or((1.0, 0, 0));
                 let offered = (slow as f64 * ago(5).0) as u64;
-                let ended = if self.is_stalled { 0 } else { (ago(5).1 - self.ended).min(2_000 - ago(58).2) };
+                let due = ago(5 + self.idle_periods).1.saturating_sub(self.ended);
+                let ended = if self.is_stalled { 0 } else { due.min(2_000 - ago(58).2) };
                 self.ended += ended;
                 self.demand.arrivals.all += errors + offered;
                 self.demand.arrivals.slow += offered;
@@ -190,7 +170,7 @@ mod tests {
                 }
                 (self.now, self.demand.backlog) = (self.now + PERIOD, self.waiting.iter().sum());
                 let is_holding_back = self.demand.backlog > 0 || self.flood.is_steering();
-                self.walks.end_period(self.begun, self.begun - self.ended, is_holding_back, self.now);
+                self.walks.end_period(self.begun, self.begun - self.ended, is_holding_back, ended < due, self.now);
                 self.flood.end_period(self.demand, &self.walks, self.now);
                 self.past.push_front((self.flood.wanted_share(), self.begun, ended));
                 (seen.refused, seen.ended) = (seen.refused + slow - offered, seen.ended + ended);
@@ -200,14 +180,25 @@ mod tests {
     }
 
     #[test]
-    fn three_times_the_capacity_is_served_near_the_capacity_with_hardly_a_queue_and_ends_with_its_load() {
+    fn three_times_the_capacity_is_served_near_the_capacity_with_under_a_second_of_queue_and_ends_with_its_load() {
         let mut rig = Rig::default();
         rig.run(100, [80, 320]);
         rig.run(200, [600, 2_400]);
         let seen = rig.run(400, [600, 2_400]);
-        assert!(seen.ended >= 360_000 && seen.most_waiting[0] == 0 && seen.most_waiting[1] < 2_000, "{seen:?}");
+        assert!(seen.ended >= 360_000 && seen.most_waiting[0] < 5_000 && seen.most_waiting[1] < 10_000, "{seen:?}");
         rig.run(80, [80, 320]);
         assert_eq!(rig.run(600, [80, 320]).refused, 0);
+    }
+
+    #[test]
+    fn walks_that_only_wait_for_stalled_hosts_neither_queue_traces_nor_prolong_a_flood() {
+        let mut rig = Rig::default();
+        rig.run(200, [350, 350]);
+        assert!(rig.run(100, [500, 2_500]).refused > 0);
+        rig.idle_periods = 10;
+        rig.run(150, [350, 350]);
+        let seen = rig.run(600, [350, 350]);
+        assert_eq!((seen.refused, seen.most_waiting), (0, [0, 0]));
     }
 
     #[test]

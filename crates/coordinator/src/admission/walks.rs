@@ -1,7 +1,8 @@
 //! How many traces may be walking at once: those whose walks end in about a second, at the present rate.
 //!
-//! Nearly every trace crosses one of a few busy hosts. Those run out of CPU while the fleet's round trips are still short, so
-//! the [`Limit`](super::Limit) does not see them. The walks do. See journal/shedding-before-the-queue.md.
+//! Nearly every trace crosses one of a few busy hosts. Those run out of CPU while the fleet's round trips are only a little
+//! long, so the [`Limit`](super::Limit) hardly sees them. The walks do. Beside prompt hosts, long walks only wait for one that has
+//! stalled, and are not bounded. See journal/shedding-before-the-queue.md.
 
 use crate::time::{Instant, Micros, SILENCE, millis};
 
@@ -25,9 +26,9 @@ pub(super) fn follow(mean: &mut f64, sample: f64, elapsed: Micros, over: Micros)
 
 #[derive(Debug, Default)]
 pub(crate) struct Walks {
-    pub(super) walking: u64,
+    walking: u64,
     ended: u64,
-    pub(super) ended_per_s: f64,
+    ended_per_s: f64,
     pub(super) best_per_s: f64,
     /// The mean walk while no load prolongs it.
     usual_s: f64,
@@ -35,13 +36,24 @@ pub(crate) struct Walks {
     bounded_until: Instant,
     /// When few were last walking. A burst since then may not have had its time yet.
     few_at: Instant,
+    hosts_slow_until: Instant,
     noted_at: Instant,
     begun_per_s: f64,
 }
 
 impl Walks {
     /// Takes all the traces that have `begun`, and whether any others are being delayed or refused.
-    pub(crate) fn end_period(&mut self, begun: u64, walking: u64, is_holding_back: bool, now: Instant) {
+    pub(crate) fn end_period(
+        &mut self,
+        begun: u64,
+        walking: u64,
+        is_holding_back: bool,
+        are_hosts_slow: bool,
+        now: Instant,
+    ) {
+        if are_hosts_slow {
+            self.hosts_slow_until = now + SILENCE;
+        }
         let elapsed = (now - std::mem::replace(&mut self.noted_at, now)).max(Micros(1));
         let per_s = |count: u64, before: u64| (count as f64 - before as f64) / seconds(elapsed);
         follow(&mut self.begun_per_s, per_s(begun, self.ended + self.walking), elapsed, RATE_OVER);
@@ -74,15 +86,20 @@ impl Walks {
         self.ended_per_s / self.best_per_s.max(1.0)
     }
 
+    pub(super) fn are_hosts_slow(&self) -> bool {
+        self.noted_at < self.hosts_slow_until
+    }
+
     fn longest_s(&self) -> f64 {
         seconds(LONGEST_WALK).max(2.0 * self.usual_s)
     }
 
-    pub(super) fn most_at(&self, per_s: f64) -> f64 {
+    fn most_at(&self, per_s: f64) -> f64 {
         (per_s * self.longest_s()).max(LEAST_WALKS)
     }
 
     pub(crate) fn most(&self) -> u64 {
-        if self.noted_at < self.bounded_until { self.most_at(self.best_per_s) as u64 } else { u64::MAX }
+        let is_bounded = self.noted_at < self.bounded_until && self.are_hosts_slow();
+        if is_bounded { self.most_at(self.best_per_s) as u64 } else { u64::MAX }
     }
 }

@@ -117,7 +117,8 @@ impl Coordinator {
 
     fn review_demand(&mut self) {
         let (Stats { arrivals, begun, walking, backlog, .. }, now) = (self.stats, self.common.now);
-        self.walks.end_period(begun, walking, backlog > 0 || self.flood.is_steering(), now);
+        let is_holding_back = backlog > 0 || self.flood.is_steering();
+        self.walks.end_period(begun, walking, is_holding_back, self.limit.is_near_target(), now);
         let awaits_store = self.parts.iter().any(|part| part.awaits_store) && !self.limit.are_hosts_delayed();
         self.flood.end_period(Demand { arrivals, backlog, awaits_store }, &self.walks, now);
         self.delay.is_shedding = self.flood.is_shedding();
