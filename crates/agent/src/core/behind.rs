@@ -27,8 +27,7 @@ impl Agent {
         // The answer to a look can pass over a trace, and so leave it held.
         let groups = [&call.asked, &call.noted].into_iter().filter(|_| call.since_ms == 0);
         for (class, batch) in groups.flat_map(|group| Class::ALL.into_iter().zip(group)) {
-            for (_, called) in self.pool.sift(&batch.to_vec()) {
-                let Some((trace, hash)) = self.find(called) else { continue };
+            for (trace, hash) in self.find_all(batch) {
                 if self.pins.get(hash).is_none() && !self.is_watched(hash) && self.pin(trace, hash, class.into(), 0) {
                     let hold = Hold { link: link as u16, until_ms: self.now.ms + HOLD_MS };
                     self.pins.get_mut(hash).expect("it was just pinned").held = Some(hold);

@@ -34,9 +34,10 @@ impl Agent {
                 self.note_named(link, call, called);
                 if self.has_news(link, called, call.since_ms) {
                     answer.hits.push(before + place);
-                    match self.find(called) {
-                        Some((trace, hash)) => self.pin_hit(trace, hash, class.into(), call.is_last_look),
-                        None => answer.evicted.push(before + place),
+                    let found = self.find(called);
+                    answer.evicted.extend(found.is_empty().then_some(before + place));
+                    for (trace, hash) in found {
+                        self.pin_hit(trace, hash, class.into(), call.is_last_look);
                     }
                 } else if call.since_ms == 0 && self.holds_as_stored(called) {
                     answer.stored.push(before + place);
@@ -72,8 +73,7 @@ impl Agent {
     /// Pins the traces that wait their turn at a coordinator, or renews their pins.
     fn hold(&mut self, link: usize, batches: &[Fingerprints; Rank::ALL.len()]) {
         for (rank, batch) in Rank::ALL.into_iter().zip(batches).rev().filter(|(_, batch)| !batch.is_empty()) {
-            for (_, called) in self.pool.sift(&batch.to_vec()) {
-                let Some((trace, hash)) = self.find(called) else { continue };
+            for (trace, hash) in self.find_all(batch) {
                 if !self.pin(trace, hash, rank, 0) {
                     self.reports.pins_given_up += 1;
                     self.links[link].out.push(ToCoordinator::GaveUp { trace, rank });
@@ -124,13 +124,25 @@ impl Agent {
         self.pins.raise(hash, rank);
     }
 
-    /// The newest trace in the pool with this fingerprint, and its hash.
-    pub(super) fn find(&mut self, called: Fingerprint) -> Option<(TraceId, u64)> {
-        let (number, hash) = self.pool.log.matches(called).map(|(number, extent)| (number, extent.hash)).next()?;
-        if let Some(pin) = self.pins.get(hash) {
-            return Some((pin.trace, hash));
+    pub(super) fn find_all(&mut self, batch: &Fingerprints) -> Vec<(TraceId, u64)> {
+        self.pool.sift(&batch.to_vec()).into_iter().flat_map(|(_, called)| self.find(called)).collect()
+    }
+
+    /// The traces in the pool with this fingerprint, and their hashes. The host cannot tell which of several is meant.
+    fn find(&mut self, called: Fingerprint) -> Vec<(TraceId, u64)> {
+        let mut newest_extents: Vec<(_, u64)> = Vec::new();
+        for (number, extent) in self.pool.log.matches(called) {
+            if newest_extents.iter().all(|&(_, hash)| hash != extent.hash) {
+                newest_extents.push((number, extent.hash));
+            }
         }
-        let mut traces = self.pool.log.read_all(&self.pool.memory, number).map(|(record, _)| record.header.trace);
-        traces.find(|&trace| self.settings.key.hash(trace) == hash).map(|trace| (trace, hash))
+        let named = newest_extents.into_iter().filter_map(|(number, hash)| {
+            if let Some(pin) = self.pins.get(hash) {
+                return Some((pin.trace, hash));
+            }
+            let mut traces = self.pool.log.read_all(&self.pool.memory, number).map(|(record, _)| record.header.trace);
+            traces.find(|&trace| self.settings.key.hash(trace) == hash).map(|trace| (trace, hash))
+        });
+        named.collect()
     }
 }

@@ -404,3 +404,16 @@ fn a_roll_call_that_refers_to_another_links_round_ends_its_link_unanswered() {
     rig.wait(100);
     assert!(!rig.agent.is_linked(1) && rig.agent.output(1).is_empty());
 }
+
+#[test]
+fn a_newer_trace_with_the_same_fingerprint_does_not_take_a_called_or_held_ones_pin() {
+    let mut seen = std::collections::HashMap::new();
+    let (older, newer) = (1..).find_map(|it| Some((seen.insert(KEY.fingerprint(id(it)), it)?, it))).unwrap();
+    for call in [roll_call(&[older], &[]), roll_call(&[], &[older])] {
+        let mut rig = Rig::new(1 << 20);
+        rig.record(&[span(older, 0, 50), span(newer, 0, 50)]);
+        rig.receive(0, call);
+        rig.advance();
+        assert!(rig.is_pinned(older));
+    }
+}
