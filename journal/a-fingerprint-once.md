@@ -84,4 +84,13 @@ The code is within 0.6 bits of the least possible for a sorted batch, so a Rice 
 ## A wrong guess
 
 I expected pure compression to leave every seed as it was. But the longer header moved slow seed 9 into a known issue: a question queued for over a second on the coordinator's narrow link, and the seal called that host unreachable.
-Of 300 other slow seeds none failed, with or without compression. Outside a storm, a coordinator with under half its weight now waits a second longer for such a host. The known issue's own seeds still show it.
+Of 300 other slow seeds none failed, with or without compression. Outside a storm, a coordinator with a weight under 25 now waits a second longer for such a host. The known issue's own seeds still show it.
+
+My first threshold was 50, and with it 44 of 10,600 fresh seeds failed: 2,000 of each mode, and 600 with `--watching`. None gave a false `complete`, lost late work or failed to restore a call.
+Three were late seals that this wait had caused, since stalled hosts can halve a healthy coordinator's weight. Another 34 also fail in a slightly earlier build with the compression and the new last looks switched off.
+The other seven are slow seeds, which move with every change to the bytes.
+
+## Fewer packets: not built
+
+In the next full-size run no link reached 415 MB/s, though that run had many other changes and stored less. Its tunnel was then short of CPU, at 39,000 packets a second outward.
+A link already gets at most one frame in 100 ms, which makes 20,000 of those. A beat of 200 ms would halve them, but each step of a walk takes a beat. More walks would then pass 700 ms and need a second roll call, and pins would be later.

@@ -74,7 +74,7 @@ fn past_failures_that_declare_no_stock_sdk_stay_mended_with_the_default_wait_too
 
 #[test]
 fn every_promise_holds_while_links_stall() {
-    holds((0..STALLING_SEEDS).into_par_iter().chain([31877, 36741]), Scenario::stalling, "--stalling");
+    holds((0..STALLING_SEEDS).into_par_iter().chain([921000158, 31877, 36741]), Scenario::stalling, "--stalling");
 }
 
 #[test]

@@ -269,10 +269,10 @@ impl Fleet {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
-        self.is_outpaced = weight < FULL_WEIGHT / 2;
+        self.is_outpaced = weight < FULL_WEIGHT / 4;
     }
 
-    /// Whether it is so much slower than its peers that it has under half its weight.
+    /// Whether it is so much slower than its peers that it has under a quarter of its weight. Hosts that stall can cost it half.
     pub(crate) fn is_outpaced(&self) -> bool {
         self.is_outpaced
     }
