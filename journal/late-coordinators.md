@@ -45,6 +45,18 @@ The simulator's ordinary seeds are too small to be a storm. With the storm, or t
 A real storm of 4,000 traces/s from 120 hosts failed once at a load average of 145: 12,913 traces were late, and the lab did not ask for some of them for 9 s. We did not find the cause.
 In three alternating pairs after it, both builds had all traces `complete` in 10 s, with a p99 of 6.2 to 6.4 s.
 
+### The longer deadline was taken back
+
+That 8.4 s narrowed a promise, and *behind* was far wider than an overload: one slow period, or the 15 s of low weight after each restart. One stalled host then held every seal for the longer time.
+The state is now split in two. *Behind* keeps the savings that delay nothing. A seal is late only while the coordinator is *overloaded*: it has told agents that it is full, within the last 7 s.
+Even then a trace gets back no more than its time in the queue, and past that waits only for hosts that are heard, or for over 64 at once.
+
+| Tried | Result in the tests of `verdicts/lateness.rs` |
+| --- | --- |
+| Make all of *behind* depend on being full | 1,474 further verdicts for 9,500 traces under `queued`. |
+| End the overload with *full*, 3 s after the queue | The last 104 traces to begin were cut short and read back. |
+| **End it 7 s later** | All the counts hold, and beside a stalled host no seal is later than 7.3 s. |
+
 ## Revisits
 
 Revisits for a first export went last and oldest first, so after a stall none was in time. Those that fell due in the last second now have half of the room. The rate rises from 2,000 to 6,000 a second while nothing queues and
