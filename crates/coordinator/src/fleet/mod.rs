@@ -105,6 +105,8 @@ pub(crate) struct Fleet {
     /// The waits that a host gets beyond the usual one.
     further_waits: i64,
     is_outpaced: bool,
+    /// It has been near its limit since it last had its whole weight. One that has only just started has not.
+    has_been_slow: bool,
     /// See [`Self::is_storm`].
     is_storm: bool,
     storm_until: Instant,
@@ -269,7 +271,8 @@ impl Fleet {
         let (least, most) = CONGESTED_PATIENCE;
         let waits = i64::from(2 * FULL_WEIGHT / weight.max(1)).clamp(least, most);
         self.further_waits = if is_near_limit || weight < FULL_WEIGHT { waits - 1 } else { 0 };
-        self.is_outpaced = weight < FULL_WEIGHT / 4;
+        self.has_been_slow = is_near_limit || (self.has_been_slow && weight < FULL_WEIGHT);
+        self.is_outpaced = self.has_been_slow && weight < FULL_WEIGHT / 4;
     }
 
     /// Whether it is so much slower than its peers that it has under a quarter of its weight. Hosts that stall can cost it half.

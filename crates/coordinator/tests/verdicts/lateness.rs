@@ -8,6 +8,7 @@ mod storm;
 use std::time::Duration;
 
 use backtrail_coordinator::Settings;
+use backtrail_model::tier::{Identity, Tier};
 use backtrail_model::{Class, Seal, TraceId};
 
 use self::storm::{STEADY_FROM, Storm, Trouble};
@@ -169,4 +170,16 @@ fn an_heir_in_a_storm_spends_little_on_the_seals_that_wait_for_a_dead_host_until
     rig.run(30_000);
     assert!(rig.core.stats().revisits > 60_000, "{:?}", rig.core.stats());
     assert_eq!(rig.verdicts().pop().unwrap(), "2 spans");
+}
+
+#[test]
+fn the_low_weight_of_a_coordinator_that_has_just_started_moves_no_deadline() {
+    let mut rig = Rig::on_defaults(8);
+    rig.tier = Tier { version: 1, members: vec![(Identity::default(), 20)] }.into();
+    rig.run(1000);
+    rig.pair(Via::Direct);
+    rig.collect(0, 5300);
+    rig.hosts[3].is_paused = true;
+    rig.run(1750);
+    assert_eq!(rig.revisions.len(), 1);
 }
