@@ -13,7 +13,7 @@ use super::Agent;
 use super::pin::Pin;
 
 /// A coordinator that still answers gets this much longer, in which it usually stores the trace.
-const LIVE_GRACE_MS: u64 = 1_000;
+const LIVE_GRACE_MS: u64 = 1_600;
 /// A host that was only asked gives the origin's offer this long to bring another ask.
 const BYSTANDER_MS: u64 = 1_500;
 

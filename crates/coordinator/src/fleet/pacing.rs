@@ -4,12 +4,10 @@ use backtrail_wire::link::Pace;
 
 use super::{Fleet, Round, Rounds, WAITS_OUT_OF_REACH};
 use crate::settings::Settings;
-use crate::time::{Instant, LAST_CALL, LONGEST_ROUND_INTERVAL, Micros, millis};
+use crate::time::{Instant, LAST_CALL, Micros, millis};
 
 /// Heirs can take at once the settling traces that fill less than one in this many places: by default, those of 3,000 a second.
 const BURST_SHARE: usize = 32;
-/// An heir needs the rest of the time until the deadline.
-const LONGEST_WAIT: Micros = Micros(LAST_CALL.0 + LONGEST_ROUND_INTERVAL.0);
 
 impl Rounds {
     pub(crate) fn review_pace(&mut self, fleet: &Fleet, settings: &Settings, settling: u64, now: Instant) {
@@ -24,7 +22,7 @@ impl Rounds {
         self.pace = is_paced.then(|| Pace {
             pinned_before: from
                 + (from..).take_while(|&number| self.get(number).is_some_and(has_pinned)).count() as u64,
-            wait_ms: (Micros::from(settings.export_delay).min(LONGEST_WAIT) / millis(1)) as u16,
+            wait_ms: ((Micros::from(settings.export_delay) * 9 / 10).min(LAST_CALL) / millis(1)) as u16,
         });
     }
 }

@@ -21,7 +21,7 @@ const ERRORS_ROOMS: usize = 4;
 /// so begins fewer, while its turns stay near 30 ms. Offers are therefore read, and pins made, in time at any load.
 const BEGUN_IN_A_TURN: (u64, u64) = (320, 8 << 20);
 /// Slow traces go newest first. One that is taken over as its wait ends counts as the newest for as long as it can be in time.
-const HEIRS_HEAD_START: Micros = millis(2_500);
+const HEIRS_HEAD_START: Micros = millis(3_000);
 
 /// A part's share of what the coordinator may take on.
 #[derive(Clone, Copy, Debug)]
