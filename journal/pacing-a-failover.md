@@ -29,7 +29,7 @@ The price is that a dead coordinator's drafts are missing for up to 5 s. If a ho
 
 ## What pacing gains by itself
 
-The simulator's storm of `failover_tests.rs`, one seed. A cell has the late traces of 2,374, the holds and the conflicts. Its twelve hosts make holds cheap, so it shows their number and not their cost.
+The simulator's storm of `failover_tests.rs`, one seed, with traces handed over at 6 s. A cell has the late traces of 2,374, the holds and the conflicts. Its twelve hosts make holds cheap, so it shows their number and not their cost.
 
 | Survivors | Killed: before | Paced | Loss of power: before | Paced |
 | --- | --- | --- | --- | --- |
@@ -39,6 +39,18 @@ The simulator's storm of `failover_tests.rs`, one seed. A cell has the late trac
 | Link a third more | 0, 111, 1 | 0, 0, 2 | 0, 160, 1 | 0, 13, 10 |
 
 As the arithmetic says, the queue goes only where the survivors have a third to spare.
+
+### On real processes
+
+`coordinator-killed --hosts 100 --rps 11000 --coordinators 3 --seconds 26 --export-wait true`, once each, on twelve cores of a crowded machine.
+
+| Handed over | `complete` in 10 s | p99; slowest | Holds; longest queue |
+| --- | --- | --- | --- |
+| At once. The player lagged by 10 s, so this is no fair baseline. | 88.6% | 9.3 s; 10.6 s | 5,594; 1,057 |
+| At 6 s | All | 7.5 s; 8.1 s | 64; 0 |
+| **At 5.4 s** | All | 6.6 s; 7.4 s | 38; 0 |
+
+`coordinator-paused` also had all `complete` in time. It still cost 22,000 holds and 11,000 conflicts, probably as the paused coordinator woke with traces that others had stored.
 
 ## Weights
 
