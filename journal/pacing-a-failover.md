@@ -58,6 +58,9 @@ The four survivors were equal machines, yet their weights summed to as little as
 In a storm a coordinator now keeps the share that its rate over 8 s has proven: for the first 3 s of its slowness, and for longer if its peers have lately been loaded.
 In the balancer's model, a stumble of 2 s left a weight of 14 and now leaves at least 75. Stumbles in turn left 19, and now over 50, where no trace moves. One that stays slow still loses its weight within 5 s.
 
+**At full size this went too far.** A coordinator that lost up to half of its CPU kept a weight near 100 and a queue of 35,000, beside peers with none. That zone's run had 69% whole in time.
+The likely cause is that peers count as loaded at 1.25 s of delay, which slow commits reach with no queue at all. That is not mended.
+
 ## The heir's reading
 
 We found two more costs in the code, and measured neither on real processes. A clean stop has both.
