@@ -237,3 +237,27 @@ Weights also still swung among full coordinators, which cost up to 9,000 conflic
 
 A fingerprint now crosses a link once, agents refuse a flood's slow traces before they queue, a failover is paced, and coordinators are cheaper. No link fills on one machine, so:
 **does a coordinator's link now stay under its bound through a zone's loss, twice the storm and a rolling upgrade?**
+
+## A starved coordinator, and shedding that would not stop
+
+A merge of that work (8d80beb0, which differs little from c8d22ff2), once each. The churn upgraded the tier to the `next-version` build. The zone was cut off a second before it was killed, so nobody got a reset.
+**These machines were bad:** one coordinator lost 17 to 47% of its CPU time to other work, two store nodes 20 to 42%, and a dozen machines of hosts 10 to 35%. So the runs do not compare with the last two.
+
+| Case; seconds of storm | Whole in 10 s: all; errors | Stored a second | Triggers refused: slow; error | Late pins |
+| --- | --- | --- | --- | --- |
+| Churn and a rolling upgrade; 100 | 66% of a sample were `complete` or `remote` | 53,000 | 3.8 million; 156,000 | 188 |
+| A zone falls silent after 19; 60 | 70%; 86% | 41,000 to 66,000 afterwards | 1.3 million; 0 | 2 |
+| Twice the storm; 45 | 25%; 75% | 74,000, and at best 130,000 | 5.9 million; 38,660 | 25 |
+
+No link reached 415 MB/s, and holds fell to 51,000 a second at most. But the tunnel's one thread was 75 to 85% busy at only 190 to 260 MB/s. **So we were wrong that only bytes count:** a coordinator's 2,000 links also cost about 66,000 packets a second.
+
+| What the runs showed | What was done |
+| --- | --- |
+| In the churn, four coordinators went on shedding for 80 s, with backlogs as low as 99 and a third of their CPU idle. | [Shedding now follows only the backlog](shedding-before-the-queue.md). |
+| After the zone's loss one survivor stored 20,000 a second. The starved one kept its whole weight beside a backlog of 35,000. | See [pacing a failover](pacing-a-failover.md). |
+| Commits took 2 to 5 s on each survivor in turn, though few packs were sent again. | The cause was not found. |
+| In the churn, hosts ran out of pins. The lab reported 19 missing hosts that were not named, 26 traces with spans never stored, and 109 neither stored nor refused. | See the known issues. |
+
+## The last runs' question
+
+**Does the release pass any row?** We start six spare machines, and after each run leave out those that lost most CPU time, since a starved machine is a fault of its own that no row asks for.
