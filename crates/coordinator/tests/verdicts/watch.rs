@@ -612,3 +612,24 @@ fn a_drop_that_only_a_goodbye_tells_of_casts_its_doubt_on_a_closed_trace_too() {
         assert_eq!(rig.verdicts(), ["2 spans", "2 spans, host-1 unverified"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an heir looks only once")]
+fn known_issue_an_heir_doubts_no_host_that_remembers_half_a_minute_and_has_no_room_to_watch() {
+    let verdicts = |has_heir: bool| {
+        let mut rig = Rig::new(4);
+        rig.hosts[3].has_full_watch_table = true;
+        watched(&mut rig);
+        if has_heir {
+            rig.replace_coordinator();
+            rig.inherit(&[]);
+        }
+        for _ in 0..100 {
+            rig.hosts[3].forgot_ms = rig.now_ms.checked_sub(30_000);
+            rig.run(1000);
+        }
+        rig.verdicts()
+    };
+    assert_eq!(verdicts(false), ["2 spans"]);
+    assert_eq!(verdicts(true), ["2 spans"], "KNOWN ISSUE: an heir looks only once, as the watch ends");
+}

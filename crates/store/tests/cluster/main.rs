@@ -9,6 +9,7 @@ mod faults;
 mod forwarding;
 mod harness;
 mod identity;
+mod known_limits;
 mod ledger;
 mod membership;
 mod names;

@@ -1,0 +1,26 @@
+//! Open bugs that need a new feature. Each test must fail at its last assertion, and docs/known-issues.md lists it.
+
+use backtrail_wire::store::SealResult;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::Cluster;
+use crate::writer::field;
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a span is in the clear")]
+async fn known_issue_a_stored_span_cannot_be_read_from_the_disk() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let (mut writer, mut secret) = (cluster.writer(), [0; 1024]);
+    // Compression leaves random bytes as they are.
+    StdRng::seed_from_u64(1).fill(&mut secret);
+    let mut seal = writer.seal();
+    let attribute = [field(1, b"secret"), field(2, &field(7, &secret))].concat();
+    let mut groups = seal.spans.to_otlp();
+    groups[0].bytes = field(2, &[field(2, &[1; 8]), field(9, &attribute)].concat()).into();
+    seal.spans = groups.into();
+    assert_eq!(writer.commit(seal).await, SealResult::Committed);
+    let logs: Vec<u8> = cluster.logs(0, 0).iter().flat_map(|log| std::fs::read(log).unwrap()).collect();
+    assert!(!logs.windows(32).any(|bytes| bytes == &secret[..32]), "KNOWN ISSUE: a span is in the clear on the disk");
+}
