@@ -1,7 +1,7 @@
 # Checking 0.6.0's promises
 
 An independent check, by recorded histories of what clients sent and got back. **It is not clean, and not whole.** No run lost an acknowledged trace,
-changed a revision or gave a false `complete`. Some gaps were untrue or needless, a few traces were late, and most profiles ran only before the last changes.
+changed a revision or gave a false `complete`. Some gaps were untrue or needless, a few traces were late, and every run was on a build from before the last changes.
 No checker in the repository was changed, and no failed seed of `checks/` was run again.
 
 ## Promises
@@ -45,12 +45,13 @@ so ccf4bfea's change to Go and Java was not covered.
 
 ## Findings
 
-- **Untrue `running`** (7202). The three examples say that a host which had just restarted "had yet to send its visit", in revision 1 of 3, amid coordinator faults. The cause was not traced.
-- **Doubt from an earlier loss** (7106). 568 traces name a pool that was lost 6 to 29 s before the request. All came from stock SDKs, for which promises.md says that every loss counts.
+- **Untrue `running`** (7202). In each, revision 1 says that a host which had just restarted "had yet to send its visit". The visit had ended, and a later revision brings it.
+  This fits the known issue `a_finished_visit_can_be_called_running`.
+- **Doubt from an earlier loss** (7106). 568 traces name a pool that was lost 6 to 29 s before the request. All came from stock SDKs, for which promises.md says that every loss counts, as it did in 0.5.0.
   The losses were real, but the judge dates such a request by its start. So the judge and the manual disagree, and `otlp` can fail on any seed that wipes a pool.
 - **A late revision** (7104). A visit ended 1.5 s after its last overlapping cut had healed, and was stored 14.6 s later. Revision 1 rightly said `running`. The cause was not traced.
 - **A late manual trigger** (7108). The trace's only host was dead, which promises.md lists among the things that no record shows.
-- **Late in a zone's loss** (7201). The three examples took 11 to 19 s, and were stored as the zone came back.
+- **Late in a zone's loss** (7201). All five had manual triggers, and all their hosts were in the lost zone: the same documented case. They were stored as it came back.
 
 The older checker's breaches were each compared with its record:
 
