@@ -179,15 +179,28 @@ mod tests {
         }
     }
 
-    #[test]
-    fn three_times_the_capacity_is_served_near_the_capacity_with_under_a_second_of_queue_and_ends_with_its_load() {
+    /// Runs three times the capacity, and returns what is seen once the share has settled.
+    fn steady_flood() -> (Rig, Seen) {
         let mut rig = Rig::default();
         rig.run(100, [80, 320]);
         rig.run(200, [600, 2_400]);
         let seen = rig.run(400, [600, 2_400]);
+        (rig, seen)
+    }
+
+    #[test]
+    fn three_times_the_capacity_is_served_near_the_capacity_with_under_a_second_of_queue_and_ends_with_its_load() {
+        let (mut rig, seen) = steady_flood();
         assert!(seen.ended >= 360_000 && seen.most_waiting[0] < 5_000 && seen.most_waiting[1] < 10_000, "{seen:?}");
         rig.run(80, [80, 320]);
         assert_eq!(rig.run(600, [80, 320]).refused, 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "traces queue")]
+    fn known_issue_a_steady_flood_queues_no_error_and_hardly_any_slow_trace() {
+        let (_, seen) = steady_flood();
+        assert!(seen.most_waiting[0] == 0 && seen.most_waiting[1] < 2_000, "traces queue: {seen:?}");
     }
 
     #[test]
