@@ -261,3 +261,25 @@ No link reached 415 MB/s, and holds fell to 51,000 a second at most. But the tun
 ## The last runs' question
 
 **Does the release pass any row?** We start six spare machines, and after each run leave out those that lost most CPU time, since a starved machine is a fault of its own that no row asks for.
+
+## The last six runs
+
+Commit 0c94284a, in this order, on one set of machines. Up to a dozen of those in use still lost 10 to 30% of their CPU time. The zone was killed with resets, and did not lose power. **Every run failed its gate.** Between 0.3 and 1.4% of the traces were read back, with no false `complete`.
+
+| Case; seconds of storm | `complete` in 10 s | Traces refused | Untrue gaps found | Slowest pin | Cores: coordinators, stores |
+| --- | --- | --- | --- | --- | --- |
+| A lost disk, rebuilt in 4.5 s; 75 | 99.988% | 0 | 790 | 1.4 s | 15.1, 6.8 |
+| Healthy; 150 | 99.990%: 1,032 missed | 0 | 38 | 1.3 s | 14.1, 7.2 |
+| Churn and a rolling upgrade; 150 | None, as five hosts were dead. Over 90% were `remote`, and at least 79,809 on unharmed hosts were not whole in time. | 71,852, as `unreachable` | 520 | 3.0 s | 19.8, 8.6 |
+| A zone dies after 20; 60 | 94.2%, and 98.9% of errors were whole | 43,916, all slow | 1,779 | 1.6 to 2.2 s | 15.8, 5.8 |
+| Twice the storm; 60 | 0.7%, with 100,000 stored a second and a median wait of 8.2 s | 2.1 million slow, and 133,671 errors | 26,474 | 2.6 to 8.3 s | 26.5, 13.3 |
+| Healthy; 150 | 99.959%: 4,551 missed | 0 | 205 | 1.1 s | 13.9, 7.2 |
+
+**Healthy.** Collection took 21.1 and 21.3 cores, under the target of 22 for the first time, and a trace took 34 kB between nodes. In both runs one coordinator had most of the misses (796 and 4,365). In the second its commits rose to 2.6 s for a few seconds.
+The other misses that we read were requests that ended about 4 s after their trigger. A third run was not made, since two had failed.
+
+**No failover collapsed.** Four coordinators stored 62,000 to 81,000 traces a second after the zone's loss, and the upgrade no longer shed slow traces.
+
+**The churn's wrong answers came again:** 44 missing hosts not named, 97 traces with spans never stored, 293 neither stored nor refused, and a ledger that lacked 93,000 triggers. So the starved machines were not their cause.
+
+**In twice the storm** the player fell 10 s behind, one ring overflowed, and hosts ran out of pins, which caused nearly all of the refused errors.
