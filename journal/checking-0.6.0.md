@@ -66,3 +66,5 @@ The older checker's breaches were each compared with its record:
 
 Hosts that join and leave: only the lab's churn scenario covers that, and it was not run here. Also near and remote doubt, the upgrade from 0.5.0, power loss, damaged records,
 slow nodes, eviction, full disks, retention, clocks, an operator's changes of the store, and plug-ins under load.
+
+Two later runs on 0c94284a were clean: `everything` with seed 7301, and `upgrade` with seed 7302.

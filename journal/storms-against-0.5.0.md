@@ -135,3 +135,8 @@ Commit bbd537dc alone, with the earlier commands. Each cell has three runs in or
 | Late pins | 26; 0; 42 | 0; 64; 4 | 0 | 157; 166; 95 |
 
 `fleet-churn` passed both of its two runs there, with 96.7 and 97.0% `complete`.
+
+## The release
+
+Commit 0c94284a against 64d19c02, alternately. [The manual](../docs/performance.md#the-storm-on-one-machine) has the ranges. Collection at 200 hosts took 0.44, 0.48 and 0.47 times as much, against a target of 0.45.
+All nodes at 2,000 hosts took 0.92 times, against 0.65. At 50,000/s, 79, 85 and 56% were `complete` in 10 s. The baseline was not run.
