@@ -102,13 +102,14 @@ async fn opens_whole(name: &str) {
     }
 }
 
-async fn is_restored_whole(name: &str) {
+const COPIES: [&str; 3] = ["copy-0", "copy-1", "copy-2"];
+
+async fn is_restored_whole(name: &str, folders: &[&str]) {
     let mut cluster = Cluster::plan(3, keep_for_ever);
     let answers = unpack(&cluster, name);
-    let copies: Vec<_> = (0..3).map(|node| cluster.dir.path().join(format!("copy-{node}"))).collect();
-    (0..3).for_each(|node| std::fs::rename(cluster.data(node), &copies[node]).unwrap());
+    (0..3).for_each(|node| std::fs::rename(cluster.data(node), cluster.dir.path().join(COPIES[node])).unwrap());
     cluster.empty(&[0, 1]).await;
-    cluster.restore(&copies).await;
+    cluster.restore(&folders.iter().map(|folder| cluster.dir.path().join(folder)).collect::<Vec<_>>()).await;
     for (old, path) in answers.iter().filter(|(old, _)| old["resourceSpans"].is_array()) {
         let new = cluster.answer(0, &format!("/api/v1/{path}")).await.1;
         assert!(covers(&new["resourceSpans"], &old["resourceSpans"]), "{path}: {new}");
@@ -116,8 +117,13 @@ async fn is_restored_whole(name: &str) {
 }
 
 #[tokio::test]
-async fn the_folders_of_the_first_and_the_last_release_are_restored_whole() {
-    tokio::join!(is_restored_whole("0.2.0"), is_restored_whole("0.5.0"));
+async fn the_folders_of_the_first_and_the_latest_releases_are_restored_whole() {
+    futures::future::join_all(["0.2.0", "0.5.0", "0.6.0"].map(|name| is_restored_whole(name, &COPIES))).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_0_6_0_is_restored_whole() {
+    is_restored_whole("0.6.0", &["backup"]).await;
 }
 
 #[tokio::test]
@@ -138,6 +144,11 @@ async fn a_store_of_0_4_0_opens_whole() {
 #[tokio::test]
 async fn a_store_of_0_5_0_opens_whole() {
     opens_whole("0.5.0").await;
+}
+
+#[tokio::test]
+async fn a_store_of_0_6_0_opens_whole() {
+    opens_whole("0.6.0").await;
 }
 
 /// A build before the release wrote it.

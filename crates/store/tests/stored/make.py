@@ -1,4 +1,4 @@
-"""Has a released version write a small store, and saves its folders with that version's own answers.
+"""Has a released version write a small store, and saves its folders and a backup with that version's own answers.
 
     python3 make.py PROGRAMS VERSION
 
@@ -99,12 +99,14 @@ def main(folder: Path) -> None:
     for trace in TRACES:
         paths += [f"traces/{trace}?revision={n + 1}" for n in range(get(f"traces/{trace}")["latest_revision"])]
     (folder / "answers.json").write_text(json.dumps({path: get(path) for path in paths}))
+    subprocess.run([*admin, "backup", folder / "backup"], check=True)
     for store in stores:
         store.kill()
         store.wait()
     archive = Path(__file__).with_name(f"{VERSION}.tar.zst")
     flags = ["--owner=0", "--group=0", "--use-compress-program", "zstd -19 --long=26", "-C", folder]
-    subprocess.run(["tar", "-cf", archive, *flags, "answers.json", "store-0", "store-1", "store-2"], check=True)
+    saved = ["answers.json", "backup", "store-0", "store-1", "store-2"]
+    subprocess.run(["tar", "-cf", archive, *flags, *saved], check=True)
 
 
 with CLEANUP:
