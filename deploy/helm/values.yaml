@@ -1,6 +1,6 @@
 # The defaults are for 2,000 hosts at 1.5 million requests a second, and a storm in which 5% of those are flagged.
 
-image: backtrail:0.6.0
+image: backtrail:0.7.0
 
 # Required: the pods that may send OTLP, as a NetworkPolicy's peers. Each of them can forge spans, and a pod that is left
 # out loses its own. [{namespaceSelector: {}}] lets every pod in, and [] none.
