@@ -137,6 +137,9 @@ fn use_outlet(outlet: Option<&Outlet>) {
 #[napi(catch_unwind)]
 fn start(slot: u32, numbers: &[f64], texts: String) -> Result<Option<String>> {
     with_message(numbers, &texts, |spans, message| {
+        if spans.place(slot).is_some() {
+            return Err(Error::from_reason("another copy of the plug-in has an open span in this slot"));
+        }
         let place = spans.read_start(message)?;
         let Some(visit) = place.visit() else { return Ok(Some(String::new())) };
         if spans.places.len() <= slot as usize {

@@ -25,7 +25,6 @@ const HEARTBEAT_TRACE = "f".repeat(32);
 class Link {
   /** @type {[crumb: string, key: string] | undefined} The agent's crumb and the fleet's key for trails, once it has answered. */
   #introduction;
-  #address;
   #hooks;
   #folder = resolve(process.env.BACKTRAIL_DATA_DIR || "/dev/shm/backtrail", "rings");
   /** @type {Outlet | undefined} The one in the agent's folder. */
@@ -39,6 +38,7 @@ class Link {
   // While the agent is down, failures wait for the timer like the rest.
   #outbox = new Outbox(() => this.#introductionExpires > 0 && queueMicrotask(() => this.flush()));
   #introductionExpires = 0;
+  #vouches = true;
   #warning = "";
   /** @type {Promise<void> | undefined} */
   #sending;
@@ -48,7 +48,7 @@ class Link {
    * @param {Hooks} hooks
    */
   constructor(address, hooks) {
-    this.#address = address;
+    this.address = address;
     this.#hooks = hooks;
     setInterval(() => this.#tick(), INTERVAL_MS).unref();
     try {
@@ -73,6 +73,23 @@ class Link {
       this.#relay = this.#relayed.takeRelay();
     }
     return this.#relayed;
+  }
+
+  hasMetAgent() {
+    return this.#introduction !== undefined;
+  }
+
+  /** Makes the host `unverified` from now on, like a stock SDK's, since the plug-in misses some of what this process does. */
+  stopVouching() {
+    if (!this.#vouches) return;
+    this.#vouches = false;
+    this.#writeHeartbeat();
+    void this.flush();
+  }
+
+  #writeHeartbeat() {
+    const stamp = `1 1 note ${this.#outbox.delayMs}\n.`;
+    this.#outbox.write({ request: native.note(this.#hooks.origin, HEARTBEAT_TRACE, stamp) });
   }
 
   /** Moves what has been recorded without the agent's folder to the outbox, which sends a failure at once. */
@@ -106,20 +123,17 @@ class Link {
     try {
       // Spans go only to an endpoint that has just shown itself to be an agent.
       if (performance.now() >= this.#introductionExpires) {
-        const folder = this.#meetAgent(await agent.ask(this.#address));
+        const folder = this.#meetAgent(await agent.ask(this.address));
         this.#introductionExpires = performance.now() + INTRODUCTION_LIFE_MS;
-        if (!(this.#ring && this.#hooks.seesCalls())) {
-          const stamp = `1 1 note ${this.#outbox.delayMs}\n.`;
-          this.#outbox.write({ request: native.note(this.#hooks.origin, HEARTBEAT_TRACE, stamp) });
-        }
+        if (!(this.#ring && this.#vouches && this.#hooks.seesCalls())) this.#writeHeartbeat();
         this.#warn(this.#ring ? "" : `Backtrail cannot see this process die, because it cannot write to ${folder}`);
       }
       this.#outbox.noteDrops(this.#hooks.origin);
-      await this.#outbox.send(`http://${this.#address}/v1/traces`);
-      for (const line of this.#ring ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.#address);
+      await this.#outbox.send(`http://${this.address}/v1/traces`);
+      for (const line of this.#ring ? [] : [this.#outbox.hotline, this.#outbox.overflow]) await line.keepOpen(this.address);
     } catch (error) {
       this.#introductionExpires = 0;
-      this.#warn(`No Backtrail agent answers at ${this.#address}; still trying: ${error}`);
+      this.#warn(`No Backtrail agent answers at ${this.address}; still trying: ${error}`);
     }
   }
 

@@ -1,5 +1,5 @@
 "use strict";
-// Sets the SDK's defaults, and joins the tracer provider when that is registered.
+// Sets the SDK's defaults, and joins each tracer provider as it is registered.
 
 const { diag } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
@@ -31,6 +31,10 @@ const { watchUndici } = require("./undici.js");
  * @typedef {Private & import("./tracers.js").Provider} Provider
  */
 
+/** @typedef {{recorder: Recorder, link: Link}} Recording A thread has one for all its providers, as it has one table of slots. */
+
+/** @type {Map<Provider, ReturnType<typeof join>>} A provider that has been replaced stays, since its tracers are still in use. */
+const joined = new Map();
 const skippers = new WeakSet();
 
 /**
@@ -52,22 +56,16 @@ function skipCopies(exporting, address) {
 }
 
 /**
- * @param {Provider} provider
- * @param {() => boolean} seesCalls
- * @returns {{recorder: Recorder, link: Link} | undefined}
+ * Has the recorder take a provider's spans.
+ * @param {Required<Provider>} provider
+ * @param {Recording} recording
+ * @returns {() => void} Call it whenever the agent has introduced itself.
  */
-function install(provider, seesCalls) {
+function join(provider, { recorder, link }) {
   const { _activeSpanProcessor: active, _resource: resource } = provider;
-  if (!active) {
-    process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x or 3.x");
-    return undefined;
-  }
-  const address = agentAddress();
   const others = [...active._spanProcessors];
   let isAlone = others.length === 0;
-  const onAgent = () => void (isAlone = !others.map((each) => skipCopies(each, address)).includes(false));
-  const link = new Link(address, { origin: originOf(resource, { name: "" }), seesCalls, onAgent });
-  const [recorder, countLoss] = [new Recorder(link, seesCalls), () => link.countLoss()];
+  const countLoss = () => link.countLoss();
   // The stamp comes before every exporter, and the record after whatever the application's processors change.
   active._spanProcessors.unshift({ onStart() {}, onEnd: guarded((span) => recorder.stamp(span), countLoss), async forceFlush() {}, async shutdown() {} });
   /** @type {Exporting} */
@@ -82,17 +80,24 @@ function install(provider, seesCalls) {
   /** @type {import("./quick/spans.js").Processor} A span that no other processor wants needs no stamp. */
   const direct = { onStart: own.onStart, onEnd: (span) => (delivers(span) ? own : active).onEnd(span) };
   patchTracers(provider, () => (isAlone && active._spanProcessors.length === count ? direct : active));
-  watchRequests();
   resource.waitForAsyncAttributes?.().catch(diag.warn);
+  return () => void (isAlone = !others.map((each) => skipCopies(each, link.address)).includes(false));
+}
 
-  // The propagator must be patched before it extracts the first request, whether it is set before or after this.
-  seesCalls();
-  return { recorder, link };
+/**
+ * @param {Provider} first
+ * @param {() => boolean} seesCalls
+ * @returns {Recording}
+ */
+function beginRecording(first, seesCalls) {
+  const link = new Link(agentAddress(), { origin: originOf(first._resource, { name: "" }), seesCalls, onAgent: () => joined.forEach((onAgent) => onAgent()) });
+  watchRequests();
+  return { recorder: new Recorder(link, seesCalls), link };
 }
 
 function start() {
   process.env.OTEL_TRACES_SAMPLER ||= "always_on";
-  /** @type {ReturnType<typeof install>} */
+  /** @type {Recording | undefined} */
   let installed;
   const countLoss = () => installed?.link.countLoss();
   const propagators = new Propagators(
@@ -110,10 +115,22 @@ function start() {
   });
   quickenHttp();
   quickenUndici();
-  watchGlobals(
-    (provider) => (installed = install(/** @type {Provider} */ (provider), () => propagators.seesCalls())),
-    () => installed && propagators.seesCalls(),
-  );
+  /** @type {(registered: unknown) => void} */
+  const onProvider = (registered) => {
+    const provider = /** @type {Required<Provider>} */ (registered);
+    if (joined.has(provider)) return;
+    if (!provider._activeSpanProcessor) {
+      installed?.link.stopVouching();
+      return process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x or 3.x");
+    }
+    installed ??= beginRecording(provider, () => propagators.seesCalls());
+    const onAgent = join(provider, installed);
+    joined.set(provider, onAgent);
+    if (installed.link.hasMetAgent()) onAgent();
+    // The propagator must be patched before it extracts the first request, whether it is set before or after this.
+    propagators.seesCalls();
+  };
+  watchGlobals(onProvider, () => installed && propagators.seesCalls());
 }
 
 exports.start = start;

@@ -3,6 +3,9 @@
 
 const { API_GLOBALS } = require("./globals.js");
 
+// A thread may load two copies of the plug-in, as by `--require` and in a bundle. Only the first runs.
+const RUNNING = Symbol.for("backtrail-opentelemetry");
+
 /** @returns {string | undefined} */
 function obstacle() {
   if (Reflect.get(globalThis, API_GLOBALS)?.trace) return "load it before the OpenTelemetry SDK";
@@ -13,6 +16,11 @@ function obstacle() {
   }
 }
 
-const reason = obstacle();
-if (reason) process.emitWarning(`backtrail-opentelemetry is off: ${reason}`);
-else require("./plugin.js").start();
+function register() {
+  const reason = obstacle();
+  if (reason) return process.emitWarning(`backtrail-opentelemetry is off: ${reason}`);
+  Object.defineProperty(globalThis, RUNNING, { value: true });
+  require("./plugin.js").start();
+}
+
+if (!(RUNNING in globalThis)) register();

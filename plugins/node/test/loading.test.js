@@ -2,7 +2,7 @@
 // Ways to load the plug-in and to set the SDK up.
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
-const { runAlone, startAgent } = require("./agent.js");
+const { runAlone, stampOf, startAgent } = require("./agent.js");
 
 test("an SDK that has a copy of the API to itself, as an ES module does, is joined all the same", async () => {
   const program = `
@@ -87,3 +87,28 @@ test("a resource's late attributes, and a processor's changes, are recorded", as
   const spans = (await runAlone(program)).lines.filter((span) => span.name);
   assert.deepEqual(spans.map((span) => [...keys(span.origin.resource), ...keys(span)]), [["backtrail.visit"], ["host.id", "backtrail.visit"]]);
 });
+
+const NEW_PROVIDER = 'new (require("@opentelemetry/sdk-trace-node").NodeTracerProvider)().register();';
+const RELOAD = `for (const path of Object.keys(require.cache)) if (path.includes("/node/src/")) delete require.cache[path];
+  require("../src/register.js");`;
+for (const [name, again] of [
+  ["a second provider", NEW_PROVIDER],
+  ["the same provider again", "trace.setGlobalTracerProvider(provider);"],
+  ["a second copy of the plug-in", RELOAD + NEW_PROVIDER],
+]) {
+  test(`each span is recorded once, in its own trace, after ${name}`, async () => {
+    const program = `
+      require("../src/register.js");
+      const { ROOT_CONTEXT, trace } = require("@opentelemetry/api");
+      ${NEW_PROVIDER}
+      const [first, provider] = [trace.getTracer("first"), trace.getTracerProvider().getDelegate()];
+      trace.disable();
+      ${again}
+      const requests = [1, 2].map(() => first.startSpan("", { kind: 1 }));
+      const children = requests.toReversed().map((request) => trace.getTracer("second").startSpan("", {}, trace.setSpan(ROOT_CONTEXT, request)));
+      for (const span of [...children, ...requests]) span.updateName(span.spanContext().traceId).end();`;
+    const spans = (await runAlone(program)).lines.filter((span) => span.name);
+    const found = spans.map((span) => [span.name === span.traceId, stampOf(span).split(" ")[2], /end \d+/.exec(stampOf(span))?.[0]]);
+    assert.deepEqual(found, [...Array(2).fill([true, "span", undefined]), ...Array(2).fill([true, "entry", "end 2"])]);
+  });
+}
