@@ -3,10 +3,12 @@
 //! A coordinator that dies has six seconds of traces that are pinned everywhere, and that no heir may seal until their wait is
 //! over. Each is offered only then. The heirs so get them at the rate at which they were fired, and a coordinator that was only
 //! stalled keeps nearly all of its own. See journal/pacing-a-failover.md.
+//!
+//! Meanwhile each host has the only copy of its spans. So an error or a manual trigger waits only for a coordinator that answers.
 
 use std::collections::VecDeque;
 
-use backtrail_model::Fingerprint;
+use backtrail_model::{Fingerprint, Rank};
 use backtrail_wire::link::{Pace, RollCall};
 
 use super::Agent;
@@ -58,7 +60,11 @@ impl Agent {
         let is_heir = usize::from(link) != owner && pin.subscription(owner).is_none();
         let can_wait = !self.is_in_a_hurry && self.pins.has_room_to_wait() && pin.pending.iter().all(|it| it.offered);
         let since_ms = pin.pending.first().map_or(asked.since_ms + BYSTANDER_MS, |it| it.since_ms.min(asked.since_ms));
-        let grace_ms = if self.links[usize::from(link)].is_live() { LIVE_GRACE_MS } else { 0 };
+        let grace_ms = match self.links[usize::from(link)].is_live() {
+            true => LIVE_GRACE_MS,
+            false if pin.rank >= Rank::Error => return None,
+            false => 0,
+        };
         (is_heir && can_wait).then_some(since_ms + u64::from(wait_ms) + grace_ms)
     }
 }

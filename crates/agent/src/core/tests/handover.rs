@@ -6,12 +6,16 @@ use super::*;
 
 /// Round 5 names the trace, and round 6 says that every host has answered those before `pinned_before`.
 fn settling(is_origin: bool, pinned_before: u64) -> Rig {
+    settling_as(Class::Slow, is_origin, pinned_before)
+}
+
+fn settling_as(class: Class, is_origin: bool, pinned_before: u64) -> Rig {
     let ([first, ..], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
     rig.record(&[begin(1, 1, 0), end(1, 1)]);
     if is_origin {
-        rig.fire(1, Class::Slow);
+        rig.fire(1, class);
     }
-    rig.ask(first, 1, Class::Slow);
+    rig.ask(first, 1, class);
     for (round, traces, pinned_before) in [(5, &[1][..], 5), (6, &[], pinned_before)] {
         let ToAgent::RollCall(call) = roll_call(traces, &[]) else { panic!() };
         let pace = Some(Pace { pinned_before, wait_ms: 6_000 });
@@ -74,4 +78,20 @@ fn a_loss_of_power_beside_full_heirs_leaves_them_time_for_the_oldest_slow_trace(
     rig.paused[first] = true;
     rig.wait(2_300);
     assert_eq!(heirs(&mut rig), [(second, true)]);
+}
+
+#[test]
+fn an_error_leaves_a_dead_coordinator_as_soon_as_it_would_outside_a_storm() {
+    let [first, second, _] = owners(1);
+    for class in [Class::Error, Class::Manual] {
+        for (is_origin, is_reset, due_ms) in [(true, true, 0), (true, false, 750), (false, true, 2_050)] {
+            let mut rig = settling_as(class, is_origin, 6);
+            rig.paused[first] = true;
+            if is_reset {
+                rig.agent.link_down(rig.now, first);
+            }
+            rig.wait(due_ms);
+            assert_eq!(heirs(&mut rig), [(second, true)]);
+        }
+    }
 }
