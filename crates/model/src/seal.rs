@@ -240,7 +240,7 @@ pub struct Seal {
     /// The first is the trigger that stored the trace.
     pub triggers: Vec<TriggerNote>,
     pub trigger_count: crate::TriggerCount,
-    /// Given in a first revision, whose commit the ledger counts.
+    /// Given in the first revision with any trigger but a baseline's. The ledger counts its commit.
     pub stored_by: Option<crate::StoredBy>,
     pub headline: Headline,
     /// The time as of which the verdict holds, or zero if it is unknown.

@@ -88,30 +88,31 @@ impl Turn<'_> {
 
     /// The places that are free for a new trace, and how many there are, by whichever is short: memory, time or fingerprints.
     pub(super) fn room(&self) -> (usize, usize) {
-        self.room_within(self.quota.most_queued)
+        self.room_within(self.quota.most_queued, self.table.len())
     }
 
     fn most_held(&self) -> usize {
         most_held(self.shared.fleet.len()).div_ceil(self.shared.settings.parts)
     }
 
-    fn room_within(&self, most_queued: usize) -> (usize, usize) {
+    fn most_traces(&self) -> usize {
+        self.shared.settings.max_traces.div_ceil(self.shared.settings.parts)
+    }
+
+    fn room_within(&self, most_queued: usize, begun: usize) -> (usize, usize) {
         let of = |room: usize, used: usize| (room.saturating_sub(used), room);
-        let in_memory = of(
-            self.shared.settings.max_traces.div_ceil(self.shared.settings.parts),
-            self.table.len() + self.backlog.len(),
-        );
+        let in_memory = of(self.most_traces(), begun + self.backlog.len());
         in_memory.min(of(most_queued.min(self.most_held()), self.backlog.len()))
     }
 
-    /// An error first takes the place of a lower trace. Only where none waits does it use the further room that errors have.
+    /// No error is refused for want of room that a lower trace holds. It takes the place of one that waits. Those that have
+    /// begun cannot give theirs up, so they do not count against it.
     fn admit(&mut self, trace: TraceId, place: Place) -> Admission {
-        let (free, room) = self.room();
-        let admission = self.backlog.queue.admit(trace, place, free, room);
-        if admission != Admission::Refuse || place.rank() < Rank::Error {
-            return admission;
-        }
-        let (free, room) = self.room_within(ERRORS_ROOMS * self.quota.most_queued);
+        let is_any_lower_waiting = self.backlog.queue.len_from(Rank::Error) < self.backlog.len();
+        let (free, room) = match place.rank() < Rank::Error || is_any_lower_waiting {
+            true => self.room(),
+            false => self.room_within(ERRORS_ROOMS * self.quota.most_queued, self.table.urgent()),
+        };
         self.backlog.queue.admit(trace, place, free, room)
     }
 
@@ -159,12 +160,12 @@ impl Turn<'_> {
     }
 
     /// Errors may go to twice each bound. Otherwise slow traces that had begun would keep them waiting
-    /// whenever a bound shrank. Half the room for traces stays for those that wait, so that one of a higher class can
-    /// always displace another.
+    /// whenever a bound shrank. Only half the room for traces may be walking.
     fn lowest_rank_to_begin(&self) -> Option<Rank> {
         let (settings, stats) = (&self.shared.settings, &self.shared.stats);
         let has_room = stats.held_bytes < settings.memory / settings.parts as u64
-            && self.table.walking() < settings.max_traces.div_ceil(2 * settings.parts);
+            && self.table.walking() < self.most_traces().div_ceil(2)
+            && self.table.len() < self.most_traces();
         // Among many parts a giant may have more than half of its part's limit, since few parts have one at once.
         let small_bytes = stats.in_hand_bytes - self.budget.bulk_bytes;
         let counted_bytes = small_bytes + self.budget.bulk_bytes.min(self.quota.limit_bytes / 2);
@@ -186,10 +187,11 @@ impl Turn<'_> {
 
     fn begin(&mut self, seat: Seat) {
         self.shared.stats.begun += 1;
-        let Waiting { admitted, claims, .. } = self.backlog.remove(seat);
+        let Waiting { admitted, claims, place, .. } = self.backlog.remove(seat);
         let (sealer, shared) = (self.shared.settings.sealer, &mut self.shared);
-        let ticket =
-            self.table.open(admitted.trace, |ticket| Collection::begin(admitted, Attempt { sealer, ticket }, shared));
+        let ticket = self.table.open(admitted.trace, place.rank(), |ticket| {
+            Collection::begin(admitted, Attempt { sealer, ticket }, shared)
+        });
         let collection = self.table.touch(ticket).expect("it was just opened");
         claims.into_iter().for_each(|claim| claim.apply(collection, shared));
         collection.start(shared);

@@ -151,6 +151,7 @@ impl Turn<'_> {
         if collection.base.is_some() && collection.owes_only_spans() {
             collection.history.next_revisit = collection.history.next_revisit.max(collection.history.revisit);
             collection.triggers.give_up_storing();
+            let first = first.filter(|_| collection.triggers.is_in_ledger);
             let by = |host| first.map(|first| first.id).filter(|first| first.host == host);
             return self.finish(ticket, |host, _| Outcome::Stored { class, by: by(host), taken: 0 });
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use backtrail_model::fetch::fetch;
-use backtrail_model::{Seal, Ticket, TraceId};
+use backtrail_model::{Rank, Seal, Ticket, TraceId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
@@ -27,6 +27,9 @@ pub(crate) struct Table {
     /// Each slot's latest ticket, and that ticket's trace.
     slots: Vec<(Ticket, Slot)>,
     free: Vec<u32>,
+    /// For each slot, whether its trace began as an error or for a manual trigger, and how many did.
+    is_urgent: Vec<bool>,
+    urgent: usize,
     by_trace: HashMap<TraceId, Ticket>,
     /// Most of the timers that one turn sets are for the same time.
     timers: BTreeMap<Instant, SmallVec<[Ticket; 2]>>,
@@ -89,6 +92,10 @@ impl Table {
         self.by_trace.len()
     }
 
+    pub(crate) fn urgent(&self) -> usize {
+        self.urgent
+    }
+
     pub(crate) fn settling(&self) -> usize {
         self.finished
     }
@@ -110,11 +117,14 @@ impl Table {
         self.slots.get(place(ticket)).filter(|(latest, _)| *latest == ticket).map(|(_, slot)| slot)
     }
 
-    pub(crate) fn open(&mut self, trace: TraceId, new: impl FnOnce(Ticket) -> Collection) -> Ticket {
+    pub(crate) fn open(&mut self, trace: TraceId, rank: Rank, new: impl FnOnce(Ticket) -> Collection) -> Ticket {
         let place = self.free.pop().map_or(self.slots.len(), |place| place as usize);
         if place == self.slots.len() {
             self.slots.push((Ticket((place * MOST_PARTS + self.part) as u64), Slot::Free));
+            self.is_urgent.push(false);
         }
+        self.is_urgent[place] = rank >= Rank::Error;
+        self.urgent += usize::from(self.is_urgent[place]);
         let ticket = Ticket(self.slots[place].0.0 + (MAX_SLOTS * MOST_PARTS) as u64);
         self.slots[place] = (ticket, Slot::Live(Box::new(new(ticket))));
         assert!(self.by_trace.insert(trace, ticket).is_none(), "a trace has one collection");
@@ -150,6 +160,7 @@ impl Table {
 
     fn vacate(&mut self, ticket: Ticket, trace: TraceId) {
         self.free.push(place(ticket) as u32);
+        self.urgent -= usize::from(self.is_urgent[place(ticket)]);
         self.by_trace.remove(&trace);
     }
 

@@ -87,7 +87,7 @@ impl Packed {
         }
         let for_asks = self.triggers.for_asks();
         seal.triggers = std::mem::take(&mut self.triggers.notes);
-        seal.trigger_count = self.triggers.count_after(0, false);
+        (seal.trigger_count, seal.stored_by) = (self.triggers.count_after(0, false), self.triggers.stored_by());
         // A headline reads only the main trigger, unless the entry has no response.
         for_asks.filter(|_| TriggerNote::main(&seal.triggers) == main.as_ref() && seal.headline.response_ns.is_some())
     }

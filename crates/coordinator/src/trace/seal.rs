@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use backtrail_model::ruling::Filing;
-use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal, StoredBy};
+use backtrail_model::{Basis, Class, Crumb, Doubt, Gap, GapReason, Headline, HostId, RefusalReason, Seal};
 use backtrail_proof::{Lead, Obligation, Search, Since, Verdict};
 use backtrail_wire::store::{MAX_REVISIONS, Prior, StoreRequest};
 use foldhash::HashSet;
@@ -355,8 +355,7 @@ impl Collection {
             gaps,
             triggers: self.triggers.notes.clone(),
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
-            stored_by: (base == 0 && !head.first.is_baseline())
-                .then_some(StoredBy { id: head.first.id, class: head.first.class }),
+            stored_by: self.triggers.stored_by(),
             as_of_unix_us,
             watched_until_unix_us: as_of_unix_us + (watch + WATCH_EXTRA).0 as u64,
             round: self.rolls.named.map(|number| common.rounds.as_sealed(number)),

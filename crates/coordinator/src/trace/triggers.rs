@@ -1,6 +1,6 @@
 //! The triggers of one trace.
 
-use backtrail_model::{Cause, Class, HostId, Rank, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
+use backtrail_model::{Cause, Class, HostId, Rank, StoredBy, Text, Trigger, TriggerCount, TriggerId, TriggerNote};
 use smallvec::SmallVec;
 
 use super::USUAL_TRIGGERS;
@@ -12,8 +12,11 @@ const LAST_COUNTING_REVISION: u32 = 256;
 
 #[derive(Debug)]
 pub(crate) struct Triggers {
-    /// The one that stores the trace. `None` until the trace is known to be flagged.
+    /// The one that stores the trace. `None` until the trace is known to be flagged. The ledger counts no baseline's trigger,
+    /// so any other takes its place.
     pub first: Option<Trigger>,
+    /// A stored revision counts for `first` in the ledger.
+    pub is_in_ledger: bool,
     /// The first of the highest rank.
     highest: Option<Trigger>,
     pub class: Class,
@@ -39,6 +42,7 @@ impl Triggers {
     pub(crate) fn new() -> Self {
         Self {
             first: None,
+            is_in_ledger: false,
             highest: None,
             class: Class::Slow,
             notes: Vec::new(),
@@ -66,9 +70,16 @@ impl Triggers {
             self.after_seal.retain(|(known, _, less)| known.id != trigger.id || *less > count);
             self.after_seal.push((trigger, cause.clone(), count));
         }
+        self.first.take_if(|first| first.is_baseline() && !trigger.is_baseline() && !is_sealing);
         self.first.get_or_insert(trigger);
         self.highest = self.highest.filter(|highest| highest.rank() >= trigger.rank()).or(Some(trigger));
         self.class = self.class.max(trigger.class);
+    }
+
+    /// The trigger that the next revision counts for in the ledger. One revision of a trace has one.
+    pub(super) fn stored_by(&self) -> Option<StoredBy> {
+        let first = self.first.filter(|first| !self.is_in_ledger && !first.is_baseline())?;
+        Some(StoredBy { id: first.id, class: first.class })
     }
 
     /// Takes those that the seal which has just committed lacks. Their origins are not told that they are covered.
@@ -144,7 +155,9 @@ impl Triggers {
     pub(crate) fn build_on(&mut self, first: Trigger, stored: Vec<TriggerNote>) {
         let class = self.class;
         self.stored = stored.len();
-        (self.first, self.class) = (Some(first), stored.iter().map(|note| note.class).fold(first.class, Class::max));
+        let counted = [Some(first), self.first, self.highest].into_iter().flatten().find(|it| !it.is_baseline());
+        (self.first, self.is_in_ledger) = (counted.or(Some(first)), !first.is_baseline());
+        self.class = stored.iter().map(|note| note.class).fold(first.class, Class::max);
         let ids = std::mem::replace(&mut self.ids, smallvec::smallvec![None; stored.len()]);
         let is_first = |note: &TriggerNote| {
             (note.unix_us, note.class, HostId::of(&note.host)) == (first.unix_us, first.class, first.id.host)

@@ -12,11 +12,15 @@ pub fn crowd(rig: &mut Rig, class: Class) {
 }
 
 pub fn flood(rig: &mut Rig, class: Class, traces: u64) {
-    for sequence in 1..=traces {
+    flood_of(rig, class, 0, 1..=traces);
+}
+
+pub fn flood_of(rig: &mut Rig, class: Class, kind: u32, traces: std::ops::RangeInclusive<u64>) {
+    for sequence in traces {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
         let reason = OfferReason::Fired {
             repeats: 0,
-            trigger: Trigger { id, class, kind: 0, unix_us: 1 },
+            trigger: Trigger { id, class, kind, unix_us: 1 },
             cause: Cause::default(),
         };
         let offer = Offer {

@@ -4,8 +4,8 @@ use backtrail_coordinator::Settings;
 use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, Trigger, TriggerId};
 use backtrail_wire::link::{OfferReason, Outcome, ToCoordinator};
 
-use crate::flow::{crowd, finished_request};
-use crate::rig::{Rig, TRACE};
+use crate::flow::{crowd, finished_request, flood_of};
+use crate::rig::{Rig, TRACE, Via};
 
 fn classes_listed(rig: &Rig) -> Vec<Class> {
     rig.revisions[0].1.triggers.iter().map(|note| note.class).collect()
@@ -94,4 +94,51 @@ fn a_traces_own_slow_trigger_is_listed_however_many_related_ones_came_first() {
     rig.fire(0, Class::Slow);
     rig.run(200);
     assert!(rig.revisions[0].1.triggers.iter().any(|note| note.cause.related_to.is_none()));
+}
+
+#[test]
+fn errors_are_refused_only_once_they_fill_the_room_themselves_though_slow_traces_have_begun_in_all_of_it() {
+    const ROOM: u64 = 100;
+    let mut rig = Rig::on_defaults(8);
+    rig.replace_coordinator_with(Settings { max_traces: ROOM as usize, parts: 1, ..Settings::default() });
+    rig.held_seals = Some(Vec::new());
+    for trace in 10_001..=10_300u128 {
+        rig.begin_trace(trace.into());
+        rig.visit(3, 0, "");
+        rig.fire(3, Class::Slow);
+        rig.run(15);
+    }
+    assert!(rig.core.stats().traces >= ROOM * 9 / 10 && rig.core.stats().refused[Class::Slow as usize] > 0);
+    flood_of(&mut rig, Class::Error, 1, 1..=80);
+    flood_of(&mut rig, Class::Error, 2, 81..=90);
+    assert_eq!(rig.core.stats().refused[Class::Error as usize], 0);
+    flood_of(&mut rig, Class::Error, 1, 91..=1_000);
+    let stats = rig.core.stats();
+    assert!(stats.traces - stats.backlog <= ROOM && stats.backlog <= ROOM, "{stats:?}");
+}
+
+#[test]
+fn a_rare_error_takes_no_other_errors_place_while_errors_have_further_room() {
+    let mut rig = finished_request(Settings { memory: 1 << 20, parts: 1, ..Settings::default() });
+    flood_of(&mut rig, Class::Error, 1, 1..=25_000);
+    rig.run(50);
+    flood_of(&mut rig, Class::Error, 2, 25_001..=25_010);
+    assert_eq!((rig.core.stats().traces, rig.core.stats().refused), (25_010, [0; 3]));
+}
+
+#[test]
+fn a_failure_that_a_baseline_took_first_counts_as_stored_once() {
+    // The baseline is walking, settling and stored in turn.
+    for after_ms in [0, 1_000, 10_000] {
+        let mut rig = Rig::on_defaults(4);
+        rig.pair(Via::Direct);
+        let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
+        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::BASELINE, unix_us: 1 };
+        let cause = Cause { rule: Cause::baseline_rule("standing"), ..Cause::default() };
+        rig.offer(1, OfferReason::Fired { repeats: 0, trigger, cause });
+        rig.run(after_ms);
+        (0..2).for_each(|host| _ = rig.collect(host, 10_000));
+        let counted = rig.revisions.iter().filter_map(|(_, seal)| seal.stored_by).map(|by| (by.id.host, by.class));
+        assert_eq!(Vec::from_iter(counted), [(HostId::of("host-0"), Class::Error)], "after {after_ms} ms");
+    }
 }

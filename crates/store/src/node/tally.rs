@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_api::{Commit, Unavailable};
-use backtrail_pack::{Directory, Part};
+use backtrail_pack::Directory;
 use bytes::Bytes;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
@@ -95,12 +95,8 @@ impl Context {
                 continue;
             }
             let Directory { entries, stored_by, .. } = directory(&commit)?;
-            let first_revision = |&place: &u32| {
-                let entry =
-                    entries.get(place as usize).filter(|entry| matches!(entry.part, Part::Seal { base: 0, .. }));
-                Some((entry?.trace, (*stored_by.get(place as usize)?)?))
-            };
-            answer.commits.extend(commit.sealed.iter().filter_map(first_revision));
+            let counted = |&place: &u32| Some((entries.get(place as usize)?.trace, (*stored_by.get(place as usize)?)?));
+            answer.commits.extend(commit.sealed.iter().filter_map(counted));
         }
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
