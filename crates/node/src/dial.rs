@@ -7,6 +7,24 @@ use futures::stream::{FuturesUnordered, StreamExt};
 
 /// How long an attempt runs alone before the next begins beside it, as RFC 8305 recommends.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// The kernel repeats a lost SYN after 1 s, and later at longer intervals. Of a pin's 2 s, that would leave too little.
+const FRESH_TRY: Duration = Duration::from_millis(400);
+
+/// Gives the outcome of the first attempt, or of a fresh one that ends sooner. So a cut costs little once it has healed.
+pub(crate) async fn insist<F: Future>(attempt: impl Fn() -> F) -> F::Output {
+    let fresh = async {
+        tokio::time::sleep(FRESH_TRY).await;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(FRESH_TRY, attempt()).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = attempt() => outcome,
+        outcome = fresh => outcome,
+    }
+}
 
 /// Tries the addresses in order, and gives the first success or else the last error. A slow attempt goes on, but does not
 /// hold up the later ones.
@@ -46,4 +64,14 @@ async fn silent_and_refusing_addresses_do_not_hide_a_live_one() {
     assert_eq!(race(&[900, SILENT, REFUSES]).await, (Ok(900), 900));
     assert_eq!(race(&[20, 5]).await, (Ok(20), 20));
     assert_eq!(race(&[REFUSES, REFUSES]).await, (Err(io::ErrorKind::ConnectionRefused), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dial_from_before_a_cut_healed_ends_soon_after_and_a_slow_one_is_not_cut_short() {
+    for (healed_ms, takes_ms, ends_ms) in [(0, 5, 5), (0, 3_000, 3_000), (7_100, 5, 7_205)] {
+        let start = tokio::time::Instant::now();
+        let wait_ms = || if start.elapsed().as_millis() < healed_ms { 60_000 } else { takes_ms };
+        insist(|| tokio::time::sleep(Duration::from_millis(wait_ms()))).await;
+        assert_eq!(start.elapsed().as_millis(), ends_ms);
+    }
 }

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::certificates::{ENROLMENT, SHARED, Subject, server_name};
-use crate::dial::first_to_answer;
+use crate::dial::{first_to_answer, insist};
 use crate::keys::Keys;
 use crate::read_ahead::ReadAhead;
 use crate::{Issued, Role, Stream, blocking, local_user, throttled};
@@ -229,7 +229,7 @@ pub(crate) fn is_loopback(address: SocketAddr) -> bool {
 }
 
 pub(crate) async fn open(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(address).await?;
+    let socket = insist(|| TcpStream::connect(address)).await?;
     tune(SockRef::from(&socket))?;
     Ok(socket)
 }

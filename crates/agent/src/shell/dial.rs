@@ -7,14 +7,21 @@ use backtrail_model::tier::Identity;
 use backtrail_model::version::{Version, Versions};
 use backtrail_model::{HostId, Text};
 use backtrail_node::{Role, Security, Stream};
-use backtrail_wire::link::Opening;
+use backtrail_wire::frame::Codec;
+use backtrail_wire::link::{Opening, ToAgent, ToCoordinator};
+use backtrail_wire::uplink::{Sender, Shared};
 use futures::future::BoxFuture;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 /// As long as a handshake may take, which allows for a whole fleet that dials a restarted coordinator at once.
 const DIRECT_WAIT: Duration = Duration::from_secs(10);
 /// A relay that takes longer than the 2 s promised for a pin is given up for the next one.
 const RELAY_WAIT: Duration = Duration::from_secs(2);
+/// A coordinator whose core is stuck still greets, but drops a ping that comes before a `Hello`.
+const PONG_WAIT: Duration = Duration::from_secs(1);
+/// A coordinator that was only paused answers its old link within this time of a new one.
+const OLD_LINKS_GRACE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Way {
@@ -39,6 +46,35 @@ pub fn dial(security: &Security, way: Way, delay: Duration) -> Attempt {
         sleep(delay).await;
         timeout(wait, greet(&security, &way)).await?
     })
+}
+
+/// For a connection that would replace an open one, and so have every trace offered and pulled again. It succeeds only a
+/// moment after the coordinator has answered a ping on it.
+pub fn proven(attempt: Attempt) -> Attempt {
+    Box::pin(async move {
+        let mut greeted = attempt.await?;
+        timeout(PONG_WAIT, ping(&mut greeted)).await??;
+        sleep(OLD_LINKS_GRACE).await;
+        Ok(greeted)
+    })
+}
+
+/// Before a `Hello`, the coordinator sends no frame but the pong.
+async fn ping(Greeted { stream, version, .. }: &mut Greeted) -> io::Result<()> {
+    let (mut codec, mut bytes) = (Codec::default(), Vec::new());
+    Sender::default().encode(
+        codec.writing(*version),
+        &mut Shared::default(),
+        &mut vec![ToCoordinator::Ping],
+        &mut bytes,
+    );
+    stream.write_all(&bytes).await?;
+    stream.flush().await?;
+    bytes.clear();
+    while codec.decode(&bytes, |_: ToAgent| ()).map_err(io::Error::other)? == 0 {
+        bytes.push(stream.read_u8().await?);
+    }
+    Ok(())
 }
 
 async fn greet(security: &Security, way: &Way) -> io::Result<Greeted> {

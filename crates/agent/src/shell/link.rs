@@ -38,6 +38,8 @@ pub struct Link {
     /// When the coordinator last showed that it hears this agent, and when it was asked to show it again.
     ponged_ms: u64,
     pinged_ms: Option<u64>,
+    /// When it last brought any bytes.
+    read_ms: u64,
     pub beat: Beat,
     /// The transaction to tell of in the next frame.
     pub progress: Option<u64>,
@@ -62,6 +64,7 @@ impl Link {
             is_draining: false,
             ponged_ms: now_ms,
             pinged_ms: None,
+            read_ms: now_ms,
             beat: Beat::default(),
             progress: None,
             stream,
@@ -77,6 +80,11 @@ impl Link {
     /// Whether bytes have stopped getting through, in either direction.
     pub fn is_stalled(&self, now_ms: u64) -> bool {
         self.pinged_ms.is_some_and(|pinged_ms| now_ms >= pinged_ms + SILENT_AFTER_MS)
+    }
+
+    /// Whether it has stalled, and not because the answer waits behind other bytes.
+    pub fn is_mute(&self, now_ms: u64) -> bool {
+        self.is_stalled(now_ms) && now_ms >= self.read_ms + SILENT_AFTER_MS
     }
 
     pub fn is_ping_due(&self, now_ms: u64) -> bool {
@@ -116,7 +124,7 @@ impl Link {
         mut each: impl FnMut(ToAgent),
     ) -> io::Result<()> {
         let (written, mut beat, mut is_welcome, mut has_pong) = (self.write(context), self.beat, false, false);
-        let mut is_draining = self.is_draining;
+        let (mut is_draining, total_before) = (self.is_draining, *total);
         // What a coordinator sent before it closed still counts.
         let read = self.read(context, codec, total, |message| {
             beat.hear(now_ms);
@@ -130,6 +138,9 @@ impl Link {
             each(message);
         });
         (self.beat, self.is_welcome, self.is_draining) = (beat, self.is_welcome || is_welcome, is_draining);
+        if *total > total_before {
+            self.read_ms = now_ms;
+        }
         if has_pong {
             (self.ponged_ms, self.pinged_ms) = (now_ms, None);
         }

@@ -4,6 +4,9 @@
 //! who it is before the link begins. A listed coordinator that has no link, or a stalled one, is also dialled through
 //! another coordinator. A new connection replaces an open one only once it is known to work.
 //!
+//! A direct link that is mute is dialled again directly too. After a cut, TCP may wait for as long as the cut lasted before it
+//! sends again, while a new connection works at once.
+//!
 //! A host on a relay falls silent whenever the relay does, so it stays there no longer than it must.
 
 use std::io;
@@ -18,7 +21,7 @@ use backtrail_wire::frame::Codec;
 use backtrail_wire::link::ToAgent;
 use futures::FutureExt;
 
-use super::dial::{Attempt, Greeted, Way, dial};
+use super::dial::{Attempt, Greeted, Way, dial, proven};
 use super::link::Link;
 
 /// The wait between attempts at one address doubles from the first to the second.
@@ -93,7 +96,7 @@ fn find(links: &[Link], id: HostId) -> Option<&Link> {
 /// Whether a new connection by the direct way, or else by a relay, would be better than the coordinator's link.
 fn is_wanted(link: Option<&Link>, is_direct: bool, now_ms: u64) -> bool {
     link.is_none_or(|link| match (is_direct, &link.way) {
-        (true, Way::Direct(_)) => false,
+        (true, Way::Direct(_)) => link.is_mute(now_ms),
         (true, Way::Relayed { .. }) => link.is_stalled(now_ms) || now_ms >= link.kept_until_ms,
         (false, _) => link.is_stalled(now_ms),
     })
@@ -189,7 +192,10 @@ impl Mesh {
             return;
         }
         let way = || Way::Direct(address.text.clone());
-        let attempt = address.attempt.get_or_insert_with(|| dial(&self.security, way(), address.delay));
+        let attempt = address.attempt.get_or_insert_with(|| {
+            let attempt = dial(&self.security, way(), address.delay);
+            if link.is_some_and(|link| matches!(link.way, Way::Direct(_))) { proven(attempt) } else { attempt }
+        });
         let Poll::Ready(result) = attempt.poll_unpin(context) else { return };
         let way = way();
         (address.attempt, address.delay) = (None, address.backoff.next_delay());
@@ -370,6 +376,34 @@ mod tests {
                 assert_eq!(rig.mesh.members[0].attempt.take().is_some(), is_asked);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_mute_link_is_replaced_by_a_new_connection_but_only_by_one_that_answers() {
+        let (mut rig, mut codec) = (Rig::new(), Codec::default());
+        rig.answer(true).await;
+        rig.mesh.links[0].send(&mut codec, &mut Default::default(), &mut Vec::new(), false, 1_000);
+        rig.mesh.events.clear();
+        let (mut pong, has_answered) = (Vec::new(), std::cell::Cell::new(false));
+        codec.encode(&[ToAgent::Pong], false, &mut pong);
+        let door = async {
+            rig.ends.extend(Rig::greet(&rig.door, Some(&rig.identity)).await);
+            while let Some(mut end) = Rig::greet(&rig.door, Some(&rig.identity)).await {
+                has_answered.set(true);
+                tokio::io::AsyncWriteExt::write_all(&mut end, &pong).await.unwrap();
+                rig.ends.push(end);
+            }
+        };
+        let noticed = poll_fn(|context| {
+            rig.mesh.poll(context, &mut codec, 2_000);
+            if rig.mesh.events.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        });
+        tokio::select! {
+            () = door => unreachable!("the door stays open"),
+            noticed = tokio::time::timeout(Duration::from_secs(30), noticed) => noticed.expect("the mesh dials"),
+        }
+        assert!(has_answered.get() && matches!(rig.mesh.events[..], [(_, Event::Up)]));
+        assert!(!rig.mesh.links[0].is_stalled(2_000));
     }
 
     #[tokio::test]
