@@ -215,12 +215,14 @@ impl Fleet {
         let known = self.hosts.iter().filter(|(id, _)| !self.inventory.speaks_for(**id)).map(|(_, host)| host);
         let (mut expired, others): (Vec<&Host>, Vec<&Host>) = known.partition(|it| it.may_be_serving());
         expired.sort_by_key(|host| Reverse(host.heard_clock_ms));
-        let mut expected = self.expected_entries();
-        let declared: Vec<_> = expected.by_ref().take(MOST_EXPIRED_LISTED).chain(self.excused_entries()).collect();
+        let (mut expected, mut excused) = (self.expected_entries(), self.excused_entries());
+        let mut declared = Vec::from_iter(expected.by_ref().take(MOST_EXPIRED_LISTED));
+        declared.extend(excused.by_ref().take(MOST_EXPIRED_LISTED));
+        let excused_ms_ago = excused.next().map(|entry| entry.departed_ms_ago).or(self.long_excused_ms_ago());
         let unlisted = (expired.len() > MOST_EXPIRED_LISTED || expected.next().is_some())
             .then(|| RosterEntry { may_be_serving: true, ..stand_in(RosterEntry::OTHERS) });
         let (others, left): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| heard_ms_ago(it) < DEPARTED_LISTED_MS);
-        let left = left.into_iter().map(heard_ms_ago).chain(self.long_excused_ms_ago()).min();
+        let left = left.into_iter().map(heard_ms_ago).chain(excused_ms_ago).min();
         let left = left.map(|departed_ms_ago| RosterEntry { departed_ms_ago, ..stand_in(RosterEntry::LEFT) });
         let listed = expired.into_iter().take(MOST_EXPIRED_LISTED).map(dated);
         others.into_iter().map(dated).chain(listed).chain(declared).chain(unlisted).chain(left).collect()

@@ -12,6 +12,7 @@
 //!
 //! An unconfirmed roster is one more expected host, [`RosterEntry::UNCONFIRMED`], which no inventory names.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use backtrail_api::{Declaration, FleetHost};
@@ -135,12 +136,15 @@ impl Fleet {
         all.map(|(&id, name)| RosterEntry { may_be_serving: true, ..self.absent_entry(id, name) })
     }
 
+    /// The latest first.
     pub(super) fn excused_entries(&self) -> impl Iterator<Item = RosterEntry> {
         let dated = |(&id, (name, at_ms)): (&HostId, &(Text, u64))| RosterEntry {
             departed_ms_ago: self.at_least_ms_ago(*at_ms),
             ..self.absent_entry(id, name)
         };
-        self.inventory.excused.iter().map(dated)
+        let mut excused = Vec::from_iter(&self.inventory.excused);
+        excused.sort_by_key(|(_, (_, at_ms))| Reverse(*at_ms));
+        excused.into_iter().map(dated)
     }
 
     pub(super) fn long_excused_ms_ago(&self) -> Option<u64> {
@@ -278,6 +282,21 @@ mod tests {
         fleet.declare(Declaration::RosterInDoubt, 0);
         name(fleet, &["a"]);
         assert_eq!(roster(fleet), [format!("{} left", RosterEntry::UNCONFIRMED), "a in doubt".into()]);
+    }
+
+    /// A coordinator answers every round in the place of each entry that has left, so the entries are its work.
+    #[test]
+    fn a_long_inventory_that_is_corrected_leaves_a_short_roster_that_still_dates_the_doubt() {
+        let fleet = &mut Fleet::default();
+        let names = (0..100_000).map(|number| number.to_string().into()).chain(["last".into()]);
+        fleet.declare(Declaration::Inventory(names.collect()), 0);
+        name(fleet, &["last"]);
+        run(fleet, 12, &[]);
+        name(fleet, &[]);
+        let listed = fleet.roster();
+        assert_eq!(listed.len(), MOST_EXPIRED_LISTED + 1);
+        let date = |name: &str| listed.iter().find(|entry| entry.info.name == name).map(|entry| entry.departed_ms_ago);
+        assert_eq!([date("last"), date(RosterEntry::LEFT)], [Some(0), Some(10_000)]);
     }
 
     #[test]
