@@ -32,7 +32,12 @@ impl ClusterId {
 
     /// Draws the ID of a cluster that is restored from a backup of this one.
     pub fn restored(self) -> Self {
-        Self { origin: self.origin_of_restores(), name: Some(rand::random()), is_closed: true }
+        Self { origin: self.origin_of_restores(), name: Some(restored_name(rand::random())), is_closed: true }
+    }
+
+    /// Whether a restore made this cluster. Release 0.6.0 did not mark its restores so.
+    pub fn is_restored(self) -> bool {
+        self.name.is_some_and(|name| name == restored_name((name >> 32) as u32))
     }
 
     /// Whether this cluster was restored from a backup of `other`, which an operator has thereby given up.
@@ -69,6 +74,11 @@ impl ClusterId {
             Some(_) => Self { is_closed: self.is_closed || is_name_on_every_disk, ..self },
         }
     }
+}
+
+/// A restored cluster's name shows that it is one: its second half is a hash of its first.
+fn restored_name(random: u32) -> u64 {
+    u64::from(random) << 32 | xxh3_64(&random.to_le_bytes()) >> 32
 }
 
 impl fmt::Display for ClusterId {

@@ -124,6 +124,11 @@ impl Layout {
         self.bars.contains_key(address) && !self.members.contains_key(address)
     }
 
+    /// Whether an operator has removed or abandoned the node, and it has not joined again.
+    pub fn has_let_go(&self, address: &String) -> bool {
+        self.is_abandoned(address) || self.is_leaving(address) || self.has_dismissed(address)
+    }
+
     /// Whether every other member has been abandoned.
     pub fn is_sole_member(&self, address: &String) -> bool {
         self.members.keys().filter(|node| !self.is_abandoned(node)).eq([address])

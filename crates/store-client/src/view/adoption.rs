@@ -1,14 +1,20 @@
-//! Which cluster a process belongs to, when the nodes that it reaches are not all of one.
+//! Which cluster a process belongs to, when the nodes that it reaches are not all of one. [`super::allegiance`] has the rule.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use backtrail_model::version::{TooNew, Version};
 use backtrail_node::throttled;
 
+use super::allegiance::{Answer, Scene};
 use super::{Peer, View};
 use crate::cluster_id::ClusterId;
 use crate::layout::Layout;
 use crate::protocol::Status;
+
+/// A cluster is idle once its fleet's group has had no leader for this long, which is time for two elections.
+const IDLE: Duration = Duration::from_secs(3);
 
 impl View {
     /// Whether the status is of a node that this process must not hear: one of another cluster, or one whose folder is
@@ -56,57 +62,72 @@ impl View {
         layout.is_none()
     }
 
-    /// The status of a node whose cluster was restored from a backup of this one.
-    pub fn successor(&self, cluster: ClusterId) -> Option<Arc<Status>> {
-        let statuses = self.peers().into_iter().map(|peer| peer.seen()).filter_map(|seen| seen.foreign.or(seen.status));
-        statuses.into_iter().find(|status| status.cluster.is_some_and(|its| its.replaces(cluster)))
+    /// Whether a restore has replaced this process's cluster.
+    pub fn is_replaced(&self) -> bool {
+        self.with_scene(|scene| scene.successor(scene.own?).map(drop)).is_some()
     }
 
-    /// A process that has no cluster takes the one that most of its seeds are in. A store node never changes it. A
-    /// client does when most of its seeds are in another, and outnumber the nodes of its own: the store was made anew.
-    /// A restored cluster beats the one that it replaces, however many nodes are left of that.
+    /// See [`Scene::running_claimants`].
+    pub fn running_claimants(&self) -> Vec<String> {
+        self.with_scene(|scene| Some(scene.running_claimants())).unwrap_or_default()
+    }
+
     pub(super) fn choose_cluster(&self) {
-        let own = self.layout();
-        if own.is_some() && self.own.is_some() {
-            return;
-        }
-        let successor = own.as_ref().and_then(|own| self.successor(own.cluster));
-        if let Some(restored) = successor.as_ref().and_then(|status| status.layout.as_ref()) {
-            return self.adopt(restored, own.as_deref());
-        }
-        let is_other = |peer: &Arc<Peer>| self.own.as_ref() != Some(&peer.advertised());
-        let mut asked: Vec<_> = self.seeds().filter(is_other).collect();
-        let are_all_tried = asked.iter().all(|peer| peer.seen().was_tried);
-        // An emptied node whose settings name no live node learns of its cluster from the members that call it.
-        if own.is_none() && are_all_tried && asked.iter().all(|peer| peer.fresh().is_none()) {
-            asked = self.peers();
-        }
-        let offer = |peer: &Arc<Peer>| if own.is_some() { peer.seen().foreign } else { peer.fresh() };
-        let statuses: Vec<_> = asked.iter().filter_map(offer).collect();
-        let is_new = |layout: &&Layout| own.as_ref().is_none_or(|own| !own.cluster.matches(layout.cluster));
-        let layouts = statuses.iter().filter_map(|status| status.layout.as_ref()).filter(is_new);
-        let is_replaced = |cluster| {
-            own.as_ref().is_some_and(|own| own.cluster.replaces(cluster)) || self.successor(cluster).is_some()
-        };
-        let layouts: Vec<_> = layouts.filter(|it| !is_replaced(it.cluster) && !self.is_given_up(it)).collect();
-        let support = |layout: &Layout| layouts.iter().filter(|other| other.cluster.matches(layout.cluster)).count();
-        let Some(best) = layouts.iter().max_by_key(|layout| (support(layout), layout.version)) else { return };
-        let is_majority = 2 * support(best) > asked.len();
-        let is_chosen = match &own {
-            None => is_majority || (are_all_tried && 2 * support(best) > layouts.len()),
-            Some(_) => is_majority && support(best) > self.live().len(),
-        };
-        if is_chosen {
-            self.adopt(best, own.as_deref());
-        } else if own.is_none() && are_all_tried {
-            throttled!(warn, "the store nodes that answer are in different clusters, and none has most of them");
-        }
+        self.with_scene(|scene| {
+            if let Some(chosen) = scene.choice() {
+                self.adopt(chosen, scene.own);
+            } else if scene.own.is_none() && scene.are_seeds_tried {
+                let stores = Vec::from_iter(scene.answers.iter().filter(|it| it.layout.is_some()).map(|it| it.address));
+                let advice = "to join one, name only its nodes in --peers or --stores";
+                throttled!(
+                    warn,
+                    ?stores,
+                    "store nodes answer, but none of their clusters is plainly this one's: {advice}"
+                );
+            }
+            Some(())
+        });
+    }
+
+    /// `None` if no node of another cluster answers.
+    fn with_scene<T>(&self, judge: impl FnOnce(&Scene) -> Option<T>) -> Option<T> {
+        let (own, peers) = (self.layout(), self.peers());
+        let heard = |peer: &Arc<Peer>| peer.fresh().or_else(|| peer.seen().foreign);
+        let mut statuses: Vec<_> = peers.iter().filter_map(heard).collect();
+        let is_other = |layout: &&Layout| own.as_ref().is_none_or(|own| !own.cluster.matches(layout.cluster));
+        statuses.iter().find_map(|status| status.layout.as_ref().filter(is_other))?;
+        statuses.retain(|status| self.own.as_ref() != Some(&status.address));
+        statuses.sort_by(|one, other| one.address.cmp(&other.address));
+        statuses.dedup_by(|one, other| one.address == other.address);
+        let answers = statuses.iter().map(|status| Answer {
+            address: &status.address,
+            layout: status.layout.as_ref().filter(|layout| is_other(layout) && !self.is_given_up(layout)),
+            is_led: status.sees_leaders.last() == Some(&true),
+            declared: &status.declared,
+        });
+        // A store node's own address follows those in its settings.
+        let named = self.seeds().take(self.seeds.len() - usize::from(self.own.is_some()));
+        let seeds: BTreeSet<_> =
+            named.map(|seed| heard(&seed).map_or_else(|| seed.advertised(), |it| it.address.clone())).collect();
+        let (left, leaderless_since) = (self.left.lock().clone(), *self.leaderless_since.lock());
+        judge(&Scene {
+            own: own.as_deref(),
+            address: self.own.as_ref(),
+            seeds: seeds.into_iter().collect(),
+            are_seeds_tried: self.seeds().all(|seed| seed.seen().was_tried),
+            answers: answers.collect(),
+            own_nodes: self.live().iter().filter(|(_, status)| status.cluster.is_some()).count(),
+            is_idle: leaderless_since.is_some_and(|since| since.elapsed() > IDLE),
+            left: &left,
+        })
     }
 
     /// Turns to the layout's cluster, unless this process no longer has the layout `own`.
     fn adopt(&self, layout: &Layout, own: Option<&Layout>) {
         self.take_layout(layout, |known| known == own);
-        if own.is_some() {
+        if let Some(own) = own {
+            self.left.lock().extend(layout.cluster.is_restored().then_some(own.cluster));
+            *self.leaderless_since.lock() = None;
             (*self.sightings.lock(), *self.led_generation.lock()) = <_>::default();
         }
         let is_stranger = |peer: &&Arc<Peer>| peer.seen().status.is_some_and(|status| self.is_foreign(&status));

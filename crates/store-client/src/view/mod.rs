@@ -2,6 +2,7 @@
 //! the layout, the leaders and who is alive.
 
 mod adoption;
+mod allegiance;
 mod detour;
 mod peer;
 mod restore;
@@ -80,6 +81,10 @@ pub struct View {
     pub sightings: Mutex<Sightings>,
     /// The latest in which the fleet's group has been seen to have a leader.
     led_generation: Mutex<Option<Generation>>,
+    /// Since when that group has been seen without one.
+    leaderless_since: Mutex<Option<Instant>>,
+    /// The clusters that this process has left for a restored one.
+    left: Mutex<Vec<ClusterId>>,
     /// Of the processes that have answered, if this is a coordinator.
     lineages: Mutex<Lineages>,
     judge: Mutex<Judge>,
@@ -111,6 +116,8 @@ impl View {
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             led_generation: Mutex::default(),
+            leaderless_since: Mutex::default(),
+            left: Mutex::default(),
             lineages: Mutex::default(),
             judge: Mutex::default(),
             found_slow: Notify::new(),
@@ -299,6 +306,9 @@ impl View {
         if let Some(Some(((term, _), _))) = leaders.last() {
             let mut led = self.led_generation.lock();
             *led = Some(Generation::of(*term)).max(*led);
+            *self.leaderless_since.lock() = None;
+        } else if !leaders.is_empty() {
+            self.leaderless_since.lock().get_or_insert_with(Instant::now);
         }
         let leaders: Vec<_> = leaders.into_iter().map(|leader| Some(leader?.1.clone())).collect();
         self.leaders.send_if_modified(|known| std::mem::replace(known, leaders) != *known);

@@ -168,7 +168,7 @@ impl Context {
             return Some(format!("another store node answers at {}: give each its own --advertise", self.address));
         }
         let layout = self.view.layout()?;
-        if self.view.successor(layout.cluster).is_some() {
+        if self.view.is_replaced() {
             return Some(self.describe_fork("a history"));
         }
         if self.members.member.lock().is_shut_out(&layout) {
