@@ -26,7 +26,7 @@ Nodes gather the logs in `restoring/`. Writing them in place was simpler, but a 
 
 The ID is random, and its `origin` is a hash of the backup's ID. Any process can so tell that one cluster replaces another, with no clock and no new stored field.
 A coordinator then turns to one restored node against a running quorum of missed ones, and those exit. Two restores of one backup are not ordered: they
-never mix, and coordinators follow the majority of their `--stores`. Ordering them by the time of the restore would have brought back the wrong clock that wins.
+never mix, and [a coordinator leaves one for the other](bugs/a-second-restore-was-not-followed.md) only when its own has stopped, or is outnumbered. Ordering them by the time of the restore would have brought back the wrong clock that wins.
 
 One trap: the witness rule compared generations without looking at the cluster. By reading, a coordinator's old sightings would have kept it from the restored layout for good. It now applies within one cluster.
 
@@ -34,12 +34,12 @@ One trap: the witness rule compared generations without looking at the cluster. 
 
 It copies each group's log from its leader, which repairs damaged entries as it reads them. That is one copy and no index, where copies of folders have three of each.
 The fleet's group goes first, so the ledger counts nothing that a shard lacks. A pack's head can be in one shard and its body in another, so each shard is copied to a second barrier,
-with only the bodies kept from between the two. No test forces a body into that stretch.
+with only the bodies kept from between the two. `a_backup_has_the_body_of_every_head_and_a_restore_without_it_gives_the_head_up` forces bodies into that stretch.
 
 The backup leaves out the IDs of expired traces, which only the index has. They read `maybe_lost` after a restore. Backups are not incremental. Adding to an earlier one would need the
 stretch between its barriers cut off, and a failure would spoil the only good copy. Neither command's speed has been measured.
 
-`Log::open` deletes segments that do not follow the log, so a restore reads through `Log::open_read_only`. A test compares the backup's bytes and dates before and after.
+`Log::open` deletes segments that do not follow the log, so a restore reads through `ReadOnlyLog`. A test compares the backup's bytes and dates before and after.
 
 ## What inference could go
 

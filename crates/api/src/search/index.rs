@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::outdated::Restated;
 use super::run::{self, Run};
-use super::segment::{Draft, EXTENSION, Row, Segment};
+use super::segment::{Draft, EXTENSION, ROW_LEN, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
 use crate::{Commit, Docket, Losses, Replica, Revision, Store, Stored, Unavailable};
 
@@ -41,6 +41,14 @@ pub struct SearchBytes {
     pub drafted: AtomicU64,
     /// All that has been written as segments since the start.
     pub written: AtomicU64,
+}
+
+impl SearchBytes {
+    /// About what a pack's entry adds to a segment. A later revision's row repeats its trace's earlier filters.
+    pub fn of(entry: &Entry) -> u64 {
+        let is_later = matches!(entry.part, Part::Seal { base: 1.., .. });
+        ROW_LEN as u64 + u64::from(entry.location.note.len) * (1 + u64::from(is_later))
+    }
 }
 
 pub(crate) struct Index {

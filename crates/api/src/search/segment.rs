@@ -32,7 +32,7 @@ use crate::direct;
 const MAGIC: [u8; 4] = *b"BTS\x06";
 const PREFIX_LEN: u64 = 8;
 pub(super) const CHECKSUM_LEN: usize = 8;
-const ROW_LEN: usize = 104;
+pub(super) const ROW_LEN: usize = 104;
 /// See [`Table::stretches`].
 const MOST_STRETCHES: usize = 16;
 pub(super) const EXTENSION: &str = "segment";

@@ -7,6 +7,7 @@
 //! group-N/   the base and the segments of group N
 //! ```
 
+mod copies;
 mod restore;
 mod save;
 mod source;
@@ -90,13 +91,14 @@ pub async fn close(log: &Log) {
 /// What a restore asks of an empty node, in this order. Asking twice does no harm.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
-    /// The node is about to get `bytes` of logs, for its places in the new cluster's first layout.
+    /// The node is about to get the logs for its places in the new cluster's first layout. With their indexes they take `bytes`.
     Begin {
         layout: Layout,
         bytes: u64,
     },
     Add(Group, Page),
-    /// The logs become the node's own. Every node is prepared before any starts, or it would join the others empty.
+    /// The logs are whole, and become the node's own as soon as it hears of the cluster. Every node is prepared before any
+    /// starts, or it would join the others empty.
     Prepare(Past),
     Start,
 }

@@ -38,9 +38,11 @@ pub async fn restore(nodes: Vec<Live>, dirs: Vec<PathBuf>, despite_damage: bool)
     let source = Arc::new(blocking(move || Source::open(&dirs, despite_damage)).await?);
     let restore = Restore::plan(source, nodes)?;
     let Restore { source, nodes, layout, .. } = &restore;
-    let places = |node| (0..).zip(&layout.places).filter(move |(_, nodes)| nodes.contains(node));
+    let measure = |source: Arc<Source>, group: usize| blocking(move || source.groups[group].replica_bytes());
+    let sizes = join_all((0..source.groups.len()).map(|group| measure(source.clone(), group))).await;
     let begin = |node| {
-        let bytes = places(node).map(|(group, _)| source.log(group).disk_bytes()).sum();
+        let bytes =
+            sizes.iter().zip(&layout.places).filter(|(_, nodes)| nodes.contains(node)).map(|(bytes, _)| bytes).sum();
         Step::Begin { layout: layout.clone(), bytes }
     };
     try_join_all(layout.members.keys().map(|node| restore.ask(node, begin(node)))).await?;
@@ -54,7 +56,8 @@ pub async fn restore(nodes: Vec<Live>, dirs: Vec<PathBuf>, despite_damage: bool)
     let (old, new, count) = (source.manifest.cluster, layout.cluster, nodes.len());
     let damage = format!(" {damaged} log entries were damaged, and their traces may get 503.");
     let damage = if damaged > 0 { &damage } else { "" };
-    Ok(format!("Restored cluster {old} as cluster {new}, on {count} store nodes.{damage}"))
+    let flaws = (0..).zip(&source.groups).filter_map(|(group, it)| Some(format!(" group-{group} {}.", it.flaw()?)));
+    Ok(format!("Restored cluster {old} as cluster {new}, on {count} store nodes.{damage}{}", String::from_iter(flaws)))
 }
 
 impl Restore {
@@ -64,7 +67,7 @@ impl Restore {
         let unix_us = clocks[clocks.len() / 2];
         let (founders, zones) = addresses_and_zones(&nodes);
         let (mut layout, old) = (founding_layout(&founders[0], &founders, &zones, source.shards())?, &source.manifest);
-        let generations = (0..=source.shards()).map(|group| generation_of(source.log(group).last()));
+        let generations = source.groups.iter().map(|copies| generation_of(copies.last()));
         let latest = generations.fold(Generation::of(old.layout_version), Generation::max);
         layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
         (layout.cluster, layout.retention) = (old.cluster.restored(), old.retention);
@@ -74,16 +77,16 @@ impl Restore {
 
     /// Gives the group's log to each of its nodes, and counts the entries that were damaged.
     async fn send(&self, group: Group) -> anyhow::Result<usize> {
-        let (log, mut damaged) = (self.source.log(group), 0);
-        self.add(group, Page::Base(log.base())).await?;
-        let mut next = log.base_last().next_index();
-        while next < log.last().next_index() {
+        let copies = &self.source.groups[group as usize];
+        self.add(group, Page::Base(copies.base())).await?;
+        let (mut last, mut damaged) = (copies.base().last, 0);
+        while last.index() < copies.last().index() {
             let source = self.source.clone();
-            let (entries, is_damaged) = blocking(move || source.read(group, next)).await?;
-            (next, damaged) = (next + entries.len() as u64, damaged + usize::from(is_damaged));
+            let (entries, count) = blocking(move || source.page(group, last)).await?;
+            (last, damaged) = (entries.last().map(|entry| entry.log_id), damaged + count);
             self.add(group, Page::Entries(entries)).await?;
         }
-        self.add(group, Page::Entries(self.founding_entries(group, next))).await?;
+        self.add(group, Page::Entries(self.founding_entries(group, last.next_index()))).await?;
         Ok(damaged)
     }
 

@@ -6,19 +6,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use openraft::LogIdOptionExt;
 
+use super::copies::{Copies, Read};
 use super::{MANIFEST_FILE, Manifest};
-use crate::disk::log::Log;
 use crate::disk::small;
 use crate::node::{Owner, TimeMemory, group_dir};
-use crate::raft::{Entry, Group, LogId};
+use crate::raft::{Entry, Group, LogId, entry_len};
 
 const BAD_MANIFEST: &str = "its manifest is damaged: use a good copy";
-const DAMAGE_ADVICE: &str = "use a good copy, or give --despite-damage to restore the rest";
+const DAMAGE_ADVICE: &str =
+    "name a whole backup or every node's data folder, or give --despite-damage to restore the rest";
+/// A page ends once it has this many bytes.
+const PAGE_BYTES: usize = 1 << 20;
 
 pub struct Source {
     pub(super) manifest: Manifest,
-    /// Each group's copies. The first is the longest, and the others stand in for its damaged entries.
-    logs: Vec<Vec<Log>>,
+    pub(super) groups: Vec<Copies>,
     despite_damage: bool,
 }
 
@@ -34,37 +36,41 @@ impl Source {
             bail!("{} and {} are of different clusters", dirs[newest].display(), dirs[other].display());
         }
         let manifest = manifests.swap_remove(newest);
-        let mut logs = Vec::new();
-        for (group, end) in (0..).zip(&manifest.ends) {
-            let copies = open_copies(dirs, group)?;
-            let is_whole = despite_damage || copies[0].last() >= *end;
-            ensure!(is_whole, "{} is cut short: {DAMAGE_ADVICE}", group_dir(&dirs[0], group).display());
-            logs.push(copies);
+        let mut groups = Vec::new();
+        for (group, &end) in (0..).zip(&manifest.ends) {
+            let copies = Copies::open(dirs.iter().map(|dir| group_dir(dir, group)), end)?;
+            if let Some(flaw) = copies.flaw().filter(|_| !despite_damage) {
+                bail!("group-{group} {flaw}: {DAMAGE_ADVICE}");
+            }
+            groups.push(copies);
         }
-        Ok(Self { manifest, logs, despite_damage })
+        Ok(Self { manifest, groups, despite_damage })
     }
 
     pub fn shards(&self) -> u32 {
-        self.logs.len() as u32 - 1
+        self.groups.len() as u32 - 1
     }
 
-    pub fn log(&self, group: Group) -> &Log {
-        &self.logs[group as usize][0]
-    }
-
-    /// At least one entry from `position` on, and whether the entry is only what is left of a damaged one.
-    pub fn read(&self, group: Group, position: u64) -> anyhow::Result<(Vec<Entry>, bool)> {
-        let log = self.log(group);
-        if let Ok(entries) = log.read(position..log.last().next_index()) {
-            return Ok((entries, false));
+    /// Some of the entries that follow `after`, and how many of them are only what is left of damaged ones.
+    pub fn page(&self, group: Group, mut after: Option<LogId>) -> anyhow::Result<(Vec<Entry>, usize)> {
+        let (copies, mut page, mut bytes, mut damaged) = (&self.groups[group as usize], Vec::new(), 0, 0);
+        while bytes < PAGE_BYTES && after.index() < copies.last().index() {
+            let position = after.next_index();
+            let entries = match copies.read(position).with_context(|| format!("group-{group}"))? {
+                Read::Intact(entries) => entries,
+                Read::Damaged(mut rest) => {
+                    ensure!(self.despite_damage, "entry {position} in group-{group} is damaged: {DAMAGE_ADVICE}");
+                    // Its leader may be a guess, and a log's terms never fall.
+                    rest.log_id.leader_id = after.iter().map(|it| it.leader_id).fold(rest.log_id.leader_id, Ord::max);
+                    damaged += 1;
+                    vec![rest]
+                }
+            };
+            bytes += entries.iter().map(entry_len).sum::<usize>();
+            page.extend(entries);
+            after = page.last().map(|entry| entry.log_id);
         }
-        let id: LogId = log.log_id(position).context("a log lacks an entry")?;
-        let mut copies = self.logs[group as usize].iter().filter(|copy| copy.log_id(position) == Some(id));
-        if let Some(entries) = copies.find_map(|copy| copy.read(position..position + 1).ok()) {
-            return Ok((entries, false));
-        }
-        ensure!(self.despite_damage, "entry {position} in group-{group} is damaged: {DAMAGE_ADVICE}");
-        Ok((vec![log.stand_in(id).with_context(|| format!("cannot read group-{group}: check the disk"))?], true))
+        Ok((page, damaged))
     }
 }
 
@@ -91,18 +97,6 @@ fn read_manifest(dir: &Path, sources: usize) -> anyhow::Result<Manifest> {
     })
 }
 
-/// By Raft's rule, the log that ends latest has every entry that any of them has committed.
-fn open_copies(dirs: &[PathBuf], group: Group) -> anyhow::Result<Vec<Log>> {
-    let mut copies = Vec::new();
-    for dir in dirs.iter().map(|dir| group_dir(dir, group)).filter(|dir| dir.exists()) {
-        copies.push(Log::open_read_only(&dir).with_context(|| format!("cannot read {}", dir.display()))?);
-    }
-    copies.sort_by_key(|log| std::cmp::Reverse(log.last()));
-    let has_log = copies.first().is_some_and(|log| log.last().is_some());
-    ensure!(has_log, "no folder has a log in group-{group}: name a whole backup, or every node's data folder");
-    Ok(copies)
-}
-
 #[test]
 fn no_manifest_makes_a_backup_without_logs_open_or_panic() {
     use rand::{Rng, SeedableRng};
@@ -112,6 +106,6 @@ fn no_manifest_makes_a_backup_without_logs_open_or_panic() {
         let value = [(); 24].map(|()| random.random_range(0..2_u8));
         std::fs::write(dir.path().join(MANIFEST_FILE), small::encode(&value)).unwrap();
         let error = format!("{:#}", super::open_backup(dir.path()).unwrap_err());
-        assert!(error.ends_with(BAD_MANIFEST) || error.contains("no folder has a log"), "{error}");
+        assert!(error.ends_with(BAD_MANIFEST) || error.contains("has no log"), "{error}");
     }
 }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+pub use self::read_only::ReadOnlyLog;
 pub use super::chain::Holder;
 use super::record::{self, FIRST_READ, PACK_OFFSET, PAGE, Records};
 use super::segment::{self, Segment};
@@ -198,6 +199,10 @@ impl Log {
             ..State::default()
         };
         state.segments = chain::load(dir, &state.base, mark, holder)?;
+        let tables = state.segments.iter().map(|segment| segment::table_path(dir, segment.first));
+        tables
+            .chain(["base", "committed", "vote", "parting"].map(|name| dir.join(name)))
+            .for_each(|it| small::mend(&it));
         state.disk_bytes = state.segments.iter().map(Segment::len).sum();
         let known = state.segments.iter().map(|segment| segment.committed).chain([mark]).flatten();
         state.committed = known.filter_map(|id| state.shared_with(id)).max().max(state.purged);

@@ -129,7 +129,7 @@ pub fn path(dir: &Path, first: u64) -> PathBuf {
     dir.join(format!("{first:020}.log"))
 }
 
-fn table_path(dir: &Path, first: u64) -> PathBuf {
+pub fn table_path(dir: &Path, first: u64) -> PathBuf {
     path(dir, first).with_extension("table")
 }
 

@@ -46,7 +46,7 @@ fn replace_with(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) ->
     super::sync_parent(path)
 }
 
-/// `None` if there is no such file. One damaged copy is mended, and damage to both copies is [`ErrorKind::InvalidData`].
+/// `None` if there is no such file. It changes nothing, and damage to both copies is [`ErrorKind::InvalidData`].
 pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     load_bytes(path)?.map(|(_, value)| postcard::from_bytes(&value).map_err(|_| damaged(path))).transpose()
 }
@@ -56,8 +56,8 @@ fn damaged(path: &Path) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("{} is damaged: {advice}", path.display()))
 }
 
-/// As [`load`], but gives the file's version and its value's bytes.
-pub fn load_bytes(path: &Path) -> io::Result<Option<(u8, Vec<u8>)>> {
+/// An intact copy in the file, and whether the other one is the same.
+fn read_copy(path: &Path) -> io::Result<Option<(Vec<u8>, bool)>> {
     let bytes = match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
@@ -66,10 +66,19 @@ pub fn load_bytes(path: &Path) -> io::Result<Option<(u8, Vec<u8>)>> {
     let is_intact =
         |copy: &&[u8]| copy.split_first_chunk().is_some_and(|(sum, rest)| u64::from_le_bytes(*sum) == xxh3_64(rest));
     let copy = [first, second].into_iter().find(is_intact).ok_or_else(|| damaged(path))?;
-    if first != second {
-        // The good copy serves while the disk has no room for the mended file.
+    Ok(Some((copy.into(), first == second)))
+}
+
+/// Rewrites a file that has one damaged copy. If that fails, as on a full disk, the good copy goes on serving.
+pub fn mend(path: &Path) {
+    if let Ok(Some((copy, false))) = read_copy(path) {
         replace(path, &copy.repeat(2)).ok();
     }
+}
+
+/// As [`load`], but gives the file's version and its value's bytes.
+pub fn load_bytes(path: &Path) -> io::Result<Option<(u8, Vec<u8>)>> {
+    let Some((copy, _)) = read_copy(path)? else { return Ok(None) };
     match copy[8..].split_first().ok_or_else(|| damaged(path))? {
         (&version @ OLDEST_VERSION..=VERSION, value) => Ok(Some((version, value.into()))),
         (version, _) => Err(io::Error::new(
@@ -113,6 +122,8 @@ mod tests {
             bytes[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&file, &bytes).unwrap();
             assert_eq!(load(file.path()).unwrap(), Some((7u64, "seven".to_string())));
+            assert_eq!(std::fs::read(&file).unwrap(), bytes);
+            mend(file.path());
             assert_eq!(std::fs::read(&file).unwrap(), whole);
         }
         for len in 0..whole.len() {

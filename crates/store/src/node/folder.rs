@@ -12,6 +12,7 @@ use anyhow::{Context as _, bail, ensure};
 use backtrail_model::version::Version;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_id::ClusterId;
 use crate::disk::log::{Limits, Log};
 use crate::disk::{self, small};
 use crate::layout::{FormerLayout, Layout, UnzonedLayout};
@@ -91,7 +92,7 @@ impl Owner {
         Ok(read.transpose()?.map(|(owner, _)| owner))
     }
 
-    fn founder(address: &str, layout: &Layout) -> Self {
+    pub(super) fn founder(address: &str, layout: &Layout) -> Self {
         let (joined, (declared, sightings, may_have_lost, is_copy)) = (layout.version, <_>::default());
         Self { address: address.into(), joined, layout: layout.clone(), declared, sightings, may_have_lost, is_copy }
     }
@@ -176,14 +177,20 @@ pub(super) fn found(dir: &Path, lock: Arc<File>, address: &str, layout: &Layout)
     Ok(owner.save(dir)?)
 }
 
-/// As [`found`], with the logs that a restore has gathered in `staging`.
-pub(super) fn move_in(staging: &Path, dir: &Path, address: &str, layout: &Layout) -> io::Result<()> {
+/// As [`found`], with the logs that a restore has prepared in `staging`. It does nothing unless they are of this cluster, and
+/// the folder is not yet.
+pub(super) fn move_in(staging: &Path, dir: &Path, cluster: ClusterId) -> io::Result<()> {
+    let owner_of = |dir| io::Result::Ok(Owner::peek(dir)?.filter(|owner| owner.layout.cluster == cluster));
+    let Some(owner) = owner_of(staging)? else { return Ok(()) };
+    if owner_of(dir)?.is_some() {
+        return Ok(());
+    }
     clear(dir)?;
-    for group in (0..=layout.fleet_group()).filter(|&group| group_dir(staging, group).exists()) {
+    for group in (0..=owner.layout.fleet_group()).filter(|&group| group_dir(staging, group).exists()) {
         std::fs::rename(group_dir(staging, group), group_dir(dir, group))?;
     }
     File::open(dir)?.sync_all()?;
-    Owner::founder(address, layout).save(dir)
+    owner.save(dir)
 }
 
 fn clear(dir: &Path) -> io::Result<()> {

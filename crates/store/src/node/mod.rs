@@ -109,7 +109,7 @@ async fn serve(
     unready.stopped().await;
 
     let layout = context.view.wait_for_layout().await;
-    context.forget_restore().await;
+    context.end_restore(layout.cluster).await.context("cannot take in the restored logs")?;
     context.save_layout().await.ok();
     tracing::info!(address = context.address, cluster = %layout.cluster, shards = layout.shards(), "the store node is starting");
     let searchers = readers::Readers::for_searches()?;

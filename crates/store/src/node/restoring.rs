@@ -1,6 +1,7 @@
 //! An empty node's part in a [restore](crate::backup).
 //!
-//! The logs are gathered in a folder of their own. So a restore that fails leaves the node empty, and can be run again.
+//! The logs stay in a folder of their own until the new cluster starts. So a restore that fails leaves the node empty, and can
+//! be run again.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -9,15 +10,17 @@ use std::sync::Arc;
 use anyhow::{Context as _, ensure};
 use tokio::sync::Mutex;
 
-use super::folder::{self, group_dir};
+use super::folder::{self, Owner, group_dir};
 use super::{Context, retention};
 use crate::backup::{self, Page, Step};
+use crate::beat::BEAT;
 use crate::cluster_id::ClusterId;
 use crate::disk::log::Log;
 use crate::layout::Layout;
 use crate::past::Past;
 use crate::raft::{Group, Vote};
 use crate::replica::segment_limits;
+use crate::space::Disk;
 use crate::{blocking, disk};
 
 const STAGING_DIR: &str = "restoring";
@@ -46,15 +49,7 @@ impl Context {
             Step::Begin { layout, bytes } => self.begin_restore(layout, bytes).await,
             Step::Add(group, page) => self.add_page(cluster, group, page).await,
             Step::Prepare(past) => self.prepare_restored(cluster, past).await,
-            Step::Start => {
-                let mut staged = self.members.restoring.0.lock().await;
-                if self.view.layout().is_none_or(|layout| layout.cluster != cluster) {
-                    let staged = staged_for(&mut staged, cluster)?;
-                    ensure!(staged.is_prepared, "the node is not prepared");
-                    self.view.offer(&staged.layout);
-                }
-                Ok(())
-            }
+            Step::Start => self.start_restored(cluster).await,
         }
     }
 
@@ -62,9 +57,17 @@ impl Context {
         self.data_dir.join(STAGING_DIR)
     }
 
-    /// Frees the room of a restore that is over.
-    pub(super) async fn forget_restore(&self) {
-        self.clear_staging(&mut *self.members.restoring.0.lock().await).await.ok();
+    /// For a node that has joined a cluster: takes the logs that were prepared for it, and frees the room of any others.
+    pub(super) async fn end_restore(&self, cluster: ClusterId) -> std::io::Result<()> {
+        let mut staged = self.members.restoring.0.lock().await;
+        self.move_in(cluster).await?;
+        self.clear_staging(&mut staged).await.ok();
+        Ok(())
+    }
+
+    async fn move_in(&self, cluster: ClusterId) -> std::io::Result<()> {
+        let (_changing, staging, dir) = (self.changing_layout.lock().await, self.staging_dir(), self.data_dir.clone());
+        blocking(move || folder::move_in(&staging, &dir, cluster)).await
     }
 
     async fn clear_staging(&self, staged: &mut Option<Staged>) -> std::io::Result<()> {
@@ -82,9 +85,13 @@ impl Context {
         }
         ensure!(self.view.layout().is_none(), IN_A_CLUSTER);
         self.check_founders(&layout.members.keys().cloned().collect::<Vec<_>>()).await?;
+        self.check_unclaimed().await?;
         self.clear_staging(&mut staged).await?;
-        let capacity = self.disk().capacity;
-        ensure!(bytes <= capacity, "its replicas take {bytes} bytes, and it has room for {capacity}");
+        let (capacity, needed) = (self.disk().capacity, Disk::capacity_to_restore(bytes));
+        ensure!(
+            needed <= capacity,
+            "it needs {needed} bytes for its replicas, their indexes and new errors, and it has room for {capacity}"
+        );
         let retention = self.given_retention.or(layout.retention).unwrap_or(retention::DEFAULT);
         let mut logs = BTreeMap::new();
         for (group, _) in (0..).zip(&layout.places).filter(|(_, nodes)| nodes.contains(&self.address)) {
@@ -100,6 +107,19 @@ impl Context {
         Ok(())
     }
 
+    /// Refuses a restore to which a running cluster might give way, since it may be meant as a trial.
+    async fn check_unclaimed(&self) -> anyhow::Result<()> {
+        // Such a cluster's nodes call every beat, and are polled in turn.
+        tokio::time::sleep((BEAT * 4).saturating_sub(self.started.elapsed())).await;
+        let nodes = self.view.running_claimants().join(", ");
+        ensure!(
+            nodes.is_empty(),
+            "a cluster that counts on this address still runs on {nodes}: stop those nodes to replace that cluster, or \
+             abandon this address there to try a backup beside it"
+        );
+        Ok(())
+    }
+
     async fn add_page(&self, cluster: ClusterId, group: Group, page: Page) -> anyhow::Result<()> {
         let log = staged_for(&mut *self.members.restoring.0.lock().await, cluster)?.logs.get(&group).cloned();
         let log = log.context("the node has no place in that group")?;
@@ -112,18 +132,32 @@ impl Context {
         if staged.is_prepared {
             return Ok(());
         }
-        let _changing = self.changing_layout.lock().await;
-        ensure!(self.view.pledge(cluster), IN_A_CLUSTER);
+        ensure!(self.view.layout().is_none(), IN_A_CLUSTER);
+        self.check_unclaimed().await?;
         for log in std::mem::take(&mut staged.logs).values() {
             backup::close(&*log.lock().await).await;
         }
-        let (this, layout) = (self.clone(), staged.layout.clone());
+        let (this, owner) = (self.clone(), Owner::founder(&self.address, &staged.layout));
         blocking(move || {
             this.inherit_past(&past)?;
-            folder::move_in(&this.staging_dir(), &this.data_dir, &this.address, &layout)
+            disk::create_dir(&this.staging_dir())?;
+            owner.save(&this.staging_dir())
         })
         .await?;
         staged.is_prepared = true;
+        Ok(())
+    }
+
+    async fn start_restored(&self, cluster: ClusterId) -> anyhow::Result<()> {
+        let mut staged = self.members.restoring.0.lock().await;
+        let has_joined = || self.view.layout().is_some_and(|layout| layout.cluster == cluster);
+        if !has_joined() {
+            let staged = staged_for(&mut staged, cluster)?;
+            ensure!(staged.is_prepared, "the node is not prepared");
+            ensure!(self.view.pledge(cluster) || has_joined(), IN_A_CLUSTER);
+            self.move_in(cluster).await?;
+            self.view.offer(&staged.layout);
+        }
         Ok(())
     }
 }

@@ -8,7 +8,8 @@ use serde::Serialize;
 use super::Context;
 use crate::handshake::Testimony;
 use crate::layout::Layout;
-use crate::raft::{Group, Membership};
+use crate::raft::{Group, Membership, node_id};
+use crate::space::Disk;
 use crate::zones::{Exposure, Zones};
 
 /// What the loss of a zone would cost. A node without a zone counts as lost with it, since it may stand there.
@@ -18,13 +19,13 @@ pub struct Outlook {
     pub can_be_lost: bool,
     /// The groups that might lose acknowledged entries.
     groups_at_risk: usize,
-    /// The groups that would take no writes, those at risk included.
+    /// The groups that would take no writes or refuse errors, those at risk included.
     groups_stalled: usize,
     /// No other zone has a coordinator that is in touch.
     has_every_coordinator: bool,
 }
 
-/// A group's voters, and the IDs of the replicas that keep up with its leader.
+/// A group's voters, and the IDs of the replicas that keep up with its leader and have room for what it must store.
 struct Voters {
     membership: Membership,
     current: BTreeSet<u64>,
@@ -47,7 +48,8 @@ impl Voters {
 impl Context {
     /// For each zone that a store node is in.
     pub(super) fn zone_outlooks(&self, layout: &Layout) -> Vec<Outlook> {
-        let groups: Vec<_> = (0..=layout.fleet_group()).map(|group| self.voters(group)).collect();
+        let groups: Vec<_> =
+            (0..=layout.fleet_group()).map(|group| self.voters(group, group < layout.shards())).collect();
         let coordinators = self.notes.coordinator_zones();
         let outlook = |zone: &String| {
             let count = |least| groups.iter().filter(|group| group.exposure(zone, &layout.zones) >= least).count();
@@ -61,10 +63,15 @@ impl Context {
     }
 
     /// By the newest membership that any live node has.
-    fn voters(&self, group: Group) -> Voters {
+    fn voters(&self, group: Group, is_shard: bool) -> Voters {
         let live = self.view.live();
         let memberships = live.iter().filter_map(|(_, status)| Some(Testimony::of(status.replica(group)?)?.membership));
         let membership = memberships.max_by_key(|membership| *membership.log_id()).unwrap_or_default();
-        Voters { membership, current: self.view.lead(group).map(|lead| lead.current).unwrap_or_default() }
+        let mut current = self.view.lead(group).map(|lead| lead.current).unwrap_or_default();
+        let has_room = |disk: Disk| if is_shard { disk.takes_errors() } else { !disk.is_full() };
+        for (_, status) in live.iter().filter(|(_, status)| !has_room(status.disk)) {
+            current.remove(&node_id(&status.address));
+        }
+        Voters { membership, current }
     }
 }

@@ -78,7 +78,12 @@ impl Replica {
     /// Only a leader knows that no other replica has it.
     pub async fn has_lost_body(&self, body: Body) -> Result<bool, Unavailable> {
         self.barrier().await?;
-        Ok(self.log.log_id(body.position) != Some(body_id(body)) && Some(body.position) > self.log.purged().index())
+        if Some(body.position) <= self.log.purged().index() {
+            // A backup that lacked the start of this log has dropped it before its time.
+            return Ok(body.unix_us >= self.agreement()?.expired_before_us);
+        }
+        let is_void = self.index.as_ref().is_some_and(|index| index.is_void(body.position));
+        Ok(is_void || self.log.log_id(body.position) != Some(body_id(body)))
     }
 
     /// A checked part of a pack that this shard keeps for another. The body's ID proves that the entry is the committed

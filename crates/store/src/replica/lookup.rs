@@ -68,8 +68,11 @@ impl Lookup<'_> {
         if lost <= horizon.position {
             return Ok(history);
         }
-        let has_expired = index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= horizon.position);
-        Ok(if has_expired { history } else { History::MaybeLost })
+        Ok(if self.has_expired_seal(trace)? { history } else { History::MaybeLost })
+    }
+
+    fn has_expired_seal(&self, trace: TraceId) -> io::Result<bool> {
+        Ok(self.index.get(Key::Revision(trace, 1))?.is_some_and(|it| it.stored.position <= self.horizon.position))
     }
 
     /// `None` if the trace may have been lost.
@@ -86,6 +89,8 @@ impl Lookup<'_> {
         let otherwise = if self.may_have_lost_next(trace, &[])? { Absence::MaybeLost } else { Absence::Unknown };
         let (history, filed) = (self.history(trace)?, self.index.refusals(trace, self.horizon)?);
         Ok(match history {
+            // It lacks a chunk, which may have been lost with the start of a restored log.
+            History::Expired if otherwise == Absence::MaybeLost && !self.has_expired_seal(trace)? => Some(otherwise),
             History::Expired => Some(Absence::Expired),
             History::MaybeLost => None,
             // It has been stored since the caller looked.

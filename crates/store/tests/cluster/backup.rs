@@ -5,11 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use backtrail_model::TraceId;
+use backtrail_model::{Seal, TraceId};
 use backtrail_store::admin::Action;
+use backtrail_wire::store::{SealResult, StoreRequest};
 
 use crate::harness::{Cluster, SHARDS, copy, files, until};
 use crate::relay::has_pack;
+use crate::writer::spans;
 
 impl Cluster {
     pub async fn back_up(&self) -> PathBuf {
@@ -29,13 +31,13 @@ impl Cluster {
         self.until_empty_nodes_listen().await;
     }
 
-    async fn until_empty_nodes_listen(&self) {
+    pub async fn until_empty_nodes_listen(&self) {
         for node in self.up() {
             until("it listens", async || self.get(node, "/api/v1/cluster").await.0 == 503).await;
         }
     }
 
-    async fn try_restore(&self, folders: &[PathBuf], despite_damage: bool) -> Result<(), String> {
+    pub async fn try_restore(&self, folders: &[PathBuf], despite_damage: bool) -> Result<(), String> {
         let restored = self.admin(Action::Restore { folders: folders.into(), despite_damage }).await;
         restored.map_err(|error| format!("{error:#}"))
     }
@@ -45,18 +47,27 @@ impl Cluster {
         self.settle().await;
     }
 
-    async fn check_maybe_lost(&self, traces: impl IntoIterator<Item = TraceId>) {
+    /// Makes every call that has these bytes wait on its way to any node.
+    pub fn hold_calls_with(&self, mark: Option<&[u8]>) {
+        self.stores.iter().for_each(|store| *store.faults.holds_pieces_with.lock().unwrap() = mark.map(Vec::from));
+    }
+
+    pub async fn until_a_call_is_held(&self) {
+        until("a call is held", async || self.stores.iter().any(|store| store.faults.has_held.load(Relaxed))).await;
+    }
+
+    pub async fn check_maybe_lost(&self, traces: impl IntoIterator<Item = TraceId>) {
         for trace in traces {
             assert_eq!(self.read(self.up()[0], trace, "1").await, Err((404, "maybe_lost".into())), "{trace}");
         }
     }
 
-    async fn id(&self) -> String {
+    pub async fn id(&self) -> String {
         self.answer(self.up()[0], "/api/v1/cluster").await.1["id"].to_string()
     }
 }
 
-fn contents(dir: &Path) -> BTreeMap<PathBuf, (Vec<u8>, std::time::SystemTime)> {
+pub fn contents(dir: &Path) -> BTreeMap<PathBuf, (Vec<u8>, std::time::SystemTime)> {
     let content = |file: &PathBuf| (std::fs::read(file).unwrap(), file.metadata().unwrap().modified().unwrap());
     files(dir).into_iter().map(|file| (file.clone(), content(&file))).collect()
 }
@@ -273,6 +284,57 @@ async fn a_restore_that_is_refused_says_why_and_leaves_the_nodes_as_they_were() 
         unread += usize::from(read.is_err());
     }
     assert!(unread > 0);
+}
+
+#[tokio::test]
+async fn nodes_that_restart_just_before_the_last_step_of_a_restore_are_empty() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    let backup = [cluster.back_up().await];
+    cluster.empty(&[0]).await;
+    cluster.hold_calls_with(Some(b"Start"));
+    tokio::select! {
+        ended = cluster.try_restore(&backup, false) => panic!("{ended:?}"),
+        () = cluster.until_a_call_is_held() => {}
+    }
+    cluster.crash(0).await;
+    cluster.hold_calls_with(None);
+    cluster.run(0);
+    until("it listens", async || cluster.get(0, "/api/v1/cluster").await.0 != 0).await;
+    cluster.restore(&backup).await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn the_smallest_disk_that_a_restore_accepts_has_room_for_its_indexes_and_for_errors() {
+    let mut cluster = Cluster::plan(1, |_| {});
+    cluster.found(1).await;
+    let mut writer = cluster.writer();
+    // Small traces have the largest indexes for their size.
+    for _ in 0..10_000 {
+        let seal = Seal { spans: spans("small", 0), ..writer.seal() };
+        writer.client.send(StoreRequest::Seal(seal.into()));
+    }
+    for _ in 0..10_000 {
+        writer.reply().await;
+    }
+    let backup = [cluster.back_up().await];
+    cluster.stores[0].config.max_disk = Some(1000);
+    cluster.empty(&[0]).await;
+    let refusal = cluster.try_restore(&backup, false).await.unwrap_err();
+    let needed: u64 = refusal.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    cluster.stores[0].config.max_disk = Some(needed);
+    cluster.empty(&[0]).await;
+    cluster.restore(&backup).await;
+    // A stop saves the index of IDs, and a search completes the other.
+    cluster.stop(0).await;
+    cluster.run(0);
+    cluster.answer(0, "/api/v1/traces?limit=1").await;
+    let used = cluster.answer(0, "/api/v1/cluster").await.1["stores"][0]["disk_used_bytes"].as_u64().unwrap();
+    assert!((50..95).contains(&(100 * used / needed)), "{used} of {needed}");
+    let seal = writer.seal();
+    assert_eq!(writer.commit(seal).await, SealResult::Committed);
 }
 
 fn damage_first_pack(_: &Path, log: &Path) {

@@ -30,6 +30,10 @@ pub struct Faults {
     pub holds_reads: AtomicBool,
     /// Pieces with these bytes take a second longer, as some calls do where a node is short of CPU.
     pub delays_pieces_with: OnceLock<Vec<u8>>,
+    /// Pieces with these bytes wait until this is cleared.
+    pub holds_pieces_with: Mutex<Option<Vec<u8>>>,
+    /// Some such piece has come.
+    pub has_held: AtomicBool,
     /// Each of the next this many connections to bring `STICKS_AFTER` more bytes then passes nothing more.
     pub sticky_connections: AtomicUsize,
     /// New connections go there instead, as by a name that is out of date.
@@ -92,6 +96,11 @@ async fn carry(mut from: impl AsyncRead + Unpin, to: &mut WriteHalf<'_>, faults:
         }
         if faults.delays_pieces_with.get().is_some_and(|mark| bytes.windows(mark.len()).any(|part| part == mark)) {
             sleep(Duration::from_secs(1)).await;
+        }
+        let has_mark = |mark: &Vec<u8>| bytes.windows(mark.len()).any(|part| part == mark);
+        while faults.holds_pieces_with.lock().unwrap().as_ref().is_some_and(has_mark) {
+            faults.has_held.store(true, Relaxed);
+            sleep(DETOUR).await;
         }
         let has_read = || bytes.windows(8).any(|path| path == b"/traces/");
         while faults.holds_packs.load(Relaxed) && has_pack(&bytes) || faults.holds_reads.load(Relaxed) && has_read() {

@@ -298,3 +298,38 @@ async fn a_coordinator_is_told_that_a_trace_whose_body_is_damaged_everywhere_can
     }
     assert!(lost > 0);
 }
+
+#[tokio::test]
+async fn a_backup_has_the_body_of_every_head_and_a_restore_without_it_gives_the_head_up() {
+    let mut cluster = Cluster::plan(4, |_| {});
+    cluster.found(4).await;
+    let keeper = cluster.places().await.iter().position(|nodes| !nodes.contains(&cluster.address(0).into())).unwrap();
+    let (mut writer, late) = (cluster.writer(), (keeper as u8 + 1) % 4);
+    // The packs commit after the first barrier of the shard that keeps their bodies, and before that of the late one.
+    cluster.hold_calls_with(Some(&[&b"Barrier"[..], &[late]].concat()));
+    let (backup, ()) = tokio::join!(cluster.back_up(), async {
+        cluster.until_a_call_is_held().await;
+        cluster.stores[0].faults.holds_packs.store(true, Relaxed);
+        until("packs avoid the node", async || {
+            writer.store(12).await;
+            cluster.total("placed_traces_total").await > 0
+        })
+        .await;
+        writer.store(12).await;
+        cluster.stores[0].faults.holds_packs.store(false, Relaxed);
+        cluster.hold_calls_with(None);
+    });
+    writer.stored.retain(|trace, _| trace.shard(4) == u32::from(late));
+    cluster.empty(&[0]).await;
+    cluster.restore(std::slice::from_ref(&backup)).await;
+    cluster.check(&[0], &writer.stored).await;
+
+    std::fs::remove_dir_all(backup.join(format!("group-{keeper}"))).unwrap();
+    cluster.empty(&[0]).await;
+    cluster.try_restore(&[backup], true).await.unwrap();
+    cluster.settle().await;
+    for (&trace, name) in &writer.stored {
+        let read = cluster.read(0, trace, "1").await;
+        assert!(read == Ok(vec![name.clone()]) || read == Err((404, "maybe_lost".into())), "{read:?}");
+    }
+}

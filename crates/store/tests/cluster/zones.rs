@@ -138,3 +138,29 @@ async fn two_zones_or_a_node_without_one_are_not_called_safe() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn no_zone_is_called_safe_to_lose_if_a_node_that_would_be_left_has_no_room_for_errors() {
+    let mut cluster = start("abc", |_| {}).await;
+    let mut writer = cluster.writer();
+    let seal = backtrail_model::Seal { spans: crate::writer::spans("large", 24 << 20), ..writer.seal() };
+    writer.commit(seal).await;
+    cluster.settle().await;
+    let mut used = 0;
+    until("the node has counted the pack", async || {
+        used = cluster.describe(2).await["disk_used_bytes"].as_u64().unwrap_or(0);
+        (24 << 20..32 << 20).contains(&used)
+    })
+    .await;
+    cluster.stop(2).await;
+    cluster.stores[2].config.max_disk = Some(used * 1000 / 955);
+    cluster.run(2);
+    until("it keeps up", async || {
+        let account = cluster.account().await;
+        let node = account["stores"].as_array().unwrap().iter().find(|it| it["name"] == "store-2").cloned();
+        account["missing_replicas"] == 0 && node.is_some_and(|node| node["admits"] == "manual")
+    })
+    .await;
+    let zones = cluster.account().await["zones"].take();
+    assert!(zones[0]["can_be_lost"] == false && zones[1]["can_be_lost"] == false, "{zones}");
+}

@@ -1,0 +1,87 @@
+//! Restores beside nodes of the cluster that was backed up: trials, missed nodes, and one restore after another.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use backtrail_store::admin::Action;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, until};
+
+/// Every process polls every other four times in this time.
+const POLLS: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    /// Starts the nodes empty, one after the other, with only each other as their peers. Other nodes go on running.
+    async fn start_empty_in_turn(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            std::fs::remove_dir_all(self.data(node)).ok();
+            self.stores[node].config.peers = nodes.iter().map(|&peer| self.address(peer)).collect();
+            self.run(node);
+            until("it listens", async || self.get(node, "/api/v1/cluster").await.0 != 0).await;
+            sleep(POLLS).await;
+        }
+    }
+
+    async fn restore_on(&self, nodes: &[usize], backup: &PathBuf) -> Result<(), String> {
+        let action = Action::Restore { folders: vec![backup.into()], despite_damage: false };
+        let restored = Self::admin_at(nodes.iter().map(|&node| self.address(node)).collect(), action).await;
+        restored.map_err(|error| format!("{error:#}"))?;
+        for &node in nodes {
+            until("it is ready", async || self.get(node, "/ready").await.0 == 200).await;
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_trial_on_a_former_members_machine_leaves_the_live_cluster_and_its_coordinators_alone() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    let (backup, trial) = (cluster.back_up().await, [2, cluster.add()]);
+    cluster.crash(2).await;
+    cluster.start_empty_in_turn(&trial).await;
+    let refusal = cluster.restore_on(&trial, &backup).await.unwrap_err();
+    assert!(refusal.contains("still runs"), "{refusal}");
+
+    // The settings of the running nodes and coordinators still name the machine.
+    cluster.crash_together(&trial).await;
+    cluster.abandon(2).await;
+    until("the layout has it", async || cluster.describe(2).await["abandoned"] == true).await;
+    cluster.settle().await;
+    cluster.start_empty_in_turn(&trial).await;
+    cluster.restore_on(&trial, &backup).await.unwrap();
+    sleep(POLLS).await;
+    assert!(!cluster.has_ended(0) && !cluster.has_ended(1));
+    writer.store(5).await;
+    cluster.check(&[0, 1], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn a_missed_node_does_not_capture_empty_ones_that_start_in_turn() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    let backup = cluster.back_up().await;
+    cluster.crash_together(&[0, 1]).await;
+    cluster.start_empty_in_turn(&[0, 1]).await;
+    cluster.restore_on(&[0, 1], &backup).await.unwrap();
+    writer.store(5).await;
+    cluster.check(&[0, 1], &writer.stored).await;
+}
+
+#[tokio::test]
+async fn coordinators_follow_one_restore_after_another_onto_a_minority_of_their_stores() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.store(5).await;
+    let (backup, saved) = ([cluster.back_up().await], writer.stored.clone());
+    for node in [0, 0, 1] {
+        cluster.empty(&[node]).await;
+        cluster.restore(&backup).await;
+        writer.stored = saved.clone();
+        writer.store(5).await;
+        cluster.check(&[node], &writer.stored).await;
+    }
+}
