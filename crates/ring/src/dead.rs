@@ -1,11 +1,14 @@
 //! Bounds the memory that dead rings hold on a host whose agent is not running, where a service in a crash loop
 //! would otherwise leave one behind at every start.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use backtrail_model::record;
+use backtrail_model::record::{self, Body, Record, flag};
+use backtrail_model::{Class, TraceId, outcome};
+use backtrail_span::{Template, inline};
 
 use crate::layout::{COUNTERS, DROPPED_RECORDS};
 use crate::mapping::{Mapping, lock_for_reading};
@@ -43,7 +46,12 @@ pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
         }
         let mut harvest = Harvest::default();
         match Mapping::open(&file) {
-            Ok(mapping) if mapping.is_intact() => Reader::new(&mapping).read(&mapping, false, usize::MAX, &mut harvest),
+            Ok(mapping) if mapping.is_intact() => {
+                let mut reader = Reader::new(&mapping);
+                reader.read(&mapping, false, usize::MAX, &mut harvest);
+                harvest.open_visits.extend(mapping.visit_slots().iter().filter_map(crate::open_visits::read));
+                left_to_agent(&harvest, &reader.tables.templates).values().for_each(|&class| lost[class as usize] += 1);
+            }
             _ => harvest.corrupt = true,
         }
         lost = std::array::from_fn(|counter| lost[counter] + harvest.dropped[counter]);
@@ -51,4 +59,33 @@ pub fn remove_surplus(folder: &Path) -> [u64; COUNTERS] {
         harvest.triggers.iter().filter(|fired| !fired.is_refusal()).for_each(|fired| lost[fired.class as usize] += 1);
     }
     lost
+}
+
+/// The traces for which the agent would have fired a built-in trigger: a request failed, was cancelled, or died with
+/// its process. One for which the ring holds a trigger of that class is left out.
+fn left_to_agent(harvest: &Harvest, templates: &[Template]) -> BTreeMap<TraceId, Class> {
+    let mut classes = BTreeMap::from_iter(harvest.open_visits.iter().map(|&(trace, _)| (trace, Class::Error)));
+    for (Record { header, body }, _) in record::records(&harvest.records).flatten() {
+        const JUDGED: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
+        let mut span = Vec::new();
+        let has_failed = match body {
+            _ if header.flags & (JUDGED | flag::FIRED) != JUDGED => continue,
+            Body::Span(span) => outcome::has_failed(span),
+            Body::Templated { template, values } => {
+                inline::decode(templates, template, values, &mut span).is_ok() && outcome::has_failed(&span)
+            }
+            _ => continue,
+        };
+        if has_failed {
+            classes.insert(header.trace, Class::Error);
+        } else if header.flags & flag::CANCELLED != 0 {
+            classes.entry(header.trace).or_insert(Class::Slow);
+        }
+    }
+    for fired in &harvest.triggers {
+        if classes.get(&fired.trace) == Some(&fired.class) {
+            classes.remove(&fired.trace);
+        }
+    }
+    classes
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use backtrail_model::record::{self, Body, Header, Record};
+use backtrail_model::record::{self, Body, Header, Record, flag};
 use backtrail_model::{Class, Crumb, Epoch, HostId, Source};
 use backtrail_ring::{Firing, Lane, RINGS_FOLDER, Rings, Unreadable, Writer};
 use rand::prelude::*;
@@ -377,6 +377,25 @@ fn a_crash_loop_without_an_agent_leaves_few_rings_and_counts_the_rest() {
     let seen = Agent::new(folder.path(), 1, 0).audit();
     assert_eq!((seen.closed, seen.records.len(), seen.triggers.len()), (33, 33, 33));
     assert_eq!((seen.dropped, seen.dropped_triggers), (67, [0, 67, 0]));
+}
+
+#[test]
+fn a_removed_ring_counts_the_requests_for_which_its_agent_would_have_fired() {
+    const REQUEST: u8 = flag::AUTOMATIC | flag::ENTRY | flag::TOP;
+    // An OTLP span whose status is an error.
+    const FAILED: &[u8] = &[15 << 3 | 2, 2, 3 << 3, 2];
+    let spans = [(REQUEST, FAILED), (REQUEST, &[]), (flag::AUTOMATIC, FAILED), (REQUEST | flag::CANCELLED, &[])];
+    let folder = tempdir().unwrap();
+    for _ in 0..43 {
+        let writer = writer(folder.path(), 64 << 10);
+        for (trace, (flags, span)) in (1..).zip(spans) {
+            let (header, mut bytes) = (Header { trace: trace.into(), visit: 1, source: 0, flags }, Vec::new());
+            Record { header, body: Body::Span(span) }.append_to(&mut bytes);
+            assert!(writer.append(&Lane::default(), &bytes, 1));
+        }
+    }
+    let dropped = Agent::new(folder.path(), 1, 0).audit().dropped_triggers;
+    assert_eq!([Class::Error, Class::Slow, Class::Manual].map(|class| dropped[class as usize]), [10, 10, 0]);
 }
 
 #[test]
