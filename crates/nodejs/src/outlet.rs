@@ -8,8 +8,8 @@ use napi::Result;
 use napi::bindgen_prelude::Buffer;
 use napi_derive::napi;
 
-use crate::message::trace_id;
-use crate::spans::origin;
+use crate::message::{span_id, trace_id};
+use crate::spans::{origin, token};
 
 #[napi]
 pub struct Outlet {
@@ -48,6 +48,11 @@ impl Outlet {
     #[napi]
     pub fn count_loss(&self) {
         self.inner.count_loss();
+    }
+
+    #[napi(catch_unwind)]
+    pub fn visit_around(&self, trace: String, span: String) -> Option<String> {
+        self.inner.visit_around(trace_id(&trace)?, span_id(&span)?).map(|visit| token(&visit))
     }
 
     #[napi(catch_unwind)]

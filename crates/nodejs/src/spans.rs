@@ -52,6 +52,10 @@ pub fn origin(number: u32) -> Arc<Origin> {
     with_spans(|spans| spans.origins[number as usize].clone())
 }
 
+pub fn token(visit: &Visit) -> String {
+    format!("{:016x}{}", visit.id, visit.passed())
+}
+
 fn malformed() -> Error {
     Error::from_reason("a span has a malformed ID")
 }
@@ -149,7 +153,7 @@ fn start(slot: u32, numbers: &[f64], texts: String) -> Result<Option<String>> {
         // This function and the new place hold the only references to a new visit.
         Ok((Arc::strong_count(&visit) == 2).then(|| {
             spans.visits.insert(visit.id, Arc::downgrade(&visit));
-            format!("{:016x}{}", visit.id, visit.passed())
+            token(&visit)
         }))
     })
 }

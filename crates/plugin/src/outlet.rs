@@ -1,16 +1,17 @@
 //! Where a process's records go, and the resources and scopes that they name.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 
 use backtrail_model::trail::TrailKey;
-use backtrail_model::{Source, service};
+use backtrail_model::{Source, TraceId, service};
 use backtrail_sdk::manual::{self, Ring, Traceparent};
 use backtrail_sdk::{Attributes, Value};
 
-use crate::{Relay, lock};
+use crate::{Relay, Visit, lock};
 
 #[derive(Clone, Copy, Default)]
 pub struct Scope<'a> {
@@ -53,6 +54,8 @@ pub struct Outlet {
     forks: u32,
     /// By each origin's index, once it has been used: its number, unless the ring's table had no room for it.
     numbers: Mutex<Vec<Option<Option<u32>>>>,
+    /// The open visits, by their trace, their parent span and their ID.
+    pub(crate) open: Mutex<BTreeMap<(TraceId, u64, u64), Weak<Visit>>>,
 }
 
 impl Outlet {
@@ -68,7 +71,7 @@ impl Outlet {
     }
 
     fn new(ring: Ring) -> Self {
-        Self { ring, forks: manual::forks(), numbers: Mutex::default() }
+        Self { ring, forks: manual::forks(), numbers: Mutex::default(), open: Mutex::default() }
     }
 
     /// Whether it belongs to a process from which this one was forked.
@@ -96,6 +99,15 @@ impl Outlet {
     /// As [`Ring::signed_parent`].
     pub fn signed_parent(&self, lines: &str, trail: &str) -> Option<Traceparent> {
         self.ring.signed_parent(lines, trail)
+    }
+
+    /// The visit in which an unrecorded span of this process lies, such as one of a library's private provider. That is
+    /// an open visit of the span's trace, other than one which began under the span.
+    pub fn visit_around(&self, trace: TraceId, span: u64) -> Option<Arc<Visit>> {
+        let open = lock(&self.open);
+        let before = open.range((trace, 0, 0)..(trace, span, 0));
+        let after = open.range((trace, span, u64::MAX)..=(trace, u64::MAX, u64::MAX));
+        before.chain(after).find_map(|(_, visit)| visit.upgrade())
     }
 
     pub(crate) fn number_of(&self, origin: &Origin) -> Option<u32> {

@@ -43,6 +43,12 @@ pub struct Ids {
     pub is_parent_remote: bool,
 }
 
+impl Ids {
+    pub fn has_local_parent(&self) -> bool {
+        self.parent != 0 && !self.is_parent_remote
+    }
+}
+
 /// The trail among the headers of a request or a message.
 #[derive(Clone, Copy, Default)]
 pub struct Trail<'a> {
@@ -130,7 +136,9 @@ impl Place {
                 let Trail { text: trail, is_parents } = start.trail;
                 let cause = if is_parents { Cause::Inbound { trail, is_message } } else { Cause::Restarted { trail } };
                 let visit = outlet().map(|outlet| Visit::begin(outlet, ids.trace, ids.parent, cause, work));
-                let is_entry = visit.as_ref().is_none_or(|visit| visit.is_entry);
+                // A call under an unrecorded span of this process is a step of that span's work, which may survive it.
+                let is_step = matches!(start.kind, Some(Kind::Client | Kind::Producer)) && ids.has_local_parent();
+                let is_entry = !is_step && visit.as_ref().is_none_or(|visit| visit.is_entry);
                 (visit, if is_entry { Role::Entry } else { Role::Top })
             }
         };

@@ -16,6 +16,7 @@ pub type FindOutlet<'a> = &'a mut dyn FnMut() -> Option<Arc<Outlet>>;
 pub struct Visit {
     pub id: u64,
     trace: TraceId,
+    parent: u64,
     /// The name of its first span.
     pub operation: String,
     passed: Passed,
@@ -62,18 +63,27 @@ impl Visit {
         let (operation, source) =
             (work.operation, work.origin.and_then(|origin| outlet.number_of(origin)).unwrap_or(0));
         let visit = outlet.ring.begin(&Beginning { trace, parent, cause, operation, unix_ns, source });
-        Arc::new(Self {
+        let visit = Arc::new(Self {
             id: visit.id(),
             trace,
+            parent,
             operation: operation[..operation.floor_char_boundary(255)].into(),
             passed: visit.passed().clone(),
             origin: work.origin.cloned(),
-            outlet: Some(outlet),
+            outlet: Some(outlet.clone()),
             is_entry: visit.is_entry,
             is_stray: visit.is_stray(),
             span_ids: AtomicU32::new(1),
             state: Mutex::new(State::Open { visit, holders: 1 }),
-        })
+        });
+        lock(&outlet.open).insert((trace, parent, visit.id), Arc::downgrade(&visit));
+        visit
+    }
+
+    fn unlist(&self) {
+        if let Some(outlet) = &self.outlet {
+            lock(&outlet.open).remove(&(self.trace, self.parent, self.id));
+        }
     }
 
     /// Stands for another process's visit. It cannot be entered, so work under it is a visit of its own.
@@ -81,6 +91,7 @@ impl Visit {
         Arc::new(Self {
             id,
             trace,
+            parent: 0,
             operation: operation.into(),
             passed: Passed::from_text(passed),
             origin: None,
@@ -154,6 +165,7 @@ impl Visit {
         *holders -= u32::from(leaves);
         if *holders == 0 {
             *state = State::Ended { reply_trail: reply_trail(visit) };
+            self.unlist();
         }
         Some(result)
     }
@@ -190,6 +202,7 @@ impl Drop for Visit {
             std::mem::replace(&mut *lock(&self.state), State::Ended { reply_trail: None })
         {
             visit.abandon();
+            self.unlist();
         }
     }
 }

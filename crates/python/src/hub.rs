@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use backtrail_plugin::{FindOutlet, Traceparent, forks, lock};
+use backtrail_plugin::{FindOutlet, Ids, Traceparent, forks, lock};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -12,7 +12,8 @@ use crate::api::{Api, Current};
 use crate::content::Content;
 use crate::exit::ExitGuard;
 use crate::outlet::Outlet;
-use crate::place::Place;
+use crate::place::{Inherited, Place};
+use crate::tracer::ids_of;
 
 #[pyclass(frozen)]
 pub struct Hub {
@@ -64,6 +65,24 @@ impl Hub {
         raised.map(|()| result)
     }
 
+    /// As [`Api::span_in`]. Another provider's span gets a place in the visit around it.
+    pub fn span_in<'py>(&self, context: &Bound<'py, PyDict>) -> PyResult<Current<'py>> {
+        let py = context.py();
+        let other = match Api::get(py)?.span_in(context)? {
+            Current::Other(other, None) if !other.get_item(2)?.is_truthy()? => other,
+            known => return Ok(known),
+        };
+        let (trace, span) = ids_of(&other)?;
+        let visit = self.with_outlet(py, |outlet| outlet()?.visit_around(trace, span))?;
+        if visit.is_none() {
+            return Ok(Current::Other(other, None));
+        }
+        let place = backtrail_plugin::Place::elsewhere(Ids { trace, span, ..Ids::default() }, visit);
+        let place = Bound::new(py, Place::new(place, Inherited::of(&other)?))?;
+        Place::keep_on(&place, &other)?;
+        Ok(Current::Other(other, Some(place)))
+    }
+
     /// Whether any span processor of the application's wants the spans that the plug-in delivers.
     pub fn has_listeners(&self, py: Python<'_>) -> PyResult<bool> {
         let Ok(all) = self.dispatcher.bind(py).getattr(intern!(py, "_span_processors")) else { return Ok(true) };
@@ -113,16 +132,16 @@ impl Hub {
         self.has_listeners.set(None);
     }
 
-    /// From now on, the processor's `relay` is called after each span.
-    fn start_relaying(&self) {
-        self.has_relay.store(true, Ordering::Relaxed);
+    /// Sets whether the processor's `relay` is called after each span.
+    fn set_relaying(&self, relays: bool) {
+        self.has_relay.store(relays, Ordering::Relaxed);
     }
 
     /// Records a call from the span of `context`. Returns its `traceparent` and `tracestate`, if it has a visit.
     fn call(&self, py: Python<'_>, context: Option<&Bound<'_, PyAny>>) -> PyResult<Option<(String, String)>> {
         let _guard = ExitGuard::new();
         let api = Api::get(py)?;
-        let (place, span) = match api.span_in(&api.context(py, context)?) {
+        let (place, span) = match self.span_in(&api.context(py, context)?) {
             Ok(Current::Own(span)) => (span.get().place.bind(py).clone(), Some(span)),
             Ok(Current::Other(_, Some(place))) => (place, None),
             Err(error) if !error.is_instance_of::<pyo3::exceptions::PyTypeError>(py) => return Err(error),

@@ -12,6 +12,7 @@ mod exit;
 mod hub;
 mod outlet;
 mod place;
+mod process;
 mod span;
 mod tracer;
 mod values;
@@ -27,8 +28,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        activation::Activation, hub::Hub, outlet::Outlet, outlet::Relay, place::Place, span::Span, tracer::OwnOrigin,
-        tracer::Tracer,
+        activation::Activation, hub::Hub, outlet::Outlet, outlet::Relay, place::Place, process::claim_interpreter,
+        process::is_in_uwsgi, span::Span, tracer::OwnOrigin, tracer::Tracer,
     };
 
     pub(crate) fn number(trace: TraceId) -> u128 {

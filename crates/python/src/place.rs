@@ -69,8 +69,12 @@ impl Place {
             true,
         );
         let context = api.new_tuple.bind(py).call1((&api.span_context_class, fields))?;
-        context.getattr(intern!(py, "__dict__"))?.set_item(intern!(py, "_backtrail_place"), place)?;
+        Self::keep_on(place, &context)?;
         Ok(context)
+    }
+
+    pub fn keep_on(place: &Bound<'_, Self>, context: &Bound<'_, PyAny>) -> PyResult<()> {
+        context.getattr(intern!(place.py(), "__dict__"))?.set_item(intern!(place.py(), "_backtrail_place"), place)
     }
 }
 

@@ -132,7 +132,7 @@ impl<'py> Lineage<'py> {
 }
 
 /// The SDK takes any number for an ID, such as a float from JSON.
-fn ids_of(context: &Bound<'_, PyTuple>) -> PyResult<(TraceId, u64)> {
+pub fn ids_of(context: &Bound<'_, PyTuple>) -> PyResult<(TraceId, u64)> {
     let whole = |place| {
         let id = context.get_item(place)?;
         id.extract::<u128>().or_else(|_| id.call_method0("__int__")?.extract())
@@ -173,7 +173,7 @@ impl Tracer {
         let api = Api::get(py)?;
         let context = api.context(py, options.context.as_ref().map(|context| context.bind(py)))?;
         let kind = options.kind.as_ref().unwrap_or(&api.kinds[0]).bind(py);
-        let mut lineage = Lineage::under(api.span_in(&context)?)?;
+        let mut lineage = Lineage::under(this.hub().span_in(&context)?)?;
         let (mut attributes, parents_state) =
             (options.attributes.as_ref().map(|all| all.bind(py).clone()), lineage.inherited.clone());
         let mut on_end = None;

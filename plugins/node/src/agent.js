@@ -11,6 +11,8 @@ const { ROOT_CONTEXT, context, createContextKey } = require("@opentelemetry/api"
 const INTRODUCTION_PATH = "/api/v1/crumb";
 const TIMEOUT_MS = 2000;
 const connections = new Agent({ keepAlive: true });
+/** @type {WeakSet<object>} The workers and requests that are made here, which are no work of the application's. */
+const ownWork = new WeakSet();
 // The instrumentations of `net` and `dns` lie beneath that module. This key is how the SDK's exporters avoid them.
 const SUPPRESS_TRACING = createContextKey("OpenTelemetry SDK Context Key SUPPRESS_TRACING");
 const UNTRACED = ROOT_CONTEXT.setValue(SUPPRESS_TRACING, true);
@@ -54,7 +56,7 @@ async function send(url, body) {
   const options = { method, headers, agent: connections, signal: AbortSignal.timeout(TIMEOUT_MS) };
   /** @type {import("node:http").IncomingMessage} */
   const response = await new Promise((resolve, reject) => {
-    context.with(UNTRACED, () => request(url, options, resolve).on("error", reject).end(body));
+    context.with(UNTRACED, () => ownWork.add(request(url, options, resolve).on("error", reject).end(body)));
   });
   const content = await text(response);
   if (response.statusCode === 200) return content;
@@ -81,7 +83,9 @@ function askAndWait(address) {
   // With no options from the environment, the worker does not load the SDK.
   const workerData = { url: `http://${address}${INTRODUCTION_PATH}`, done, port };
   const options = { eval: true, workerData, transferList: [port], env: {}, execArgv: [] };
-  new Worker(ASKING_WORKER, options).on("error", () => {}).unref();
+  const worker = new Worker(ASKING_WORKER, options);
+  ownWork.add(worker);
+  worker.on("error", () => {}).unref();
   Atomics.wait(done, 0, 0, TIMEOUT_MS);
   return receiveMessageOnPort(port1)?.message ?? "";
 }
@@ -118,4 +122,4 @@ class Hotline {
   }
 }
 
-module.exports = { Hotline, Refusal, SUPPRESS_TRACING, addressOf, agentAddress, ask, askAndWait, send };
+module.exports = { Hotline, Refusal, SUPPRESS_TRACING, addressOf, agentAddress, ask, askAndWait, ownWork, send };

@@ -1,11 +1,13 @@
 "use strict";
 // The requests that `node:http` serves, and their responses' trails.
 
+const { AsyncLocalStorage } = require("node:async_hooks");
 const channels = require("node:diagnostics_channel");
 const { errorMonitor } = require("node:events");
 const { SpanStatusCode } = require("@opentelemetry/api");
 const { watchBody } = require("./bodies.js");
 const native = require("./native.js");
+const { NO_SLOT } = require("./place.js");
 
 /**
  * @typedef {object} Exchange
@@ -13,6 +15,7 @@ const native = require("./native.js");
  * @property {import("node:http").ServerResponse} response
  * @property {import("node:net").Socket} socket
  * @property {import("./bodies.js").Body} [body]
+ * @property {number} slot Of the span that stands for the request.
  * @property {() => string | null} [trail] Gives the response's trail.
  */
 
@@ -27,14 +30,14 @@ const errorOrigins = new WeakMap();
 const notingErrors = (origin) => (error) => void (error instanceof Object && !errorOrigins.has(error) && errorOrigins.set(error, origin));
 const [noteClientsError, noteCalleesError] = [notingErrors("client"), notingErrors("callee")];
 
-/** @type {Exchange | undefined} */
-let latest;
+/** @type {AsyncLocalStorage<{exchange?: Exchange}>} A framework may start a request's span after others have arrived. */
+const arrival = new AsyncLocalStorage();
 
 function watchRequests() {
-  // The channel fires just before the instrumentation starts the request's span.
+  // The channel fires before the instrumentation starts the request's span.
   channels.subscribe("http.server.request.start", (message) => {
     const { request, response, socket } = /** @type {Exchange} */ (message);
-    latest = { request, response, socket, body: undefined, trail: undefined };
+    arrival.enterWith({ exchange: { request, response, socket, body: undefined, trail: undefined, slot: NO_SLOT } });
     if (endedHere.has(socket)) return;
     endedHere.set(socket, false);
     /** @type {import("node:events").EventEmitter} */ (socket).on(errorMonitor, noteClientsError);
@@ -48,8 +51,9 @@ function watchRequests() {
  * @returns {Exchange | undefined}
  */
 function takeExchange() {
-  const exchange = latest;
-  latest = undefined;
+  const untaken = arrival.getStore() ?? {};
+  const { exchange } = untaken;
+  untaken.exchange = undefined;
   if (!exchange || exchange.response.closed) return undefined;
   exchange.body = watchBody(exchange);
   return exchange;
@@ -84,17 +88,16 @@ function endUnsent(span, { statusCode }) {
 /**
  * Gives the response a trail, if its request has earned one.
  * @param {Exchange} exchange
- * @param {import("./place.js").Place} place
  * @param {string} tracestate The one with which the span began.
  */
-function answerTrail(exchange, place, tracestate) {
+function answerTrail(exchange, tracestate) {
   const { request, response, socket } = exchange;
   const header = String(request.headers.tracestate);
   // A message's span may begin while an outsider's request that has no span is being served.
   if (header !== tracestate && !tracestate.split(",").every((member) => header.includes(member))) return;
   const host = socket.localAddress?.replace(/^::ffff:/, "") ?? "";
   const address = host && `${host.includes(":") ? `[${host}]` : host}:${socket.localPort}`;
-  exchange.trail = () => native.replyTrail(place.slot, address);
+  exchange.trail = () => native.replyTrail(exchange.slot, address);
   // Every head is written through this method. After a `setHeader`, `writeHead` would read its arguments otherwise.
   const own = /** @type {{_storeHeader(statusLine: string, headers: unknown): void}} */ (/** @type {unknown} */ (response));
   const stockStore = own._storeHeader;
@@ -114,4 +117,19 @@ function keepTrail(exchange) {
   exchange.trail = () => trail;
 }
 
-module.exports = { REPLY_HEADER, answerTrail, endWithConnection, endedHere, errorOrigins, keepTrail, noteCalleesError, takeExchange, watchRequests };
+/** @type {(exchange: Exchange) => boolean} Whether its client still waits for more. */
+const isUnfinished = ({ response, socket }) => !(response.writableEnded || response.destroyed || response.closed || socket.destroyed);
+
+/**
+ * @param {Exchange} exchange
+ * @param {() => void} callback Called once, when the response or its connection has closed.
+ */
+function onClosed({ response, socket }, callback) {
+  const closed = () => {
+    for (const emitter of [response, socket]) emitter.removeListener("close", closed);
+    callback();
+  };
+  for (const emitter of response.socket ? [response] : [response, socket]) emitter.once("close", closed);
+}
+
+module.exports = { REPLY_HEADER, answerTrail, endWithConnection, endedHere, errorOrigins, isUnfinished, keepTrail, noteCalleesError, onClosed, takeExchange, watchRequests };

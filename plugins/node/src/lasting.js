@@ -14,8 +14,9 @@ const ASKED = Symbol("backtrail-route");
  */
 function describeLasting(place, recorder) {
   const { span, response, exchange } = place;
-  if (!span || span.ended || !response || !native.isEntry(place.slot)) return;
-  if (response.headersSent) {
+  if (!span || (span.ended && !place.isHeld) || !response || !native.isEntry(place.slot)) return;
+  // `writeHead` sets `headersSent`, though it only stores the head.
+  if (exchange ? exchange.body?.hasBegun : response.headersSent) {
     place.response = undefined;
     // The agent looks for an internal span with the response's status.
     const attributes = { "http.response.status_code": response.statusCode };

@@ -19,6 +19,7 @@ const HEARTBEAT_TRACE = "f".repeat(32);
  * @typedef {object} Hooks
  * @property {number} origin The process's own.
  * @property {() => boolean} seesCalls Whether visits are being counted.
+ * @property {() => boolean} seesWork Whether all that requests do stays in their traces.
  * @property {() => void} onAgent Called whenever the agent has introduced itself.
  */
 
@@ -79,10 +80,11 @@ class Link {
     return this.#introduction !== undefined;
   }
 
-  /** Makes the host `unverified` from now on, like a stock SDK's, since the plug-in misses some of what this process does. */
-  stopVouching() {
-    if (!this.#vouches) return;
-    this.#vouches = false;
+  /** Tells the agent at once if the plug-in has begun to miss work. The host is then `unverified`, like a stock SDK's. */
+  #checkVouching() {
+    if (this.#vouches === this.#hooks.seesWork()) return;
+    this.#vouches = !this.#vouches;
+    if (this.#vouches) return;
     this.#writeHeartbeat();
     void this.flush();
   }
@@ -94,6 +96,7 @@ class Link {
 
   /** Moves what has been recorded without the agent's folder to the outbox, which sends a failure at once. */
   relay() {
+    this.#checkVouching();
     this.#relay?.read(this.#outbox.delayMs).forEach((line) => this.#outbox.write(line));
   }
 

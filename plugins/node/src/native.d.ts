@@ -12,6 +12,8 @@ export class Outlet {
   /** Throws if the ring was removed or damaged, and cannot be replaced. */
   maintain(): void;
   countLoss(): void;
+  /** The token of the open visit in which an unrecorded span of this thread lies. */
+  visitAround(traceId: string, spanId: string): string | null;
   /** Which of several `traceparent` lines, joined by commas, is the caller's. */
   signedParent(lines: string, tracestate: string): string | null;
 }
@@ -38,7 +40,7 @@ export function useOutlet(outlet: Outlet | undefined): void;
 /** Returns null if the span is in its parent's visit, and otherwise its visit's token. That is empty if it has no visit, and so no slot. */
 export function start(slot: number, numbers: Float64Array, texts: string): string | null;
 export function isEntry(slot: number): boolean;
-export function setRole(slot: number, role: "entry" | "cancelled"): void;
+export function setRole(slot: number, role: "span" | "entry" | "cancelled"): void;
 /** Records a call, and returns its `tracestate`. */
 export function call(numbers: Float64Array, texts: string): string | null;
 export function replied(slot: number, trail: string, isProxied: boolean): void;

@@ -53,11 +53,13 @@ function isAnswered(span) {
 }
 
 /**
- * What became of a response that closed unfinished, for which the stock instrumentation reports the status 200.
+ * What became of a response that closed unfinished, for which the stock instrumentation reports the status 200, or whose
+ * status its span may lack.
  * @param {import("./http.js").Exchange} exchange
  * @returns {Interruption | undefined} Nothing for a client that leaves a stream.
  */
 function httpFailure({ socket, response, body }) {
+  if (response.headersSent && response.statusCode >= 500) return { error: String(response.statusCode), message: "the server answered with an error" };
   if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
   if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return undefined;
   // Node 24 gives this error to each response that waits behind another when their connection closes.
@@ -67,8 +69,7 @@ function httpFailure({ socket, response, body }) {
   // A handler may destroy the socket with the error of its own call. A reset that Node makes up has no system call.
   const isCallees = sockets && (errorOrigins.get(sockets) === "callee" || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
   const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;
-  const hasBegun = body?.isLate ? body.hasBegun : response.headersSent;
-  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return hasBegun ? undefined : { isCancelled: true };
+  if (!own && !endedHere.get(socket) && (socket.readableEnded || isClients)) return body?.hasBegun ? undefined : { isCancelled: true };
   const error = own ?? sockets;
   return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
 }
@@ -107,4 +108,14 @@ function amended(span, { error, message = "the server broke off its response" })
   return Object.assign(Object.create(span), { attributes, status: error ? { code: SpanStatusCode.ERROR, message } : span.status });
 }
 
-module.exports = { amended, grpcFailure, hasFailed, interruption, isAnswered };
+/**
+ * A span that ended before its response, as if it ended now. It cannot have known that the request would succeed.
+ * @param {ReadableSpan} span
+ * @returns {ReadableSpan}
+ */
+function prolonged(span) {
+  const nowMs = Math.max(Date.now(), Math.ceil(span.endTime[0] * 1e3 + span.endTime[1] / 1e6));
+  return Object.assign(Object.create(span), { endTime: [Math.trunc(nowMs / 1e3), (nowMs % 1e3) * 1e6], status: { code: SpanStatusCode.UNSET } });
+}
+
+module.exports = { amended, grpcFailure, hasFailed, interruption, isAnswered, prolonged };

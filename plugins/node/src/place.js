@@ -21,18 +21,22 @@ class Place {
   awaits;
   /** @type {import("./http.js").Exchange | undefined} The HTTP request that it takes, until it ends. */
   exchange;
+  /** @type {Place | undefined} For a request, the outermost other server span inside it that may be open. */
+  inner;
+  /** The span of a request has ended before its response, and its record waits. */
+  isHeld = false;
   /** @type {{headersSent: boolean, statusCode: number} | undefined} Its HTTP or gRPC response, until that is known to be a stream. */
   response;
   /** How many of the looks at open spans have found it. */
   looks = 0;
 
-  /** @param {Span} span */
+  /** @param {Span} [span] Another provider's span is not given, since it is not recorded. */
   constructor(span) {
     /** @type {Span | undefined} A recorded span is let go, or else each span would keep all its ancestors alive. */
     this.span = span;
     /** As the agent knows it. */
-    this.name = span.name;
-    this.kind = span.kind;
+    this.name = span?.name ?? "";
+    this.kind = span?.kind ?? 0;
     this.origin = 0;
   }
 }

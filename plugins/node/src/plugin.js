@@ -1,12 +1,13 @@
 "use strict";
 // Sets the SDK's defaults, and joins each tracer provider as it is registered.
 
-const { diag } = require("@opentelemetry/api");
+const { SpanKind, diag, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
 const { watchGlobals } = require("./globals.js");
 const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
 const { watchRequests } = require("./http.js");
+const { losesJobs, noteRoot, watchJobs } = require("./jobs.js");
 const { Link } = require("./link.js");
 const { originOf } = require("./origins.js");
 const { Propagators } = require("./propagators.js");
@@ -16,6 +17,7 @@ const { Recorder, delivers } = require("./recorder.js");
 const { watchReplies } = require("./replies.js");
 const { patchTracers } = require("./tracers.js");
 const { watchUndici } = require("./undici.js");
+const { watchUntraced } = require("./untraced.js");
 
 /**
  * The private fields in which an OTLP exporter keeps its endpoint.
@@ -35,6 +37,7 @@ const { watchUndici } = require("./undici.js");
 
 /** @type {Map<Provider, ReturnType<typeof join>>} A provider that has been replaced stays, since its tracers are still in use. */
 const joined = new Map();
+let hasUnjoined = false;
 const skippers = new WeakSet();
 
 /**
@@ -90,7 +93,8 @@ function join(provider, { recorder, link }) {
  * @returns {Recording}
  */
 function beginRecording(first, seesCalls) {
-  const link = new Link(agentAddress(), { origin: originOf(first._resource, { name: "" }), seesCalls, onAgent: () => joined.forEach((onAgent) => onAgent()) });
+  const [seesWork, onAgent] = [() => !hasUnjoined && !losesJobs(), () => joined.forEach((tell) => tell())];
+  const link = new Link(agentAddress(), { origin: originOf(first._resource, { name: "" }), seesCalls, seesWork, onAgent });
   watchRequests();
   return { recorder: new Recorder(link, seesCalls), link };
 }
@@ -109,6 +113,15 @@ function start() {
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
   watchReplies((tracestate, trail, isProxied) => installed?.recorder.reply(tracestate, trail, isProxied), endUpgraded, countLoss);
   watchUndici(countLoss);
+  let hasWarned = false;
+  watchUntraced((callers) => {
+    if (!trace.getSpan(callers)) return noteRoot(SpanKind.CLIENT);
+    // No callee can answer for this call, so its trace has a gap.
+    if (!installed?.recorder.call(callers) || hasWarned) return;
+    hasWarned = true;
+    process.emitWarning("backtrail-opentelemetry: a request made an HTTP call that no instrumentation traced, so its trace has a gap");
+  }, countLoss);
+  watchJobs();
   watchGrpcHandlers({
     onLateFailure: guarded((...failure) => installed?.recorder.failLate(...failure), countLoss),
     onStrayReply: guarded((tracestate, trail) => void installed?.recorder.reply(tracestate, trail, true), countLoss),
@@ -120,7 +133,7 @@ function start() {
     const provider = /** @type {Required<Provider>} */ (registered);
     if (joined.has(provider)) return;
     if (!provider._activeSpanProcessor) {
-      installed?.link.stopVouching();
+      hasUnjoined = true;
       return process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x or 3.x");
     }
     installed ??= beginRecording(provider, () => propagators.seesCalls());

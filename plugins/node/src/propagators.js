@@ -1,7 +1,8 @@
 "use strict";
 // Patches the W3C propagator's class, because applications also use instances of their own.
 
-const { createContextKey, defaultTextMapGetter, diag, trace } = require("@opentelemetry/api");
+const { ServerResponse } = require("node:http");
+const { SpanKind, createContextKey, defaultTextMapGetter, diag, trace } = require("@opentelemetry/api");
 const { API_GLOBALS } = require("./globals.js");
 const { onLoad } = require("./modules.js");
 
@@ -80,6 +81,7 @@ class Propagators {
       return extracted.setValue(EXTRACTED, { parent: extracted === context ? undefined : trace.getSpanContext(extracted), tracestate });
     };
     prototype.inject = function (context, carrier, setter) {
+      if (isForResponse(context, carrier)) return stockInject.call(this, withoutBrokenState(context), carrier, setter);
       /** @type {string | undefined} */
       let tracestate;
       /** @type {import("@opentelemetry/api").TextMapSetter} */
@@ -95,6 +97,18 @@ class Propagators {
       if (tracestate) setter.set(carrier, "tracestate", tracestate);
     };
   }
+}
+
+/**
+ * Whether the context goes back to the client, and so is no call. Next.js collects it in a list for each page's `<meta>` tags.
+ * @param {Context} context
+ * @param {unknown} carrier
+ * @returns {boolean}
+ */
+function isForResponse(context, carrier) {
+  if (!Array.isArray(carrier)) return carrier instanceof ServerResponse;
+  const { instrumentationScope: scope, kind } = Object(trace.getSpan(context));
+  return scope?.name === "next.js" && kind !== SpanKind.CLIENT;
 }
 
 /**

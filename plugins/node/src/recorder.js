@@ -4,7 +4,8 @@
 const { ROOT_CONTEXT, SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
 const { abortedUnanswered } = require("./grpc.js");
 const { guarded } = require("./guard.js");
-const { answerTrail, endWithConnection, keepTrail, takeExchange } = require("./http.js");
+const { answerTrail, endWithConnection, isUnfinished, keepTrail, onClosed, takeExchange } = require("./http.js");
+const { noteRoot } = require("./jobs.js");
 const { describeLasting } = require("./lasting.js");
 const { applyLimit } = require("./links.js");
 const { STAMP_KEY, message } = require("./message.js");
@@ -54,9 +55,10 @@ class Recorder {
     const own = span.spanContext();
     const place = new Place(span);
     new Placed(own, place);
-    const parents = placeOf(parent);
+    const parents = this.#placeOf(parent);
+    if (!parent) noteRoot(kind);
     // A request that finds some other span current, such as the one that started its server, is new all the same.
-    const takesRequest = kind === SpanKind.SERVER && (parents?.request?.span?.ended ?? true);
+    const takesRequest = kind === SpanKind.SERVER && !parents?.request?.isHeld && (parents?.request?.span?.ended ?? true);
     const above = takesRequest ? undefined : parents;
     const inbound = above ? undefined : inboundOf(parent, context);
     place.request = takesRequest ? place : above?.request;
@@ -71,11 +73,27 @@ class Recorder {
     message.number(takesRequest).text(inbound?.tracestate).number(inbound?.isParents ?? false);
     this.#start(place, above);
     if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate))) {
-      place.exchange = takeExchange();
-      place.response = place.exchange?.response;
+      giveExchange(place, takeExchange());
       if (place.exchange && takesRequest) endWithConnection(place.exchange, span);
-      if (place.exchange && inbound.tracestate) answerTrail(place.exchange, place, inbound.tracestate);
+      if (place.exchange && inbound.tracestate) answerTrail(place.exchange, inbound.tracestate);
     }
+    const outer = kind === SpanKind.SERVER ? above?.request : undefined;
+    if (outer && !outer.inner?.span) outer.inner = place;
+    if (outer?.isHeld) this.#endRequest(/** @type {Span} */ (outer.span), outer);
+    return place;
+  }
+
+  /**
+   * Another provider's span gets a place in the visit around it.
+   * @param {import("@opentelemetry/api").SpanContext | undefined} own
+   * @returns {Place | undefined}
+   */
+  #placeOf(own) {
+    const known = placeOf(own);
+    const visit = !known && own && !own.isRemote && this.#outlet?.visitAround(String(own.traceId), String(own.spanId));
+    if (!visit) return known;
+    const place = Object.assign(new Place(), { visit, tracestate: own.traceState?.serialize?.() ?? "" });
+    new Placed(own, place);
     return place;
   }
 
@@ -121,11 +139,37 @@ class Recorder {
     const place = placeOf(span.spanContext());
     if (!place) return;
     const isReset = span.kind === SpanKind.SERVER && abortedUnanswered.get(span);
-    if (!isReset) return this.#record(span, place);
+    if (!isReset) return place.request === place ? this.#endRequest(span, place) : this.#record(span, place);
     // The record waits, since it must fire either `cancelled` or `failed`, and not both.
     const aborted = { error: "AbortError", message: "the call was aborted while its client waited" };
     const record = (/** @type {boolean} */ isReset) => this.#record(span, place, isReset ? undefined : aborted);
     void isReset.then(guarded(record, () => this.#link.countLoss()));
+  }
+
+  /**
+   * A request's first span may end before the request does, as a Next.js middleware's. A server span inside it that goes
+   * on then stands for the request. With none, the record waits for one, or for the end of the response.
+   * @param {ReadableSpan} span
+   * @param {Place} place
+   */
+  #endRequest(span, place) {
+    const { exchange, inner } = place;
+    const isEarly = exchange !== undefined && isUnfinished(exchange) && !outcome.hasFailed(span);
+    place.inner = undefined;
+    place.isHeld = isEarly && !inner?.span;
+    if (exchange && place.isHeld) {
+      const release = () => place.isHeld && this.#record(outcome.prolonged(span), place);
+      return onClosed(exchange, guarded(release, () => this.#link.countLoss()));
+    }
+    if (inner?.span) {
+      Object.assign(inner, { request: inner, isChild: false });
+      const isEntry = native.isEntry(place.slot);
+      if (isEntry) native.setRole(inner.slot, "entry");
+      if (isEntry && isEarly) native.setRole(place.slot, "span");
+      if (isEarly) giveExchange(inner, exchange);
+      if (isEarly) giveExchange(place, undefined);
+    }
+    this.#record(span, place);
   }
 
   /**
@@ -136,6 +180,7 @@ class Recorder {
   #record(span, place, known) {
     const { slot, exchange } = place;
     place.span = undefined;
+    place.isHeld = false;
     if (slot === NO_SLOT) return;
     try {
       if (place.awaits && outcome.isAnswered(span)) native.replied(slot, "", false);
@@ -192,7 +237,7 @@ class Recorder {
    */
   call(context) {
     const own = trace.getSpanContext(context);
-    const place = placeOf(own);
+    const place = this.#placeOf(own);
     if (!own || !place?.visit) return undefined;
     /** @type {import("@opentelemetry/api").Attributes} */
     const known = (place.span ?? Object(trace.getSpan(context))).attributes ?? {};
@@ -223,6 +268,16 @@ class Recorder {
     native.replied(place.slot, trail, isProxied);
     return place.span;
   }
+}
+
+/**
+ * @param {Place} place
+ * @param {Place["exchange"]} exchange
+ */
+function giveExchange(place, exchange) {
+  place.exchange = exchange;
+  place.response = exchange?.response;
+  if (exchange) exchange.slot = place.slot;
 }
 
 /**

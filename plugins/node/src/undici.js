@@ -2,17 +2,17 @@
 // Ways in which the stock instrumentation of undici and `fetch` sends a call into the wrong trace.
 
 const channels = require("node:diagnostics_channel");
+const { EventEmitter } = require("node:events");
 const { context } = require("@opentelemetry/api");
 const { guarded } = require("./guard.js");
-const { onLoad } = require("./modules.js");
 
 /** @typedef {{headers: unknown[], addHeader?(name: string, value: string): unknown}} Request Its names and values are in turn. */
 /** @typedef {(this: unknown, options: unknown, handler: object) => boolean} Dispatch */
 
 const TRACE_HEADER = /^trace(parent|state)$/i;
-const POOL_FILE = /\/undici\/lib\/(dispatcher\/)?pool-base\.js$/;
-const CLIENT_FILE = /\/undici\/lib\/(dispatcher\/)?client\.js$/;
-const HANDLER_FILE = /\/undici\/lib\/handler\/(retry|redirect)-handler\.js$/;
+// A request passes its response on through these methods. Their names depend on the version.
+const RESPONSE_METHODS = ["onHeaders", "onComplete", "onError", "onResponseStart", "onResponseEnd", "onResponseError"];
+const CALLERS = Symbol("backtrail-context");
 
 /**
  * The instrumentation adds its headers to those that a gateway passes on, and a callee that gets two begins a new trace.
@@ -32,12 +32,20 @@ function replaceTraceHeaders(request) {
 }
 
 /**
- * @param {Record<symbol, Dispatch> | undefined} prototype
- * @param {(stock: Dispatch) => Dispatch} wrap
+ * Passes on each class of emitter as its first object is made. So it finds a bundled undici too, which loads no file.
+ * @param {(prototype: Record<symbol, Dispatch>) => void} look
  */
-function wrapDispatch(prototype = {}, wrap) {
-  const key = Object.getOwnPropertySymbols(prototype).find((symbol) => symbol.description === "dispatch");
-  if (key) prototype[key] = wrap(prototype[key]);
+function onEmitterClass(look) {
+  const [seen, stockInit] = [new WeakSet(), Reflect.get(EventEmitter, "init")];
+  /** @type {(this: object) => unknown} */
+  const init = function () {
+    for (let own = Object.getPrototypeOf(this); own && !seen.has(own); own = Object.getPrototypeOf(own)) {
+      seen.add(own);
+      look(own);
+    }
+    return Reflect.apply(stockInit, this, arguments);
+  };
+  Reflect.set(EventEmitter, "init", init);
 }
 
 /** A call that waits in a pool gets its span once a connection is free, in the context of that connection's first user. */
@@ -57,30 +65,42 @@ function keepWaitingCallsContexts() {
       contexts.delete(handler);
       return context.with(own, stock, this, options, handler);
     };
-  onLoad(POOL_FILE, ({ PoolBase }) => wrapDispatch(PoolBase?.prototype, noting));
-  onLoad(CLIENT_FILE, (Client) => wrapDispatch(Client?.prototype, restoring));
+  onEmitterClass((prototype) => {
+    const symbols = new Map(Object.getOwnPropertySymbols(prototype).map((symbol) => [symbol.description, symbol]));
+    const [key, wrap] = [symbols.get("dispatch"), symbols.has("add client") ? noting : symbols.has("connect") && restoring];
+    if (key && wrap) prototype[key] = wrap(prototype[key]);
+  });
 }
 
+const boundClasses = new WeakSet();
+
 /**
- * A retry or a redirect is sent from its connection's events. Its handler is given `dispatch` in the call's own context.
- * @param {{prototype?: object}} Handler
+ * A retry or a redirect is sent from the events of a connection, which have the context of that connection's first user.
+ * @param {Request} request
  */
-function bindRepeats({ prototype }) {
-  /** @type {(this: object, dispatch: unknown) => void} */
-  const set = function (dispatch) {
-    const value = typeof dispatch === "function" ? context.bind(context.active(), dispatch) : dispatch;
-    Object.defineProperty(this, "dispatch", { value, configurable: true, enumerable: true, writable: true });
-  };
-  if (prototype) Object.defineProperty(prototype, "dispatch", { set, configurable: true });
+function bindResponse(request) {
+  Reflect.set(request, CALLERS, context.active());
+  const prototype = Object.getPrototypeOf(request);
+  if (boundClasses.has(prototype)) return;
+  boundClasses.add(prototype);
+  for (const name of RESPONSE_METHODS.filter((name) => name in prototype)) {
+    const stock = prototype[name];
+    prototype[name] = function () {
+      return context.with(this[CALLERS] ?? context.active(), Reflect.apply, undefined, stock, this, arguments);
+    };
+  }
 }
 
 /** @param {() => void} countLoss */
 function watchUndici(countLoss) {
   /** @type {(message: unknown) => void} */
-  const onCreate = (message) => replaceTraceHeaders(/** @type {{request: Request}} */ (message).request);
+  const onCreate = (message) => {
+    const { request } = /** @type {{request: Request}} */ (message);
+    replaceTraceHeaders(request);
+    bindResponse(request);
+  };
   channels.subscribe("undici:request:create", guarded(onCreate, countLoss));
   keepWaitingCallsContexts();
-  onLoad(HANDLER_FILE, bindRepeats);
 }
 
 exports.watchUndici = watchUndici;

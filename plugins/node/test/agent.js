@@ -44,7 +44,7 @@ function follow(ring) {
   };
 }
 
-/** Runs a program with an agent of its own. Gives its output, and the lines of its rings. */
+/** Runs a program with an agent of its own. Gives its output, the lines of its rings, and those that it posted. */
 async function runAlone(program, ...options) {
   const own = await startAgent();
   const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces`, BACKTRAIL_DATA_DIR: own.dataDir };
@@ -52,7 +52,7 @@ async function runAlone(program, ...options) {
   const run = require("node:util").promisify(require("node:child_process").execFile);
   try {
     const { stdout } = await run(process.execPath, [...options, "-e", program], { cwd: __dirname, env });
-    return { stdout, lines: ringsIn(own.rings).flatMap((ring) => follow(ring)()) };
+    return { stdout, lines: ringsIn(own.rings).flatMap((ring) => follow(ring)()), posted: await own.received() };
   } finally {
     await own.stop();
   }

@@ -27,7 +27,7 @@ async function start(t, { mounted, up = 1, counts = true } = {}) {
   process.env.BACKTRAIL_DATA_DIR = agent.dataDir;
   // The tests make each tick themselves.
   const timer = t.mock.method(globalThis, "setInterval", () => ({ unref() {} }));
-  const link = new Link(agent.address, { origin, seesCalls: () => counts, onAgent() {} });
+  const link = new Link(agent.address, { origin, seesWork: () => true, seesCalls: () => counts, onAgent() {} });
   timer.mock.restore();
   await link.flush();
   return { agent, link };

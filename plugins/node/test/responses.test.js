@@ -17,6 +17,7 @@ const ENDINGS = {
     (socket, own) => own.on("request", () => socket.destroy()),
   ],
   "its client gives up": [() => {}, "cancelled", 0, (socket, own) => own.on("request", () => socket.destroy())],
+  "its client gives up after a head that was never sent": [(_, response) => response.writeHead(200), "cancelled", 0, (socket, own) => own.on("request", () => socket.destroy())],
   "its client leaves a stream": [(_, response) => response.write("row"), "entry", 0, (socket) => socket.once("data", () => socket.destroy())],
 };
 for (const [name, [handler, role, code, onSocket]] of Object.entries(ENDINGS)) {

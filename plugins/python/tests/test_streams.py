@@ -4,13 +4,16 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp.web
+import flask
 import pytest
 import tornado.web
 import tornado.websocket
+import werkzeug.test
 from aiohttp.test_utils import make_mocked_request
 from opentelemetry import trace
 from opentelemetry.instrumentation.propagators import FuncSetter, get_global_response_propagator
-from servers import call_grpc, traced
+from opentelemetry.instrumentation.wsgi import OpenTelemetryMiddleware
+from servers import call_grpc, django_response, flask_client, traced
 
 
 def marks_around(sdk, exporter, monkeypatch, begin_response):
@@ -72,3 +75,28 @@ def test_a_grpc_stream_is_marked_once_it_has_sent_a_message(sdk, exporter, monke
             yield b"moved"
 
     assert (call_grpc(sdk, handler), marks) == ("OK", [0, 1])
+
+
+def through_flask(sdk, body):
+    return flask_client(sdk, lambda: flask.Response(body)).get("/").data
+
+
+def through_django(sdk, body):
+    return b"".join(django_response(sdk, body))
+
+
+def through_plain_wsgi(sdk, body):
+    app = OpenTelemetryMiddleware(lambda _, start: start("200 OK", []) and body, tracer_provider=sdk.provider)
+    return werkzeug.test.Client(app).get("/").data
+
+
+@pytest.mark.parametrize("serve", [through_flask, through_django, through_plain_wsgi])
+def test_a_wsgi_body_is_marked_only_after_its_first_part(sdk, monkeypatch, serve):
+    monkeypatch.setattr("backtrail_opentelemetry.streams._STREAM_AGE_NS", 0)
+
+    def marks():
+        for _ in range(2):
+            sdk.processor.streams.mark()
+            yield b"%d" % sum(span.get("name") == "http send" for span in sdk.recorded())
+
+    assert serve(sdk, marks()) == b"01"

@@ -5,6 +5,7 @@ const { errorMonitor } = require("node:events");
 const { ROOT_CONTEXT, SpanKind, SpanStatusCode, context, propagation, trace } = require("@opentelemetry/api");
 const { RPC_METADATA } = require("../lasting.js");
 const { onLoad } = require("../modules.js");
+const { considered } = require("../untraced.js");
 const { clientAttributes, optionsOf, serverAttributes } = require("./http-attributes.js");
 const { defaultsTest } = require("./usual.js");
 
@@ -164,7 +165,13 @@ function quickenHttp() {
     };
     /** @type {(this: Instrumentation, scheme: string, send: Send) => Send} */
     prototype._outgoingRequestFunction = function (scheme, send) {
-      const [stock, stockHook] = [this, stockOutgoing.apply(this, arguments)];
+      const [stock, stockSend] = [this, stockOutgoing.apply(this, arguments)];
+      /** @type {Send} */
+      const stockHook = function (...given) {
+        const request = stockSend.apply(this, given);
+        considered.add(Object(request));
+        return request;
+      };
       if (!VERSIONS.test(stock.instrumentationVersion)) return stockHook;
       return function (...given) {
         const callback = typeof given.at(-1) === "function" ? given.slice(-1) : [];

@@ -3,6 +3,7 @@
 
 const { SpanKind, context, propagation, trace } = require("@opentelemetry/api");
 const { onLoad } = require("../modules.js");
+const { considered } = require("../untraced.js");
 const { defaultsTest, isPlain } = require("./usual.js");
 
 /** @typedef {{origin: unknown, method: string, path: string, headers: unknown[], addHeader(name: string, value: string): unknown}} Request */
@@ -60,7 +61,10 @@ function quickenUndici() {
     /** @type {(this: Instrumentation, message: {request: Request}) => void} */
     prototype.onRequestCreated = function ({ request }) {
       const attributes = hasDefaults(this, this._httpClientDurationHistogram) && attributesOf(request, this.instrumentationVersion);
-      if (!attributes) return stockStart.apply(this, arguments);
+      if (!attributes) {
+        considered.add(request);
+        return stockStart.apply(this, arguments);
+      }
       const callers = context.active();
       const span = this.tracer.startSpan(request.method, { kind: SpanKind.CLIENT, attributes }, callers);
       /** @type {Record<string, string>} */

@@ -148,6 +148,8 @@ class _Watcher:
 
         def count(chunk: Any) -> None:
             nonlocal sent, last
+            if not sent:
+                self._processor.streams.sending.add(span)
             sent, last = sent + _size(chunk), chunk
 
         try:
@@ -240,7 +242,7 @@ class _Watcher:
             is_error = str(status).startswith("5")
             if is_error and isinstance(span, RecordedSpan) and span.status.is_unset and not span._has_failed():
                 self._processor.fail(span, ResponseError(f"answered {str(status)[:3]}"))
-            return start_response(status, response_headers, *args, **kwargs)
+            return self._processor.streams.withhold(span, start_response(status, response_headers, *args, **kwargs))
 
         token = MAY_STREAM.set(lambda: environ.get(span_key))
         try:
@@ -458,6 +460,11 @@ class _Watcher:
                     response.streaming_content = self._watch(chunks, span, lambda: promised, steps, True)
                 closers.append(functools.partial(self._processor.release, span))
                 self._processor.hold(span)
+                # Under ASGI the head goes before the body is made.
+                if hasattr(request, "scope"):
+                    self._processor.streams.sending.add(span)
+                else:
+                    self._processor.streams.withhold(span, None)
             return stock_process(middleware, request, response)
 
         kind.process_response = process_response

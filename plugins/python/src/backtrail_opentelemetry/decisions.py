@@ -16,13 +16,17 @@ from . import _native, api
 _SAMPLERS_REPLACE = bool(sampling.ALWAYS_ON.should_sample(Context(), 1, "", attributes={"a": 1}).attributes)
 
 
-def install(provider: TracerProvider) -> IdGenerator | None:
-    """Returns the provider's ID generator, unless that is the application's own."""
-    # The default sampler becomes `always_on`, so that calls carry the sampled flag on to stock SDKs.
+def sample_all(provider: TracerProvider) -> None:
+    """The default sampler becomes `always_on`, so that calls carry the sampled flag on to stock SDKs."""
     if provider.sampler is sampling.DEFAULT_ON and "OTEL_TRACES_SAMPLER" not in os.environ:
         provider.sampler = sampling.ALWAYS_ON
         for tracer in provider._tracers.values():
             tracer.sampler = provider.sampler
+
+
+def install(provider: TracerProvider) -> IdGenerator | None:
+    """Returns the provider's ID generator, unless that is the application's own."""
+    sample_all(provider)
     generator: Any = provider.id_generator
     # Go's SDK before 1.42 refuses a `traceparent` that has the random flag, and begins a new trace.
     generator.is_trace_id_random = lambda: False

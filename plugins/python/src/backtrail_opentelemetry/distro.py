@@ -8,7 +8,7 @@ from opentelemetry.distro import OpenTelemetryDistro
 from opentelemetry.instrumentation import auto_instrumentation
 from opentelemetry.sdk.trace import TracerProvider
 
-from .plugin import install
+from . import install
 
 
 def _chosen() -> bool:

@@ -1,7 +1,7 @@
 """The application's span processors, apart from those that would only export to the agent what it already has."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from opentelemetry.sdk.trace import ReadableSpan, SpanProcessor, SynchronousMultiSpanProcessor
@@ -13,10 +13,24 @@ from .spans import place_of
 
 def skip_copies(dispatcher: SpanProcessor, address: str) -> None:
     """Saves the SDK from exporting to the agent the spans that the plug-in has delivered there."""
-    for processor in getattr(dispatcher, "_span_processors", ()):
-        endpoint = getattr(getattr(processor, "span_exporter", None), "_endpoint", "")
-        if address_of(str(endpoint)) == address and "on_end" not in vars(processor):
+    for processor in _exporting_to(address, dispatcher):
+        if "on_end" not in vars(processor):
             processor.on_end = _Skipping(processor)
+
+
+def set_parked(dispatcher: SpanProcessor, address: str, is_parked: bool) -> None:
+    """Stops or restarts the timer of each thread that exports to the agent. A flush or a full batch still wakes it."""
+    for processor in _exporting_to(address, dispatcher):
+        batch: Any = getattr(processor, "_batch_processor", None)
+        if batch is not None and is_parked != (getattr(batch, "_schedule_delay", 0) is None):
+            batch._schedule_delay = None if is_parked else batch._schedule_delay_millis / 1e3
+            batch._worker_awaken.set()
+
+
+def _exporting_to(address: str, dispatcher: SpanProcessor) -> Iterator[Any]:
+    for processor in getattr(dispatcher, "_span_processors", ()):
+        if address_of(str(getattr(getattr(processor, "span_exporter", None), "_endpoint", ""))) == address:
+            yield processor
 
 
 def has_listeners(dispatcher: SpanProcessor, ours: SpanProcessor) -> bool:

@@ -6,12 +6,14 @@ import json
 import logging
 import os
 import re
+import sys
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from . import uwsgi
 from ._native import Hub, Outlet, Relay, Tracer
 from .descriptor import Descriptor
 from .outbox import Outbox, Refusal
@@ -63,16 +65,37 @@ class Link:
         self._stopped = threading.Event()
         if parent and parent.ring:
             self._attach(next(folder for folder, ring in parent._rings.items() if ring is parent.ring))
-        self._is_known = parent is not None and (self.ring is not None or parent.ring is None)
+        #: No thread keeps the link up, so each span's end does.
+        self.is_threadless = False
+        has_live_parent = parent is not None and not parent.is_threadless
+        self._is_known: bool = has_live_parent and (self.ring is not None or not (parent and parent.ring))
 
     def start(self) -> None:
         # Before any visit begins, the agent has either a ring or a heartbeat from this process or its parent.
         if not self._is_known:
             self.flush()
-        threading.Thread(target=self._run, name="backtrail", daemon=True).start()
+        self._start_thread()
+
+    def restart(self) -> None:
+        """Meets the agent afresh, also after `stop`."""
+        self._is_known, self._introduction_expires = False, 0.0
+        self._hub.forget()
+        self.start()
+
+    def _start_thread(self) -> None:
+        with self._attaching:
+            self.is_threadless = uwsgi.may_fork()
+            self._hub.set_relaying(self.is_threadless or self._relayed is not None)
+        if not self.is_threadless:
+            self._stopped.set()
+            self._stopped = threading.Event()
+            threading.Thread(target=self._run, args=[self._stopped], name="backtrail", daemon=True).start()
 
     def outlet(self) -> Outlet | None:
         """Where a new visit goes. With none, its spans are left to the SDK's exporter."""
+        if self.is_threadless:
+            # Without a master, the process that has forked the workers becomes one itself.
+            self._start_thread()
         if self.ring is None and self._introduction is None:
             # The agent is down. If it has left a folder here, it will read that when it is back.
             self._attach(self._folder)
@@ -83,9 +106,16 @@ class Link:
         with self._attaching:
             if self._relayed is None:
                 self._relayed = Outlet.relayed(self._tracer)
-                self._hub.start_relaying()
+                self._hub.set_relaying(True)
                 self._introduce()
             return self._relayed[0]
+
+    def after_span(self) -> None:
+        self.relay()
+        if self.is_threadless:
+            self._hub.forget()
+            if self._relayed and self.outbox.agent and not self._sending.locked():
+                self.flush()
 
     def relay(self) -> None:
         """Moves what has been recorded without the agent's folder to the outbox."""
@@ -96,8 +126,11 @@ class Link:
         self._stopped.set()
         self.flush()
 
-    def _run(self) -> None:
-        while not self._stopped.wait(_INTERVAL_S):
+    def _run(self, stopped: threading.Event) -> None:
+        while not stopped.wait(_INTERVAL_S):
+            # A Python program may load uWSGI as a module.
+            if "uwsgi" in sys.modules and uwsgi.may_fork():
+                return self._start_thread()
             self.flush()
 
     def flush(self) -> None:

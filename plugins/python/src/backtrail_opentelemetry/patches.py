@@ -9,6 +9,7 @@ import wrapt
 
 from .guard import is_from_signal
 
+SDK = "opentelemetry.sdk"
 STOCK = "opentelemetry.instrumentation"
 
 #: The packages that a hook does not fit. While there are any, the process does not vouch for its requests.

@@ -1,6 +1,7 @@
 """Putting the plug-in together."""
 
 import os
+import weakref
 
 from opentelemetry.sdk.trace import Tracer, TracerProvider
 
@@ -8,26 +9,36 @@ from . import patches, pools, quick, servers, spans, tasks, tracers, w3c, worker
 from .headers import CAPTURE_SETTING, PROXY_HEADERS, REPLY_HEADER
 from .processor import Processor
 
-_SDK = "opentelemetry.sdk"
+_providers: weakref.WeakSet[TracerProvider] = weakref.WeakSet()
+# One processor serves every provider, since libraries can be patched only once.
+_processor: Processor | None = None
 
 
 def install(provider: TracerProvider) -> Processor | None:
-    """Records `provider`'s spans in Backtrail. Call it once, before libraries are instrumented.
-
-    An SDK that is disabled, or that the plug-in does not fit, is left as it is. Its spans then count as stock spans.
-    """
-    tracer, processor = provider.get_tracer("backtrail"), None
+    global _processor
+    tracer, is_first = provider.get_tracer("backtrail"), _processor is None
     if not isinstance(tracer, Tracer):
         return None
-    with patches.fitting(_SDK):
+    if provider in _providers:
+        return _processor
+    _providers.add(provider)
+    with patches.fitting(patches.SDK):
         # Even for an SDK that does not fit, the processor's link tells the agent so.
-        processor = Processor(provider._active_span_processor, tracer)
-        provider.add_span_processor(processor)
-        os.register_at_fork(after_in_child=processor.after_fork)
+        if _processor is None:
+            _processor = Processor(provider._active_span_processor, tracer)
+            os.register_at_fork(after_in_child=_processor.after_fork)
+        else:
+            _processor.serve(provider._active_span_processor)
+        provider.add_span_processor(_processor)
         spans.check_fit()
-    if processor is None or _SDK in patches.misfits:
-        return processor
-    tracers.install(provider, processor.hub)
+    if _processor is not None and patches.SDK not in patches.misfits:
+        tracers.install(provider, _processor.hub)
+        if is_first:
+            _patch_libraries(_processor, tracer)
+    return _processor
+
+
+def _patch_libraries(processor: Processor, tracer: Tracer) -> None:
     w3c.install(processor)
     quick.install()
     servers.install(processor)
@@ -36,4 +47,3 @@ def install(provider: TracerProvider) -> Processor | None:
     tasks.install(processor, tracer)
     captured = [os.environ.get(CAPTURE_SETTING), REPLY_HEADER, *PROXY_HEADERS]
     os.environ[CAPTURE_SETTING] = ",".join(filter(None, captured))
-    return processor

@@ -14,7 +14,7 @@ from opentelemetry.trace import Link as SpanLink
 from opentelemetry.trace import NonRecordingSpan, set_span_in_context
 from opentelemetry.trace import Span as AnySpan
 
-from . import _native, clients, decisions, exporters, handoffs, outcome, tracers
+from . import _native, clients, decisions, exporters, handoffs, outcome, patches, tracers
 from .guard import guarded, suppress
 from .headers import CAPTURE_SETTING
 from .link import Link, agent_address
@@ -31,7 +31,9 @@ class Processor(SpanProcessor):
     """As one of the provider's span processors, it gets no span to record, but is flushed and shut down."""
 
     def __init__(self, dispatcher: SpanProcessor, tracer: Tracer) -> None:
-        self._dispatcher, self._address = dispatcher, agent_address()
+        self._dispatchers, self._address = [dispatcher], agent_address()
+        #: How many of its providers have not been shut down.
+        self._running = 1
         self.hub = _native.Hub(self, dispatcher, Span, bool(os.environ.get(CAPTURE_SETTING)))
         self._tracer = tracers.native_of(tracer, self.hub)
         self._textmap: TextMapPropagator | None = None
@@ -46,9 +48,22 @@ class Processor(SpanProcessor):
         self._link = Link(self._address, self._tracer, self.hub, self._on_agent, parent)
         # Only this lets another greenlet run, and every greenlet passes a lock that predates gevent.
         self._link.start()
+        self._park_exporters()
+
+    def _park_exporters(self) -> None:
+        with patches.fitting("opentelemetry.sdk.trace.export"):
+            for dispatcher in self._dispatchers:
+                exporters.set_parked(dispatcher, self._address, self._link.is_threadless)
+
+    def serve(self, dispatcher: SpanProcessor) -> None:
+        """Takes on a further provider."""
+        self._dispatchers.append(dispatcher)
+        self._running += 1
+        self.link().restart()
 
     def _on_agent(self) -> bool:
-        exporters.skip_copies(self._dispatcher, self._address)
+        for dispatcher in self._dispatchers:
+            exporters.skip_copies(dispatcher, self._address)
         self.catch_up()
         return self._propagates_w3c()
 
@@ -82,14 +97,18 @@ class Processor(SpanProcessor):
 
     @guarded
     def outlet(self) -> _native.Outlet | None:
-        return self.link().outlet() if self._propagates_w3c() else None
+        outlet = self.link().outlet()
+        self._park_exporters()
+        return outlet if self._propagates_w3c() else None
 
     @guarded
     def relay(self) -> None:
-        self.link().relay()
+        self.link().after_span()
 
     def has_listeners(self) -> bool:
-        return exporters.has_listeners(self._dispatcher, self) or decisions.has_metrics(self._tracer.stock)
+        first, *others = self._dispatchers
+        # The hub notices a new span processor only in the first provider.
+        return bool(others) or exporters.has_listeners(first, self) or decisions.has_metrics(self._tracer.stock)
 
     @guarded
     def link_with_starters(self, root: Span, context: Context) -> None:
@@ -182,7 +201,6 @@ class Processor(SpanProcessor):
         A request that has been recorded gets one more span instead, whose visit its later work joins until `end_body`.
         """
         if (place := place_of_span(request)) and self._unread.pop(place, None) is not None:
-            self.streams.sending.add(request)
             return None
         if not isinstance(request, Span) or request.is_recording():
             return None
@@ -216,7 +234,10 @@ class Processor(SpanProcessor):
             self.link()
 
     def shutdown(self) -> None:
-        if self._link.pid == os.getpid():
+        self._running = max(self._running - 1, 0)
+        if self._running:
+            self.force_flush()
+        elif self._link.pid == os.getpid():
             self._release_unread(0)
             self._record_unended()
             self._link.stop()

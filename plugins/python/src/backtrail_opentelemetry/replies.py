@@ -3,8 +3,9 @@
 These hooks are also where a response is seen to begin.
 """
 
+import contextlib
 import functools
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -33,7 +34,8 @@ def install(processor: Processor) -> Mapping[object, Context]:
     propagator = _ReplyPropagator(previous, processor)
     responses.set_global_response_propagator(propagator)  # type: ignore[no-untyped-call]
     on_import(f"{STOCK}.asgi", functools.partial(_copy_asgi_messages, processor.streams))
-    on_import(f"{STOCK}.wsgi", _filter_wsgi_headers)
+    on_import(f"{STOCK}.wsgi", functools.partial(_filter_wsgi_headers, processor.streams))
+    on_import(f"{STOCK}.wsgi", functools.partial(_watch_wsgi_parts, processor.streams))
     on_import("tornado.web", functools.partial(_set_tornado_trails_last, propagator, processor.streams))
     on_import("aiohttp.web_response", functools.partial(_filter_aiohttp_headers, processor.streams))
     return propagator.handlers
@@ -100,7 +102,7 @@ def _copy_asgi_messages(streams: Streams, asgi: ModuleType) -> None:
     asgi.OpenTelemetryMiddleware._get_otel_send = wrap
 
 
-def _filter_wsgi_headers(wsgi: ModuleType) -> None:
+def _filter_wsgi_headers(streams: Streams, wsgi: ModuleType) -> None:
     """The plain WSGI instrumentation offers no response to a propagator."""
     stock_wrap = wsgi.OpenTelemetryMiddleware._create_start_response
 
@@ -109,11 +111,23 @@ def _filter_wsgi_headers(wsgi: ModuleType) -> None:
         ours = [(REPLY_HEADER, reply)] if (reply := stray_reply_of(span)) else []
 
         def start(status: str, response_headers: Iterable[Any], *args: Any, **kwargs: Any) -> object:
-            return stock_start(status, _without_trail(response_headers) + ours, *args, **kwargs)
+            return streams.withhold(span, stock_start(status, _without_trail(response_headers) + ours, *args, **kwargs))
 
         return start
 
     wsgi.OpenTelemetryMiddleware._create_start_response = staticmethod(wrap)
+
+
+def _watch_wsgi_parts(streams: Streams, wsgi: Any) -> None:
+    stock_iterate = wsgi._end_span_after_iterating
+
+    def iterate(iterable: Iterable[bytes], span: object, *args: Any, **kwargs: Any) -> Iterator[bytes]:
+        with contextlib.closing(stock_iterate(iterable, span, *args, **kwargs)) as parts:
+            for part in parts:
+                streams.sending.add(span)
+                yield part
+
+    wsgi._end_span_after_iterating = iterate
 
 
 def _set_tornado_trails_last(propagator: _ReplyPropagator, streams: Streams, web: ModuleType) -> None:

@@ -1,8 +1,9 @@
 """Tells the agent about the requests that stay open: which are streams, and so have not hung, and their new names."""
 
+import functools
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from opentelemetry.context import Context
@@ -16,6 +17,7 @@ from .spans import Span
 _STREAM_AGE_NS = 1_000_000_000
 # The attribute of a span object that has the name by which the agent knows its request.
 _KNOWN_NAME = "_backtrail_known_name"
+_IS_WITHHELD = "_backtrail_is_withheld"
 
 
 class Streams:
@@ -30,8 +32,24 @@ class Streams:
         #: The requests' spans that have ended, and wait for a body to be recorded.
         self.held: dict[Place, Span] = {}
 
+    def withhold(self, span: object, write: Any) -> Any:
+        """A WSGI server sends nothing before the body's first part, so the response begins only with `sending`.
+
+        `write` is what the server's `start_response` has returned, and the application gets the result in its place.
+        """
+        if not isinstance(span, Span):
+            return write
+        vars(span)[_IS_WITHHELD] = True
+        return write and functools.partial(self._write, span, write)
+
+    def _write(self, span: Span, write: Callable[[bytes], object], part: bytes) -> object:
+        self.sending.add(span)
+        return write(part)
+
     def status_of(self, span: Span) -> Any:
         """None until the response has begun. WSGI's and ASGI's instrumentations then put its status on the span."""
+        if _IS_WITHHELD in vars(span) and span not in self.sending:
+            return None
         statuses = map(span._values.get, HTTP_STATUS_KEYS)
         return next(filter(None, statuses), 200 if span in self.sending else None)
 

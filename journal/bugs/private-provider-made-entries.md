@@ -1,0 +1,14 @@
+# A library's private provider got healthy requests stored as errors
+
+**Found by** a tester of the clients, with real frameworks.
+
+**How it showed.** A request survived a 404 under a library's own span, and answered 200. 10 of 10 were stored as errors, in Python and in Node.
+
+**Cause.** A parent of another provider had no place, so its child began a visit, which counted as an entry. A call straight from such a parent was not counted at all.
+
+**Fix.** An outlet lists its open visits by trace. A local span with no place gets one in an open visit of its trace. Walking up the parents would not do, since a span knows only its parent's IDs.
+A visit that began under that same span is passed over, so that jobs under one hand-made parent are each still judged. With no visit around it, a client's or producer's span begins one but is not judged, as with a stock SDK.
+
+**Test.** `test_work_under_the_spans_of_a_private_provider_stays_in_its_requests_visit`, and its twin in Node, failed without the fix.
+
+**Cost.** One insertion and one removal in a small map for each visit.

@@ -1,0 +1,36 @@
+"use strict";
+// HTTP calls that pass the instrumentation by, as through a `request` that was imported before it was patched.
+
+const channels = require("node:diagnostics_channel");
+const { context } = require("@opentelemetry/api");
+const { SUPPRESS_TRACING, ownWork } = require("./agent.js");
+const { guarded } = require("./guard.js");
+
+const PARENT_HEADER = /(^|[,\n])traceparent[,:]/i;
+
+/** @type {WeakSet<object>} The requests that an instrumentation has seen. If it has left one alone, it was told to. */
+const considered = new WeakSet();
+
+/**
+ * @param {(callers: import("@opentelemetry/api").Context) => void} onUntraced
+ * @param {() => void} countLoss
+ */
+function watchUntraced(onUntraced, countLoss) {
+  /** @type {(request: object, headers: unknown, callers: import("@opentelemetry/api").Context) => void} */
+  const check = (request, headers, callers) => {
+    const isLeftOut = considered.has(request) || ownWork.has(request) || callers.getValue(SUPPRESS_TRACING);
+    if (!isLeftOut && !PARENT_HEADER.test(String(headers))) onUntraced(callers);
+  };
+  const guardedCheck = guarded(check, countLoss);
+  channels.subscribe("http.client.request.start", (message) => {
+    const { request } = Object(message);
+    guardedCheck(request, request._header, context.active());
+  });
+  channels.subscribe("undici:request:create", (message) => {
+    const [{ request }, callers] = [Object(message), context.active()];
+    // The instrumentation is a later subscriber.
+    queueMicrotask(() => guardedCheck(request, request.headers, callers));
+  });
+}
+
+module.exports = { considered, watchUntraced };
