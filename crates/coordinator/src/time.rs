@@ -37,7 +37,7 @@ pub(crate) const LONGEST_ROUND_INTERVAL: Micros = millis(200);
 /// Promised: how soon a flagged trace is readable.
 pub(crate) const DELIVERY: Micros = millis(10_000);
 /// The history that hosts keep by default.
-pub(crate) const HORIZON: Micros = millis(60_000);
+pub(crate) const HORIZON: Micros = millis(backtrail_wire::link::HORIZON_MS);
 pub(crate) const WATCH_EXTRA: Micros = millis(backtrail_wire::link::WATCH_EXTRA_MS);
 /// How long later work is watched for, from the round that names a trace.
 pub(crate) const WATCH: Micros = Micros(HORIZON.0 + WATCH_EXTRA.0);

@@ -6,6 +6,9 @@ use crate::{HostId, Slot, Text, TraceId};
 
 /// The weight of a coordinator that is no slower than its peers.
 pub const FULL_WEIGHT: u8 = 100;
+/// A coordinator is *in touch* while it syncs with the store and hears nearly as many hosts as its peers do. Otherwise it has no
+/// weight, and after this long it is *relieved*: no pin waits for it, and an heir keeps its watches.
+pub const RELIEVED_AFTER_MS: u64 = 2_000;
 
 /// Who a coordinator says it is. Agents go by this, whatever address they dialled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -42,6 +42,8 @@ pub const HEARTBEAT_MS: u64 = 750;
 pub const MOVABLE_FOR_MS: u64 = 2_000;
 /// How long a host keeps a pin for [`RollCall::held`]. The coordinator renews it three times as often.
 pub const HOLD_MS: u64 = 45_000;
+/// The history that hosts keep by default. No revision states a watch for a longer horizon, and no host keeps one for a shorter.
+pub const HORIZON_MS: u64 = 60_000;
 /// A watch lasts this much longer than its host's horizon, so that a whole horizon follows the wait for a first export.
 pub const WATCH_EXTRA_MS: u64 = 6_000;
 /// An agent sends no offer of a slow trace while its coordinator has this many [unread](ToAgent::OffersRead), and none of any
@@ -324,7 +326,7 @@ pub struct RollAnswer {
     /// The places of the traces that it holds or has evicted, and was told are wholly in a stored revision. The store may have lost that.
     pub stored: Vec<u32>,
     pub losses: Losses,
-    /// The host's horizon: it watches these traces for that long and [`WATCH_EXTRA_MS`]. Zero if its table of watches has no
+    /// The host's horizon: it watches these traces for at least that long and [`WATCH_EXTRA_MS`]. Zero if its table of watches has no
     /// room for them. The coordinator then repeats the round every few seconds.
     pub watch_ms: u64,
     /// For the last horizon it has run, and had room for every watch, so it needs no [last look](RollCall::is_last_look).

@@ -197,7 +197,7 @@ pub struct Synced {
     /// has an outcome, and moves to another when that one has not synced for 700 ms.
     pub manual: Vec<Manual>,
     pub tier: Arc<Tier>,
-    /// In every answer to the one coordinator that was chosen at the latest death of another.
+    /// In every answer to the one coordinator that was chosen when another last died or was relieved.
     pub succession: Option<Succession>,
     /// The hosts whose goodbyes in this sync were ignored, since they have joined again.
     pub rejoined: Vec<HostId>,
@@ -220,7 +220,7 @@ pub struct Succession {
     pub since_unix_ms: u64,
     /// The hosts that are away or lately were, each with the time since when.
     pub away_since_unix_ms: Vec<(HostId, u64)>,
-    /// Some of the dead processes, each with the last sync that this leader had from it.
+    /// Some of the other processes, each with the last sync at which this leader found it in touch.
     pub last_syncs_unix_ms: Vec<(u64, u64)>,
 }
 

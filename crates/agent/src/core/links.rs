@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use backtrail_model::tier::{FULL_WEIGHT, Tier, claim};
+use backtrail_model::tier::{FULL_WEIGHT, RELIEVED_AFTER_MS, Tier, claim};
 use backtrail_model::{HostId, Rank, TraceId};
 use backtrail_wire::link::{MOVABLE_FOR_MS, RollCall, ToAgent, ToCoordinator};
 
@@ -40,6 +40,8 @@ pub struct Link {
     pub weight: u8,
     /// Since when it has had none, if it had some on this connection.
     weightless_ms: Option<u64>,
+    /// It has had none for [`RELIEVED_AFTER_MS`], and a live coordinator has some. It may be unable to store or release anything.
+    is_relieved: bool,
     /// The version of the last table that came on this connection.
     tier_version: u64,
     pub up: bool,
@@ -236,8 +238,10 @@ impl Links {
         link.is_busy && others().max_by_key(claim).is_some_and(is_second_and_free)
     }
 
+    /// A subscriber that the pin can count on for its release.
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
-        pin.subscriptions.iter().map(|subscription| subscription.link).find(|&link| self[usize::from(link)].is_live())
+        let is_fit = |link: &Link| link.is_live() && !link.is_relieved;
+        pin.subscriptions.iter().map(|subscription| subscription.link).find(|&link| is_fit(&self[usize::from(link)]))
     }
 
     /// The one way to change a pin's offer, which keeps the links' counts right.
@@ -311,6 +315,17 @@ impl Agent {
             self.links.iter_mut().for_each(|link| link.set_weight(tier.weight(link.id), self.now.ms));
             tier.members.iter().for_each(|(identity, _)| _ = self.link_to(identity.id()));
             self.pins.touch_offered_soon();
+        }
+    }
+
+    pub(super) fn relieve_coordinators(&mut self) {
+        let has_relief = self.links.iter().any(|link| link.is_live() && link.weight > 0);
+        for link in self.links.iter_mut().filter(|link| link.up) {
+            let due_ms = link.weightless_ms.unwrap_or(link.up_since_ms) + RELIEVED_AFTER_MS;
+            let is_relieved = has_relief && link.weight == 0 && due_ms <= self.now.ms;
+            if std::mem::replace(&mut link.is_relieved, is_relieved) != is_relieved && link.outstanding > 0 {
+                self.pins.touch_all();
+            }
         }
     }
 

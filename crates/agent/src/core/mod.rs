@@ -407,6 +407,7 @@ impl Agent {
     fn sweep(&mut self) {
         self.sweep_ms = self.now.ms + (self.real_horizon_ms() / 16).clamp(50, 2_000);
         self.sweep_visits();
+        self.relieve_coordinators();
         self.expire_watches();
         self.retry_late_work();
         self.sweep_refused();

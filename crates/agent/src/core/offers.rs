@@ -106,8 +106,9 @@ impl Agent {
             Phase::Orphaned => return self.offer_at(Timer::Orphan, hash),
             Phase::Held if pin.due_ms(Timer::Hold) > Some(now_ms) => return pin.due_ms(Timer::Hold),
             Phase::Unstored => {
+                let may_rest = pin.revisions.shows_running || !self.is_in_a_hurry;
                 let interval_ms = (self.real_horizon_ms() / 4).min(LONGEST_LATE_MS);
-                let running_interval_ms = self.visits.is_running(trace).then_some(interval_ms);
+                let running_interval_ms = (may_rest && self.visits.is_running(trace)).then_some(interval_ms);
                 return self.offer_at(Timer::LateWork { running_interval_ms }, hash);
             }
             Phase::Idle => {}

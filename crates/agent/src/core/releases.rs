@@ -70,7 +70,11 @@ impl Agent {
         let (pin, now_ms) = (self.pins.get_mut(hash).expect("a release has a pin"), self.now.ms);
         if let Some(ended) = ended {
             pin.settle_late_work(ended, taken, &self.pool.log);
-            pin.note_stored(ended.place_after(taken), self.visits.is_running(pin.trace), &mut self.pool);
+            let is_running = self.visits.is_running(pin.trace);
+            pin.note_stored(ended.place_after(taken), is_running, &mut self.pool);
+            // A visit that began after the ask may also have begun after the seal.
+            let asked = pin.asked.filter(|_| is_running && taken > 0);
+            pin.revisions.shows_running = asked.is_some_and(|it| self.visits.has_run_since(pin.trace, it.since_ms));
         }
         // A coordinator that took nothing must not be offered the same again at once.
         let has_taken_nothing = taken == 0 && (pin.is_late_work() || ended.is_some());

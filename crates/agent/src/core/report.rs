@@ -145,10 +145,13 @@ impl Agent {
         self.reports.sent_bytes
     }
 
-    /// Whether a goodbye would lose nothing unseen: no trigger is pending, and no watched trace lacks work that has ended here.
+    /// Whether a goodbye would lose nothing unseen: no trigger is pending, and no stored trace lacks work from here, unless it
+    /// has the gap of a visit that is still running.
     pub fn may_say_goodbye(&self) -> bool {
-        let is_late =
-            |hash, pin: &Pin| pin.revisions.unstored && self.is_watched(hash) && !self.visits.is_running(pin.trace);
+        let is_late = |hash, pin: &Pin| {
+            let has_gap = pin.revisions.shows_running && self.visits.is_running(pin.trace);
+            pin.revisions.unstored && !has_gap && (pin.revisions.may_exist || self.is_watched(hash))
+        };
         let has_late_work =
             !self.pins.put_off.is_empty() || self.pins.all.iter().any(|(&hash, pin)| is_late(hash, pin));
         !has_late_work && self.pins.all.values().all(|pin| pin.pending.is_empty())
@@ -159,6 +162,9 @@ impl Agent {
         self.now = now;
         if let Some(link) = self.status_link() {
             self.send_status(link);
+            // The store tells two goodbyes of one pool apart by this status, whichever coordinator reaches it.
+            let status = self.links[link].out.pop().expect("the status is the last message");
+            self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(status.clone()));
         }
         // Only a note can show that a followed trace has late work here.
         (0..self.links.len()).for_each(|link| self.send_notes(link));

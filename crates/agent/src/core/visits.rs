@@ -263,6 +263,12 @@ impl Visits {
         self.by_trace.get(&trace).is_some_and(|visits| visits.running > 0)
     }
 
+    /// Whether a visit of the trace that had begun by then is still running.
+    pub fn has_run_since(&self, trace: TraceId, time_ms: u64) -> bool {
+        let visits = self.by_trace.get(&trace).into_iter().flat_map(|it| it.first.iter().chain(it.others.values()));
+        visits.inspect(step).any(|visit| visit.state == State::Running && visit.since_ms <= time_ms)
+    }
+
     fn iter_mut(&mut self) -> impl Iterator<Item = (TraceId, &mut Visit)> {
         self.by_trace.iter_mut().flat_map(|(&trace, visits)| visits.iter_mut().map(move |visit| (trace, visit)))
     }

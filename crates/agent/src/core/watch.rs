@@ -2,7 +2,7 @@
 
 use backtrail_model::record::Record;
 use backtrail_model::{Class, Fingerprint, Rank, TraceId};
-use backtrail_wire::link::WATCH_EXTRA_MS;
+use backtrail_wire::link::{HORIZON_MS, WATCH_EXTRA_MS};
 
 use super::Agent;
 use super::links::Link;
@@ -94,8 +94,9 @@ const CALLER_SHIFT: u32 = 16;
 const POOL_BYTES_FOR_EACH_UNPINNED: usize = 512;
 
 impl Agent {
+    /// A revision may have stated its watch before this host could tell of a shorter horizon.
     pub(super) fn watch_ms(&self) -> u64 {
-        self.settings.horizon_ms + WATCH_EXTRA_MS
+        self.settings.horizon_ms.max(HORIZON_MS) + WATCH_EXTRA_MS
     }
 
     pub(super) fn note_ending(&mut self, hash: u64, ending: Ending) {

@@ -106,7 +106,7 @@ impl Absences {
     /// Only its pool offers the end of a running visit, so once that is gone nothing else would change the gap.
     fn note_lost_pools(&mut self, fleet: &Fleet) {
         self.judge_running(|id, epoch_tag| {
-            fleet.get(id).is_none_or(|host| host.has_lost(epoch_tag) || !host.may_return())
+            fleet.get(id).is_none_or(|host| host.has_lost(epoch_tag) || host.departure.is_some())
         });
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use backtrail_model::{Epoch, HostId, HostInfo, Text};
+use backtrail_model::{Epoch, HostId, HostInfo, RosterEntry, Text};
 use backtrail_proof::Answer;
 use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 use backtrail_wire::repeats::Abridger;
@@ -95,7 +95,7 @@ impl Link {
 }
 
 /// How a host left the roster.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Departure {
     /// [`NEVER`](crate::time::NEVER) while nothing but silence says that it has left, so that every request is in doubt.
     pub at: Instant,
@@ -105,6 +105,8 @@ pub(crate) struct Departure {
     pub is_orderly: bool,
     /// As in that goodbye.
     pub is_powering_off: bool,
+    /// That of its pool's last status before it left.
+    pub(super) status_sequence: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -212,6 +214,17 @@ impl Host {
     /// Whether it is in the roster, or only silence has taken it out.
     pub(crate) fn may_return(&self) -> bool {
         self.departure.as_ref().is_none_or(|departure| departure.at == NEVER)
+    }
+
+    /// Whether the roster shows that its pool has reported since the departure that is known here. It may have left again.
+    pub(super) fn has_been_back(&self, entry: &RosterEntry) -> bool {
+        self.info.epoch == entry.info.epoch
+            && self.departure.as_ref().is_some_and(|known| known.status_sequence < entry.status_sequence)
+    }
+
+    /// The store's roster is the newer word.
+    pub(super) fn take_back_departure(&mut self) {
+        (self.departure, self.linked_epoch, self.is_registered) = (None, None, true);
     }
 
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {

@@ -133,12 +133,16 @@ impl Links {
         Some(index)
     }
 
-    /// A hung agent's link stays open, and would pass for newer than its host's removal. One that lives dials again.
+    /// The link of an agent that hangs, or that has said goodbye, can stay open, and would pass for newer than the roster. One
+    /// that lives dials again.
     pub(crate) fn close_removed(&mut self, roster: &[RosterEntry], fleet: &mut Fleet, now: Instant) {
-        for entry in roster.iter().filter(|entry| entry.departed && !entry.may_be_serving) {
-            let host = fleet.get(HostId::of(&entry.info.name)).filter(|host| host.is_registered);
-            let link = host.and_then(|host| host.link.as_deref());
-            if let Some(id) = link.filter(|link| now - link.heard_at > REMOVED_IF_UNHEARD_FOR).map(|link| link.id) {
+        for entry in roster {
+            let Some(host) = fleet.get(HostId::of(&entry.info.name)) else { continue };
+            let is_removed = entry.departed && !entry.may_be_serving && host.is_registered;
+            let is_stale = |link: &&Link| {
+                host.has_been_back(entry) || (is_removed && now - link.heard_at > REMOVED_IF_UNHEARD_FOR)
+            };
+            if let Some(id) = host.link.as_deref().filter(is_stale).map(|link| link.id) {
                 self.close(id, fleet, now);
             }
         }

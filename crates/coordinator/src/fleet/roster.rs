@@ -98,12 +98,7 @@ impl Fleet {
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
             let was_listed = std::mem::take(&mut host.is_registered);
             if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
-                let departure = host.departure.get_or_insert(Departure {
-                    at: now,
-                    farewell: None,
-                    is_orderly: false,
-                    is_powering_off: false,
-                });
+                let departure = host.departure.get_or_insert(Departure { at: now, ..Departure::default() });
                 departure.at = departure.at.min(now);
                 host.is_forgotten = true;
             }
@@ -146,6 +141,9 @@ impl Fleet {
         if entry.may_be_serving && !entry.is_declared && host.link.is_none() {
             host.silent_since = Some(now - millis(entry.departed_ms_ago));
         }
+        if host.has_been_back(&entry) {
+            host.take_back_departure();
+        }
         let has_said_goodbye = host.departure.as_ref().is_some_and(|departure| departure.farewell.is_some());
         // A pool that went away before it could register expires with the stored one. Its goodbye speaks only for itself,
         // and stands until another pool registers.
@@ -167,10 +165,14 @@ impl Fleet {
             let known = known.filter(|_| !entry.may_be_serving || has_said_goodbye && !is_replaced);
             // A declaration that the host exists is newer than its goodbye.
             let known = known.filter(|_| entry.info.name != RosterEntry::LEFT && !entry.is_declared);
-            let (is_orderly, is_powering_off) =
-                (entry.has_said_goodbye, entry.has_said_goodbye && !entry.has_left_for_good);
-            host.departure =
-                stays.then(|| known.unwrap_or(Departure { at, farewell: None, is_orderly, is_powering_off }));
+            let listed = Departure {
+                at,
+                is_orderly: entry.has_said_goodbye,
+                is_powering_off: entry.has_said_goodbye && !entry.has_left_for_good,
+                status_sequence: entry.status_sequence,
+                ..Departure::default()
+            };
+            host.departure = stays.then(|| known.unwrap_or(listed));
             // It is sent no rounds from now on, so its next link must get all that are still watched.
             host.linked_epoch.take_if(|_| stays);
             host.is_registered = true;
@@ -206,16 +208,20 @@ impl Fleet {
         if !self[index].clock.is_measured() {
             self[index].clock.note_pong(LONG_AGO, goodbye.sent_at_ms, now);
         }
-        let departure =
-            Departure { at: now, is_powering_off: goodbye.is_powering_off, farewell: Some(goodbye), is_orderly: true };
+        let departure = Departure {
+            at: now,
+            is_orderly: true,
+            is_powering_off: goodbye.is_powering_off,
+            status_sequence: goodbye.status_sequence,
+            farewell: Some(goodbye),
+        };
         (self[index].departure, self.has_changed) = (Some(departure), true);
     }
 
     /// The store has ignored the host's goodbye, so its roster is the newer word.
     pub(crate) fn take_back_goodbye(&mut self, id: HostId) {
         let Some(index) = self.find(id).filter(|&index| self[index].departure.is_some()) else { return };
-        let host = &mut self[index];
-        (host.departure, host.linked_epoch, host.is_registered) = (None, None, true);
+        self[index].take_back_departure();
         self.has_changed = true;
     }
 

@@ -15,7 +15,7 @@ use super::skeleton::Head;
 use super::timer::{Alarm, Timer};
 use super::verdict::Judged;
 use super::{Common, Effect, Next, Shared};
-use crate::fleet::{Host, Revisit};
+use crate::fleet::{Fleet, Host, Revisit};
 use crate::routes::Sighting;
 use crate::rulings::Concerned;
 use crate::time::{DEADLINE, HORIZON, Instant, LONG_AGO, SILENCE, WATCH_EXTRA};
@@ -96,6 +96,13 @@ fn has_new_unread(open: &[Obligation], gaps: &[Gap], stored: &[Gap]) -> bool {
     !unread.is_empty() && has_new_doubt(&of_unread(gaps), &of_unread(stored))
 }
 
+/// Whether a stored gap calls a host `running` that is out of the roster, and this verdict does not.
+fn has_stopped_running(gaps: &[Gap], stored: &[Gap], fleet: &Fleet) -> bool {
+    let is_gone = |name: &str| fleet.get(HostId::of(name)).is_none_or(|host| host.departure.is_some());
+    let is_stale = |gap: &&Gap| gap.reason == GapReason::Running && gap.host.as_deref().is_some_and(is_gone);
+    stored.iter().filter(is_stale).count() > gaps.iter().filter(is_stale).count()
+}
+
 fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     let silent = |reason| {
         let found = findings.iter().filter(|found| found.gap.reason == reason && may_close(&found.gap));
@@ -148,7 +155,7 @@ impl Collection {
         if !is_fresh {
             (sealed.absent, sealed.awaits_export_until) = (Vec::new(), None);
         }
-        let is_news = self.has_news() || (is_fresh && self.has_news_in(&verdict, &gaps));
+        let is_news = self.has_news() || (is_fresh && self.has_news_in(&verdict, &gaps, &common.fleet));
         // No end of a visit will bring these hosts back, so their own late offers must.
         let is_unfinished = |found: &&Finding| match is_news {
             true => found.gap.reason == GapReason::Running && found.running.is_none(),
@@ -164,11 +171,12 @@ impl Collection {
     }
 
     /// Whether a verdict on the stored spans is worth a revision.
-    fn has_news_in(&self, verdict: &Verdict, gaps: &[Gap]) -> bool {
+    fn has_news_in(&self, verdict: &Verdict, gaps: &[Gap], fleet: &Fleet) -> bool {
         let Some(base) = self.base.as_deref() else { return true };
         // A host tells of an eviction after storing only until its release, so that must be kept now.
         let evicting = |search: Option<&Search>| search.map_or(0, |search| search.evicting.len());
         is_news(gaps, &base.gaps)
+            || has_stopped_running(gaps, &base.gaps, fleet)
             || has_new_unread(&verdict.open, gaps, &base.gaps)
             || (self.history.revisit == Some(Revisit::Search) && has_new_doubt(gaps, &base.gaps))
             || (self.history.is_sought_after_watch && has_new_fault(gaps, &base.gaps))
@@ -308,7 +316,7 @@ impl Collection {
         let (common, now) = (shared.common(), shared.now);
         let base = self.base.as_ref().map_or(0, |base| base.revision);
         let watches = self.walk.iter().filter_map(|stream| common.fleet[stream.host].horizon);
-        let watch = watches.chain(self.rolls.last_round(common).map(|round| round.watch)).min().unwrap_or(HORIZON);
+        let watch = watches.chain(self.rolls.last_round(common).map(|round| round.watch)).fold(HORIZON, Ord::min);
         // Each passage between clocks errs early, which must not take a revision back before its base.
         let as_of_unix_us =
             common.store_clock.remote_us(as_of, now).max(self.base.as_ref().map_or(0, |base| base.as_of_unix_us));

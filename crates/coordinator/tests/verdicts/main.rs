@@ -9,6 +9,7 @@ mod duties;
 mod exports;
 mod flow;
 mod giants;
+mod goodbyes;
 mod headlines;
 mod inventory;
 mod known_issues;

@@ -212,15 +212,24 @@ impl Balancer {
         }
     }
 
-    /// In the members' order. The greatest is always the full weight.
-    fn weights(&self) -> Vec<u8> {
+    /// As [`RELIEVED_AFTER_MS`](backtrail_model::tier::RELIEVED_AFTER_MS) defines it.
+    pub(super) fn is_in_touch(&self, identity: &Identity) -> bool {
+        self.members.get(identity).filter(self.touch_test()).is_some()
+    }
+
+    fn touch_test(&self) -> impl Fn(&&Member) -> bool + Copy {
         // What a coordinator last said of its hosts is no measure for the others once it has gone quiet.
         let is_heard = |member: &&Member| member.lateness_ms(self.clock_ms) < REST_MS;
         // Nor is it once that one is far slower than the rest, since it then takes longer to find that a host has died.
         let quickest = self.members.values().filter(is_heard).map(|member| member.capacity).max().unwrap_or(0);
         let is_measure = |member: &&Member| is_heard(member) && member.capacity >= quickest / 2;
         let most_hosts = self.members.values().filter(is_measure).map(|member| member.hosts).max().unwrap_or(0);
-        let may_own = |member: &&Member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts);
+        move |member| is_heard(member) && f64::from(member.hosts) >= REACH * f64::from(most_hosts)
+    }
+
+    /// In the members' order. The greatest is always the full weight.
+    fn weights(&self) -> Vec<u8> {
+        let may_own = self.touch_test();
         let greatest = self.members.values().filter(may_own).map(|member| u32::from(member.capacity)).max();
         let scaled = |member: &Member| (u32::from(member.capacity) * u32::from(FULL_WEIGHT)).checked_div(greatest?);
         let weight = |member| if may_own(&member) { scaled(member).map_or(FULL_WEIGHT, |own| own as u8) } else { 0 };

@@ -7,7 +7,7 @@ use backtrail_wire::store::{Manual, Sync, Synced};
 
 use super::Fleet;
 use super::balancer::Balancer;
-use super::sealers::Sealers;
+use super::sealers::{Fitness, Sealers};
 
 const HANDOVER_MS: u64 = 700;
 /// A trigger that this node first hands out counts as no older, since it may never have had time for its search.
@@ -91,6 +91,11 @@ impl Dispatcher {
             let cause = || fleet.books.causes.get(&trigger.id.sequence).cloned().unwrap_or_else(Cause::manual).into();
             (*owner == sync.coordinator).then(|| Manual { trace, trigger, cause: cause(), waited_ms })
         };
+        let fitness = match self.balancer.is_in_touch(&sync.vitals.identity) {
+            true if has_weight => Fitness::Fit,
+            true => Fitness::Slow,
+            false => Fitness::OutOfTouch,
+        };
         let version = fleet.roster_version();
         Synced {
             thresholds: Default::default(),
@@ -109,7 +114,7 @@ impl Dispatcher {
                 .map(|&(id, ..)| id)
                 .filter(|id| !sync.departed.contains(id))
                 .collect(),
-            succession: self.sealers.hear(sync.vitals.sealer, fleet, now_ms),
+            succession: self.sealers.hear(sync.vitals.sealer, fitness, fleet, now_ms),
         }
     }
 }

@@ -123,6 +123,8 @@ pub struct Revisions {
     /// surely lacks.
     pub unstored_at_ms: Option<u64>,
     pub late_loss: LateLoss,
+    /// The last revision has a visit here that had not ended, and so a gap for this host.
+    pub shows_running: bool,
     /// The place up to which an acknowledged revision has the stream.
     pub stored: Place,
     /// The same for the journal. It is made only while a visit is running.

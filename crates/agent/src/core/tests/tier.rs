@@ -203,3 +203,22 @@ fn a_trace_is_not_withdrawn_from_a_silent_coordinator_for_one_that_may_be_cut_of
     assert_eq!(rig.offered_to(), [0, 1]);
     assert!(!rig.sent.iter().any(|(_, message)| matches!(message, ToCoordinator::Withdrawn { .. })));
 }
+
+#[test]
+fn late_work_does_not_wait_for_a_subscriber_that_has_no_weight() {
+    for is_stored_by_another in [true, false] {
+        let mut rig = rig();
+        rig.receive(0, table(1, [100, 0, 0]));
+        rig.record(&[span(1, 0, 50)]);
+        rig.pull(0, 1);
+        let stored = Outcome::Stored { class: Class::Error, by: None, taken: rig.agent.sent_bytes() };
+        rig.receive(1, table(2, [0, 100, 0]));
+        if is_stored_by_another {
+            rig.pull(1, 1);
+            rig.release(1, 1, stored);
+        }
+        rig.record(&[span(1, 1, 50)]);
+        rig.wait(7_000);
+        assert_eq!(rig.offered_to().first(), Some(&1), "{is_stored_by_another}");
+    }
+}

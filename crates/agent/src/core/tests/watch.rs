@@ -139,6 +139,46 @@ fn a_host_with_late_work_that_no_revision_has_does_not_say_goodbye() {
 }
 
 #[test]
+fn a_host_does_not_say_goodbye_until_a_revision_shows_its_running_visit() {
+    let mut rig = Rig::new(1 << 20);
+    rig.record(&[span(1, 0, 50)]);
+    rig.pull(owners(1)[0], 1);
+    let sealed = Outcome::Stored { class: Class::Error, by: None, taken: rig.agent.sent_bytes() };
+    rig.call_roll(0, &[1]);
+    rig.wait(100);
+    rig.record(&[begin(1, 1, 0)]);
+    assert!(!rig.agent.may_say_goodbye());
+    rig.release(owners(1)[0], 1, sealed);
+    assert!(!rig.agent.may_say_goodbye(), "the visit began after that seal");
+    rig.agent.hurry();
+    rig.advance();
+    assert_eq!(rig.offers().len(), 1);
+    rig.store(1, Class::Error, None);
+    rig.record(&[span(1, 1, 50)]);
+    assert!(rig.agent.may_say_goodbye());
+}
+
+#[test]
+fn every_coordinator_that_gets_a_goodbye_gets_the_last_status() {
+    let mut rig = Rig::new(1 << 20);
+    rig.sent.clear();
+    rig.agent.goodbye(rig.now, false);
+    rig.advance();
+    assert_eq!(rig.take(|link, message| matches!(message, ToCoordinator::Status { .. }).then_some(link)), [0, 1, 2]);
+}
+
+#[test]
+fn a_host_with_a_short_horizon_keeps_the_longest_watch_that_a_revision_can_state() {
+    let mut rig = Rig::new(1 << 20).restart();
+    rig.agent.settings.horizon_ms = 15_000;
+    rig.call_roll(0, &[1]);
+    rig.wait(65_000);
+    rig.record(&[span(1, 0, 50)]);
+    assert!(rig.is_pinned(1));
+    assert!(!rig.call_roll(0, &[]).has_kept_watches, "it has restarted within that time");
+}
+
+#[test]
 fn a_goodbye_leaves_out_the_traces_whose_records_are_all_stored() {
     let mut rig = Rig::new(1 << 20);
     rig.record(&[span(1, 0, 50), span(2, 0, 50)]);

@@ -1,0 +1,22 @@
+# A coordinator that was half cut off kept duties that it could not do
+
+**Found by** the tester of the core, on 0.6.0.
+
+**Symptom.** Traces stayed `complete` for good without a retry or a late callee:
+
+| The coordinator | Kept | Traces |
+| --- | --- | --- |
+| reached the store, and no host could dial it | Its watches, so a new host was never told of them | 14 of 40 |
+| reached its hosts, and not the store | Its subscriptions, so hosts offered their late work to nobody | 10 of 30 |
+| had no weight, and was the first to sync after another's restart | That one's watches, as its heir | 20 of 20 |
+
+**Cause.** Three places judged a coordinator's health, each by one link. Weights looked at both links, the choice of an heir only at syncs, and a pin only at pings.
+
+**Fix.** One rule, beside `RELIEVED_AFTER_MS`. A coordinator that does not sync, or hears far fewer hosts than its peers, has no weight, and after 2 s it is relieved.
+The store then gives its watches to an heir, which must have weight, and agents stop counting on its subscriptions.
+
+**What was not taken.** Relieving every coordinator with no weight would have been simpler. But one that is only slow in a storm has its weight cut and raised every few seconds,
+and each succession reads minutes of its seals. So the store asks why the weight is 0. Agents cannot tell, and offer such a coordinator's pins elsewhere, where their traces have moved anyway.
+A new process gets 10 s to be dialled, or each restart would cause two successions.
+
+**Tests.** `a_process_that_syncs_and_hears_no_host_gets_an_heir_and_is_none`, `late_work_does_not_wait_for_a_subscriber_that_has_no_weight`.
