@@ -144,6 +144,21 @@ impl Span {
     /// Runs `work` with this as the current span.
     #[inline]
     pub fn in_scope<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let scope = self.tracing_scope();
+        self.as_current(|| scope.in_scope(work))
+    }
+
+    #[inline]
+    fn tracing_scope(&mut self) -> tracing::Span {
+        #[cfg(feature = "tracing")]
+        return crate::request_span::for_scope_of(self);
+        #[cfg(not(feature = "tracing"))]
+        tracing::Span::none()
+    }
+
+    /// As [`Span::in_scope`], but `tracing`'s current span stays as it is.
+    #[inline]
+    pub(crate) fn as_current<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let _swapped = Swapped::new(self);
         work()
     }
@@ -152,7 +167,7 @@ impl Span {
 pub trait InSpan: Future + Sized {
     /// Makes a span, or a context, current whenever this future runs. The span ends when the future does.
     fn in_span(self, span: impl Into<Span>) -> Traced<Self> {
-        Traced { future: self, span: span.into() }
+        Traced { future: self, span: span.into(), scope: None }
     }
 }
 
@@ -164,6 +179,8 @@ pin_project! {
         #[pin]
         future: F,
         span: Span,
+        // From the first poll on.
+        scope: Option<tracing::Span>,
     }
 }
 
@@ -173,9 +190,10 @@ impl<F: Future> Future for Traced<F> {
     #[inline]
     fn poll(self: Pin<&mut Self>, task: &mut task::Context<'_>) -> Poll<F::Output> {
         let this = self.project();
-        let poll = this.span.in_scope(|| this.future.poll(task));
+        let scope = this.scope.get_or_insert_with(|| this.span.tracing_scope());
+        let poll = this.span.as_current(|| scope.in_scope(|| this.future.poll(task)));
         if poll.is_ready() {
-            *this.span = Span::default();
+            (*this.span, *this.scope) = (Span::default(), None);
         }
         poll
     }

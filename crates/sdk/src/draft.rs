@@ -170,6 +170,12 @@ impl Draft {
         (*self.fields.values.at(0), self.bare) = ([kind as u8], [0; 2]);
     }
 
+    /// Has the built-in triggers judge the span, as they do an entry's own.
+    #[cfg(feature = "tracing")]
+    pub fn make_entry(&mut self) {
+        self.flags |= flag::ENTRY | flag::TOP;
+    }
+
     pub fn set_name(&mut self, name: &str) {
         self.bare = [0; 2];
         self.fields.set_name(cut(name, MAX_NAME_LEN));

@@ -100,7 +100,16 @@ impl Ring {
 
     fn new(writer: Writer) -> io::Result<Self> {
         let (templates, key) = (Templates::new(RING_BYTES), Key::default());
-        let shared = Arc::new(Shared { writer, templates, key, clock: &CLOCK, automatic: true, follows_forks: false });
+        let shared = Arc::new(Shared {
+            writer,
+            templates,
+            key,
+            clock: &CLOCK,
+            automatic: true,
+            follows_forks: false,
+            #[cfg(feature = "tracing")]
+            has_tracing_layer: false.into(),
+        });
         upkeep::look_after(&shared)?;
         Ok(Self(shared))
     }

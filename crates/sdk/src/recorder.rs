@@ -39,12 +39,12 @@ pub(crate) struct Shared {
     pub automatic: bool,
     /// A forked child goes on recording, in a ring of its own.
     pub follows_forks: bool,
+    #[cfg(feature = "tracing")]
+    pub has_tracing_layer: std::sync::atomic::AtomicBool,
 }
 
 struct Owner {
     shared: Arc<Shared>,
-    #[cfg(feature = "tracing")]
-    has_tracing_layer: std::sync::atomic::AtomicBool,
     source: Source,
 }
 
@@ -129,7 +129,7 @@ impl Recorder {
     /// Set once a [`TracingLayer`](crate::TracingLayer) has been made for this recorder.
     #[cfg(feature = "tracing")]
     pub(crate) fn has_tracing_layer(&self) -> Option<&std::sync::atomic::AtomicBool> {
-        self.0.as_ref().map(|owner| &owner.has_tracing_layer)
+        self.0.as_ref().map(|owner| &owner.shared.has_tracing_layer)
     }
 
     pub(crate) fn writer(&self) -> Option<&Writer> {
@@ -236,13 +236,10 @@ impl Builder {
             clock: &CLOCK,
             automatic: self.automatic,
             follows_forks: true,
-        });
-        let owner = Arc::new(Owner {
-            shared,
-            source,
             #[cfg(feature = "tracing")]
             has_tracing_layer: false.into(),
         });
+        let owner = Arc::new(Owner { shared, source });
         upkeep::look_after(&owner.shared)?;
         Ok(Recorder(Some(owner)))
     }

@@ -1,13 +1,14 @@
-//! The `tracing` span that stands for a request of the server layer, so that `in_current_span()` leads back to it.
+//! The `tracing` span that stands for a request, so that `in_current_span()` leads back to it.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tracing::{Dispatch, Level, Metadata, Span};
 use tracing_core::callsite::DefaultCallsite;
 use tracing_core::metadata::Kind;
 
-use crate::{Recorder, TracingLayer};
+use crate::{Context, Recorder, TracingLayer, current};
 
 static CALLSITE: DefaultCallsite = DefaultCallsite::new(&METADATA);
 static METADATA: Metadata<'static> = tracing_core::metadata! {
@@ -36,9 +37,8 @@ pub fn note_seen() {
 ///
 /// A filter on another layer hides the span from that layer. No filter can hide it from ours, since tasks would then
 /// leave their traces unnoticed.
-#[cfg_attr(not(feature = "tower"), allow(dead_code))]
-pub fn begin(recorder: &Recorder) -> Span {
-    let has_layer = recorder.has_tracing_layer().is_some_and(|flag| flag.load(Relaxed));
+pub fn begin(has_layer: Option<&AtomicBool>) -> Span {
+    let has_layer = has_layer.is_some_and(|flag| flag.load(Relaxed));
     let new = |dispatch: &Dispatch| Span::new_with(&METADATA, &METADATA.fields().value_set(&[]), dispatch);
     tracing::dispatcher::get_default(|dispatch| {
         if !has_layer && !dispatch.is::<TracingLayer>() {
@@ -49,4 +49,13 @@ pub fn begin(recorder: &Recorder) -> Span {
         dispatch.enabled(&METADATA);
         Some(new(dispatch)).filter(|_| WAS_SEEN.get()).unwrap_or_else(|| new(dispatch))
     })
+}
+
+/// The span for code that `span` takes into its trace by hand. Code that is in that trace already needs none.
+pub fn for_scope_of(span: &mut crate::Span) -> Span {
+    let has_layer = span.visit.as_ref().is_some_and(|visit| visit.shared.has_tracing_layer.load(Relaxed));
+    if !has_layer || current::with_innermost(|context, _| context.trace_id()) == Context::trace_id(span) {
+        return Span::none();
+    }
+    span.as_current(|| begin(Some(&true.into())))
 }

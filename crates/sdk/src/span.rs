@@ -168,6 +168,11 @@ impl Span {
     }
 
     #[cfg(feature = "tracing")]
+    pub(crate) fn make_entry(&mut self) {
+        self.edit(Draft::make_entry);
+    }
+
+    #[cfg(feature = "tracing")]
     pub(crate) fn is_editable(&self) -> bool {
         self.draft.is_some()
     }

@@ -2,7 +2,10 @@
 
 use std::cell::Cell;
 use std::fmt::{self, Write};
+use std::panic::{self, AssertUnwindSafe};
+use std::thread;
 
+use backtrail_model::TraceId;
 use tracing::field::{Field, Visit};
 use tracing::span::{Attributes, Id, Record};
 use tracing::{Event, Level, Subscriber};
@@ -11,12 +14,14 @@ use tracing_subscriber::registry::LookupSpan;
 
 use crate::current::Late;
 use crate::fields::Fields;
+use crate::w3c::Traceparent;
 use crate::{Inbound, Kind, Link, Recorder, Span, Value, current, request_span, with_current};
 
 /// Records `tracing` spans inside a visit as its spans, and events as theirs.
 ///
 /// A span outside any visit begins one if its `otel.kind` is `server` or `consumer`, continuing the trace in its
-/// `traceparent` and `tracestate` fields if it has them. `otel.name`, `otel.status_code` and
+/// `traceparent` and `tracestate` fields if it has them. So does a consumer's span with a `traceparent` inside a visit.
+/// `otel.name`, `otel.status_code` and
 /// `otel.status_description` are understood too, and an event of level ERROR fails the `tracing` span around it.
 ///
 /// ```
@@ -30,6 +35,16 @@ pub struct TracingLayer {
     recorder: Recorder,
     max_level: Level,
     all_roots: bool,
+}
+
+/// The work in which a new span lies.
+#[derive(Clone, Copy, PartialEq)]
+enum Around {
+    Nothing,
+    /// An open visit of this trace.
+    Visit(TraceId),
+    /// A task that began in a visit, and has no recorded span.
+    Task,
 }
 
 impl TracingLayer {
@@ -49,9 +64,10 @@ impl TracingLayer {
         Self { all_roots: true, ..self }
     }
 
-    fn begin_visit(&self, attributes: &Attributes<'_>, is_any_kind: bool) -> Span {
-        if !is_any_kind && attributes.fields().field("otel.kind").is_none() {
-            return Span::default();
+    /// Begins a span under the work around it, unless its fields make it a new request.
+    fn begin(&self, attributes: &Attributes<'_>, around: Around, under: impl FnOnce() -> Span) -> Span {
+        if attributes.fields().field("otel.kind").is_none() && (around != Around::Nothing || !self.all_roots) {
+            return under();
         }
         Scratch::with(|scratch| {
             let (mut kind, [traceparent, tracestate]) = (None, &mut scratch.kept);
@@ -63,10 +79,21 @@ impl TracingLayer {
             };
             attributes.record(&mut Values(&mut scratch.text, note));
             let (name, inbound) = (attributes.metadata().name(), Inbound::new(traceparent, tracestate));
+            let sent = Traceparent::parse(traceparent.as_bytes()).map(|parent| parent.trace);
             match kind {
-                Some(Kind::Consumer) => self.recorder.visit(name, inbound.consumer()),
-                _ if is_any_kind || kind == Some(Kind::Server) => self.recorder.visit(name, inbound),
-                _ => Span::default(),
+                Some(Kind::Consumer) if around == Around::Nothing || sent.is_some() => {
+                    self.recorder.visit(name, inbound.consumer())
+                }
+                Some(Kind::Consumer) => {
+                    let mut span = under();
+                    span.make_entry();
+                    span
+                }
+                Some(Kind::Server) if !matches!(around, Around::Visit(trace) if sent.is_none_or(|sent| sent == trace)) => {
+                    self.recorder.visit(name, inbound)
+                }
+                _ if around == Around::Nothing && self.all_roots => self.recorder.visit(name, inbound),
+                _ => under(),
             }
         })
     }
@@ -88,18 +115,20 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
             }
             return;
         }
-        let mut span = match attributes.parent() {
+        let under_open = || match attributes.parent() {
             Some(parent) => edit_nearest(&registry, parent, |parent| parent.span(name)),
-            None if attributes.is_contextual() => current::child(name),
-            None => Span::default(),
+            None => current::child(name),
         };
-        if !span.is_recording() {
-            let late = late_work(&registry, id);
-            span = self.begin_visit(attributes, self.all_roots && late.is_none());
-            if let Some((_, late)) = late.filter(|_| !span.is_recording()) {
-                span = self.recorder.visit(name, late);
-            }
-        }
+        let open = match attributes.parent() {
+            Some(parent) => edit_nearest(&registry, parent, |parent| parent.trace_id()),
+            None if attributes.is_contextual() => current::with_innermost(|context, _| context.trace_id()),
+            None => TraceId::default(),
+        };
+        let mut span = match open.is_zero().then(|| late_work(&registry, id)) {
+            None => self.begin(attributes, Around::Visit(open), under_open),
+            Some(Some((_, late))) => self.begin(attributes, Around::Task, || self.recorder.visit(name, late)),
+            Some(None) => self.begin(attributes, Around::Nothing, Span::default),
+        };
         if let Some(data) = registry.span(id).filter(|_| span.is_recording()) {
             set_fields(&mut span, |visitor| attributes.record(visitor));
             data.extensions_mut().replace(span);
@@ -177,16 +206,25 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
         }
         // A span that is not recorded stands for its nearest ancestor that is, unless a nearer span is current already.
         let context = edit_nearest(&registry, id, |span| span.context());
-        let (is_in_visit, trace) = current::with_innermost(|current, _| (current.is_recording(), current.trace_id()));
+        let trace = current::with_innermost(|current, _| current.trace_id());
         if context.is_recording() && trace != context.trace_id() {
             current::enter(id.into_u64(), context, None);
-        } else if !is_in_visit && let Some((task, inbound)) = late_work(&registry, id) {
+        } else if !context.is_recording()
+            && let Some((task, inbound)) = late_work(&registry, id)
+            && inbound.trace != trace
+        {
             let late = Late { recorder: self.recorder.clone(), task, inbound };
             current::enter(id.into_u64(), context, Some(Box::new(late)));
         }
     }
 
-    fn on_exit(&self, id: &Id, _: Context<'_, S>) {
+    fn on_exit(&self, id: &Id, registry: Context<'_, S>) {
+        // A task that still has a clone of the span puts its end off until the panic is over.
+        if thread::panicking() {
+            let fail = || edit(&registry, id, |span| span.fail_unless_failed("panicked"));
+            // The panic may have poisoned the span's lock, and a second one here would abort the process.
+            let _ = panic::catch_unwind(AssertUnwindSafe(fail));
+        }
         current::exit(id.into_u64());
     }
 

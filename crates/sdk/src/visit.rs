@@ -23,7 +23,7 @@ use crate::w3c::{SAMPLED, Traceparent, own_value, split_tracestate};
 pub struct Inbound<'a> {
     traceparent: &'a [u8],
     tracestate: &'a [u8],
-    trace: TraceId,
+    pub(crate) trace: TraceId,
     is_new: bool,
     consumer: bool,
     from_outside: bool,

@@ -537,3 +537,46 @@ async fn a_download_that_its_client_pauses_at_once_shows_that_it_has_begun() {
     server.oneshot(Request::new(Body::empty())).await.unwrap().into_body().frame().await.unwrap().unwrap();
     assert_eq!(tree_of(&mut host, 1).await.matches("http send").count(), 1);
 }
+
+#[tokio::test]
+async fn tracings_current_span_leads_back_to_a_span_that_was_made_current_by_hand() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let mut visit = host.recorder.visit("request", Inbound::default());
+    let task = async { tokio::spawn(async { drop(info_span!("task")) }.in_current_span()).await.unwrap() };
+    tokio::spawn(task.in_span(visit.context())).await.unwrap();
+    visit.in_scope(tracing::Span::current).in_scope(|| drop(info_span!("job", otel.kind = "consumer")));
+    drop(visit);
+    assert_eq!(host.drain().tree(), "request\n  task\n  job\n");
+}
+
+#[test]
+fn a_job_that_another_request_runs_stays_in_its_own_trace() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let job = host.recorder.visit("queue", Inbound::default()).in_scope(|| debug_span!("job"));
+    host.recorder.visit("flush", Inbound::default()).in_scope(|| job.in_scope(|| drop(info_span!("work"))));
+    assert_eq!(host.drain().tree(), "queue\n  work\nflush\n");
+}
+
+#[test]
+fn a_consumers_span_fires_inside_another_span_and_in_its_messages_trace() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let mut poll = host.recorder.visit("poll", Inbound::default());
+    for traceparent in [&format!("00-{:032x}-{:016x}-01", 7, 8), ""] {
+        poll.in_scope(|| info_span!("job", otel.kind = "consumer", traceparent).in_scope(|| error!("bad")));
+    }
+    let fired = Vec::from_iter(host.drain().triggers.iter().map(|fired| fired.trace));
+    assert_eq!(fired, [7.into(), poll.trace_id()]);
+}
+
+#[test]
+fn a_panic_fails_a_tracing_span_that_a_task_keeps_open() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let job = info_span!("job", otel.kind = "consumer");
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.in_scope(|| panic!("bad message")))).unwrap_err();
+    drop(job);
+    assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
+}

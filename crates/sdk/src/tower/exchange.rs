@@ -251,7 +251,7 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
 
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
-        let polled = this.span.in_scope(|| this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
+        let polled = this.span.as_current(|| this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
         let Poll::Ready(frame) = polled else {
             // A body of no fixed length that waits is a stream.
             if let Some(status) = this.unannounced.take_if(|_| this.body.size_hint().exact().is_none()) {

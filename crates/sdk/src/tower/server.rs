@@ -82,7 +82,7 @@ impl Settings {
     fn tracing_span(&self) -> tracing::Span {
         match self.has_tracing_span {
             #[cfg(feature = "tracing")]
-            true => crate::request_span::begin(&self.recorder),
+            true => crate::request_span::begin(self.recorder.has_tracing_layer()),
             _ => tracing::Span::none(),
         }
     }
@@ -151,7 +151,7 @@ where
         if let Some(agent) = known.user_agent.and_then(|agent| str::from_utf8(agent.as_bytes()).ok()) {
             exchange.span.attribute("user_agent.original", agent);
         }
-        let future = exchange.span.in_scope(|| {
+        let future = exchange.span.as_current(|| {
             exchange.scope = self.settings.tracing_span();
             exchange.scope.in_scope(|| self.inner.call(request))
         });
@@ -218,7 +218,7 @@ where
         Local::prefetch();
         this.exchange.is_in_handler = true;
         let Exchange { span, scope, .. } = &mut *this.exchange;
-        let polled = span.in_scope(|| scope.in_scope(|| this.future.poll(task)));
+        let polled = span.as_current(|| scope.in_scope(|| this.future.poll(task)));
         this.exchange.is_in_handler = false;
         let result = ready!(polled);
         let mut response = result.inspect_err(|error| this.exchange.fail(OTHER, error))?;
