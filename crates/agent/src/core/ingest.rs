@@ -180,16 +180,15 @@ impl Agent {
                     {
                         self.visits.note_span(&header, process, now_ms);
                     }
-                    if header.flags & flag::TOP != 0 {
-                        self.count_request(&header, body, source, templates.templates);
-                    }
+                    let is_pushed =
+                        header.flags & flag::TOP != 0 && self.count_request(&header, body, source, templates.templates);
+                    let flags = header.flags | if is_pushed { flag::ENTRY } else { 0 };
                     let span = match body {
                         Body::Templated { template: number, values } => {
                             template = templates.adopt(&mut self.templates, number, values);
                             if let Some(number) = template
                                 && header.flags & flag::LINKS == 0
-                                && (!self.judge.wants(header.flags)
-                                    || self.judge_by_name(header.flags, source, number, values))
+                                && (!self.judge.wants(flags) || self.judge_by_name(flags, source, number, values))
                             {
                                 break 'span;
                             }
@@ -214,9 +213,9 @@ impl Agent {
                             self.dropped_links_ms = Some(now_ms);
                         }
                     }
-                    if self.judge.wants(header.flags) {
+                    if self.judge.wants(flags) {
                         let held = self.sources.get(source).expect("the source was just translated");
-                        let fired = self.judge.span(&Header { source, ..header }, span, &held.source, now_ms);
+                        let fired = self.judge.span(&Header { source, flags, ..header }, span, &held.source, now_ms);
                         flagged.extend(
                             fired.map(|fired| (header.trace, fired, self.judge.redactor().message_for_label(span))),
                         );

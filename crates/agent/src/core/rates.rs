@@ -33,6 +33,7 @@ const SHORTEST_MS: u64 = 500;
 const LONGEST_REPEAT_MS: i64 = 180_000;
 const LONGEST_NS: u64 = 86_400_000_000_000;
 const KIND_INTERNAL: u8 = 1;
+const KIND_SERVER: u8 = 2;
 
 #[derive(Default)]
 pub struct Rates {
@@ -61,6 +62,8 @@ struct Shortcut {
     row: Option<usize>,
     /// Set if they need no decoding: their kind, unless their values give it.
     outline: Option<Option<u8>>,
+    /// The first of them was a queue's delivery to a server inside the fleet.
+    is_delivery: bool,
 }
 
 impl Rates {
@@ -148,21 +151,35 @@ impl Rates {
 
 impl Agent {
     /// Counts a visit's own span. `templates` are those of its feed.
+    ///
+    /// Returns whether a queue has pushed this request with its message's trail. No caller then waits for it, so it must
+    /// be judged like an entry. Of a template's spans, only the first and those that fail are examined for that.
     #[inline(never)]
-    pub(super) fn count_request(&mut self, header: &Header, body: Body<'_>, source: u32, templates: &[Template]) {
+    pub(super) fn count_request(
+        &mut self,
+        header: &Header,
+        body: Body<'_>,
+        source: u32,
+        templates: &[Template],
+    ) -> bool {
         self.close_interval_if_due();
-        let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return };
+        let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return false };
+        let is_inner = header.flags & flag::ENTRY == 0;
         let key = |hash: u64| (held.generation, header.flags & flag::ENTRY != 0, hash);
         let (mut template, mut shortcut) = (None, None);
         if let Body::Templated { template: number, values } = body {
             template = templates.get(usize::from(number).wrapping_sub(1));
             shortcut = template.and_then(|template| rates.shortcuts.get(&key(template.id())).copied());
-            if let (Some(Shortcut { row, outline: Some(kind) }), Some(head)) = (shortcut, timing(values)) {
-                return rates.count(row, header, &SpanHead { kind: kind.unwrap_or(head.kind), ..head }, false);
+            if let (Some(Shortcut { row, outline: Some(kind), is_delivery: false }), Some(head)) =
+                (shortcut, timing(values))
+                && !(is_inner && header.flags & flag::FAILED != 0)
+            {
+                rates.count(row, header, &SpanHead { kind: kind.unwrap_or(head.kind), ..head }, false);
+                return false;
             }
             rates.decoded.clear();
             if inline::decode(templates, number, values, &mut rates.decoded).is_err() {
-                return;
+                return false;
             }
         }
         let decoded = std::mem::take(&mut rates.decoded);
@@ -175,15 +192,21 @@ impl Agent {
         let row = rates.shortcuts.get(&by_name).map(|shortcut| shortcut.row).unwrap_or_else(|| {
             let names = self.judge.cause("", span, &held.source);
             let row = rates.row(names.service, self.settings.key.operation(&names.operation), by_name.1);
-            rates.shortcuts.insert(by_name, Shortcut { row, outline: None });
+            rates.shortcuts.insert(by_name, Shortcut { row, outline: None, is_delivery: false });
             row
         });
+        let has_failed = has_failed(span);
+        let is_delivery = is_inner
+            && head.kind == KIND_SERVER
+            && (has_failed || shortcut.is_none_or(|shortcut| shortcut.is_delivery))
+            && self.judge.is_delivery(&held.source.service, span);
         if let Some(template) = template.filter(|_| shortcut.is_none()) {
             let outline = template.outline(is_status_key).map(|(_, kind)| kind);
-            rates.shortcuts.insert(key(template.id()), Shortcut { row, outline });
+            rates.shortcuts.insert(key(template.id()), Shortcut { row, outline, is_delivery });
         }
-        rates.count(row, header, &head, has_failed(span));
+        rates.count(row, header, &head, has_failed);
         rates.decoded = decoded;
+        is_delivery
     }
 
     #[inline]

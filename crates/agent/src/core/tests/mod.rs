@@ -3,6 +3,7 @@
 mod backoff;
 mod behind;
 mod clocks;
+mod full_rings;
 mod handover;
 mod history;
 mod kills;

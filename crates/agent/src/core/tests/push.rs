@@ -5,15 +5,20 @@ use backtrail_model::record::flag;
 
 use super::*;
 
-fn request(name: &str, key: &str, text: &str) -> Vec<u8> {
+fn server_span(name: &str, key: &str, text: &str) -> Vec<u8> {
     let (mut span, mut pair, mut value) = (Vec::new(), Vec::new(), Vec::new());
     write_field(&mut value, 1, Value::Bytes(text.as_bytes()));
     write_field(&mut pair, 1, Value::Bytes(key.as_bytes()));
     write_field(&mut pair, 2, Value::Bytes(&value));
+    write_field(&mut span, 6, Value::Varint(2));
     for (number, bytes) in [(2, &[7; 8][..]), (4, &[9; 8]), (5, name.as_bytes()), (9, &pair)] {
         write_field(&mut span, number, Value::Bytes(bytes));
     }
-    record(1, 5, flag::ENTRY | flag::TOP, Body::Span(&span))
+    span
+}
+
+fn request(name: &str, key: &str, text: &str) -> Vec<u8> {
+    record(1, 5, flag::ENTRY | flag::TOP, Body::Span(&server_span(name, key, text)))
 }
 
 #[test]
@@ -32,4 +37,25 @@ fn a_request_is_a_delivery_if_its_span_shows_it_or_a_rule_declares_it() {
         rig.ask(0, 1, Class::Error);
         assert_eq!(rig.pieces()[0].deliveries, Vec::from_iter(is_delivery.then_some(5)), "{name} {value}");
     }
+}
+
+#[test]
+fn a_delivery_that_fails_fires_though_it_came_with_a_trail() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    for (trace, agent, status) in [(1, "Google-Cloud-Tasks", 0), (2, "Google-Cloud-Tasks", 2), (3, "curl/8.5.0", 2)] {
+        let mut span = server_span("POST /quote", "user_agent.original", agent);
+        write_field(&mut span, 15, Value::Bytes(&[3 << 3, status]));
+        rig.record(&[record(trace, 5, flag::AUTOMATIC | flag::TOP, Body::Span(&span))]);
+    }
+    assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [false, true, false]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only its span")]
+fn known_issue_a_delivery_that_hangs_fires_though_it_came_with_a_trail() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.set_rules(Rules::parse("[[push]]\nservice = \"rates\"").unwrap());
+    rig.record(&[begin(1, 5, flag::AUTOMATIC)]);
+    rig.wait(HORIZON_MS / 2 + 2_000);
+    assert!(rig.is_pinned(1), "KNOWN ISSUE: only its span shows that a request is a delivery");
 }
