@@ -19,4 +19,7 @@ The reset code that tells the two apart was thought to be out of reach, but the 
 
 **Before the first answer.** There the span's record now waits the 25 ms, and is then written once, as `cancelled` or as failed. Exporters get the span at once, with the code `CANCELLED`.
 
-**What is left.** A cancel whose reset is over 25 ms behind fires `failed`. A client that gives up within 25 ms of the abort makes it `cancelled`, or hides it after the first answer.
+**A late reset.** A cancel whose reset was over 25 ms behind fired `failed`. After those 25 ms the plug-in now pings the client, whose answer cannot overtake the reset: "a gRPC loop whose client's reset is delayed on its way has not failed".
+A ping in place of the wait would be too quick behind a proxy, which answers it itself.
+
+**What is left.** A client that gives up within 25 ms and one round trip of the abort makes it `cancelled`, or hides it after the first answer. It sends the same frames as a plain cancel.

@@ -10,6 +10,7 @@
 | A short body behind another response fired nothing. | The earlier response's bytes were counted as its own. | The count begins when it gets the socket. |
 | A quick span threw if its parent was a string. | `#field in value` throws for a primitive. | The type is checked first. |
 
-**Left as in 0.5.0.** The stock instrumentation never ends the span of a call that gets `abort()` before it has a socket. Its visit runs until that span is collected, and the call is `unanswered`.
+**An early abort.** The stock instrumentation never ends the span of a call that gets `abort()` before it has a socket. Its visit ran until that span was collected, and the call was `unanswered`.
+The plug-in now records an empty reply for a request that is destroyed without a socket, and ends an aborted one's span: "a call that is aborted before it has a socket has its reply, and ends".
 
 **Tests.** In `plugins/node/test`: the last two of `responses.test.js`, "a gRPC stream whose write fails" and "a parent that is no span context".

@@ -16,4 +16,5 @@ Both servers were also run under their stock instrumentation, on asyncio and uvl
 
 **Under TLS on uvloop.** That loop reports no end of file, and calls back in the same way whichever side closed, so a handler that closed and returned later fired nothing. There `request.transport` is now a proxy that notes
 `close` and `abort`. The test has a stand-in transport. Real uvloop was run once: both ways of closing failed, and none of six cases did in which the client left first by a FIN, a reset or a TLS alert.
-A handler that closes through `request.protocol.transport`, or from another task's context, is still not seen.
+That missed a handler that closed through `request.protocol.transport`, or from another task. The protocol itself now holds the proxy while a request runs:
+`test_an_aiohttp_request_under_tls_has_failed_if_another_task_closes_its_protocols_transport`.

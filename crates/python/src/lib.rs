@@ -29,7 +29,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         activation::Activation, hub::Hub, outlet::Outlet, outlet::Relay, place::Place, process::claim_interpreter,
-        process::is_in_uwsgi, span::Span, tracer::OwnOrigin, tracer::Tracer,
+        process::environment, process::is_in_uwsgi, span::Span, tracer::OwnOrigin, tracer::Tracer,
     };
 
     pub(crate) fn number(trace: TraceId) -> u128 {

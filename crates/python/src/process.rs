@@ -1,6 +1,8 @@
 //! The program in which Python runs, which may be a server that embeds it.
 #![allow(unsafe_code)]
 
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::sync::OnceLock;
 
 use pyo3::ffi;
@@ -20,4 +22,10 @@ pub fn claim_interpreter() -> bool {
 pub fn is_in_uwsgi() -> bool {
     // SAFETY: the name ends with a zero, and the address is not used.
     !unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"uwsgi_fork".as_ptr()) }.is_null()
+}
+
+/// What a child would inherit. Unlike `os.environ`, it has what C code and `os.putenv` have set.
+#[pyfunction]
+pub fn environment() -> HashMap<OsString, OsString> {
+    std::env::vars_os().collect()
 }

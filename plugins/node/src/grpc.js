@@ -30,7 +30,7 @@ const leftUnanswered = new WeakSet();
 /** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted before their first message, and whether a reset followed. */
 const abortedUnanswered = new WeakMap();
 
-/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number, closed?: boolean, destroyed?: boolean, respond(headers: object, options?: object): void}}} Transport The call beneath a handler's, or an interceptor's. */
+/** @typedef {{sendStatus?(status: {code: number}): void, nextCall?: Transport, stream?: {rstCode?: number, session?: import("node:http2").Http2Session, closed?: boolean, destroyed?: boolean, respond(headers: object, options?: object): void}}} Transport The call beneath a handler's, or an interceptor's. */
 /** @typedef {import("node:stream").Duplex & {cancelled?: boolean, call?: Transport, metadata?: Metadata}} Call */
 /** @typedef {{get(key: string): unknown[]}} Metadata */
 /** @typedef {{onReceiveMetadata(metadata: Metadata): void, onReceiveMessage(message: unknown): void, onReceiveStatus(status: {metadata?: Metadata}): void}} Listener */
@@ -47,6 +47,19 @@ function baseOf(call) {
   let base = call.call;
   while (base?.nextCall) base = base.nextCall;
   return base;
+}
+
+/**
+ * Whether a reset follows the end of a stream's requests. One that is delayed on its way still comes before a ping's answer.
+ * @param {Transport["stream"]} stream
+ * @returns {Promise<boolean>}
+ */
+async function awaitReset(stream) {
+  // A timer can run before the reset that has arrived is read.
+  await new Promise((resolve) => setTimeout(setImmediate, RESET_WAIT_MS, resolve));
+  const session = stream?.rstCode ? undefined : stream?.session;
+  if (session && !session.destroyed) await new Promise((resolve) => (session.ping(resolve), setTimeout(resolve, ANSWER_WAIT_MS).unref()));
+  return Boolean(stream?.rstCode);
 }
 
 /**
@@ -128,9 +141,7 @@ function watchCall(span, call, answer, { onLateFailure }) {
   /** @type {(error: unknown) => void} */
   const holdAbort = (error) => {
     if (answer || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
-    // A timer can run before the reset that has arrived is read.
-    /** @type {Promise<boolean>} */
-    const isReset = new Promise((resolve) => setTimeout(setImmediate, RESET_WAIT_MS, () => resolve(Boolean(baseOf(call)?.stream?.rstCode))));
+    const isReset = awaitReset(baseOf(call)?.stream);
     if (response?.headersSent) void isReset.then((isReset) => isReset || fail(error));
     else abortedUnanswered.set(span, isReset);
     leave(Date.now());

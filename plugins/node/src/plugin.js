@@ -109,9 +109,9 @@ function start() {
     guarded((lines, tracestate) => installed?.link.outlet()?.signedParent(lines, tracestate), countLoss),
   );
   /** @type {(tracestate: string) => void} Undici's stock instrumentation does not end the span of an upgrade. */
-  const endUpgraded = (tracestate) => installed?.recorder.reply(tracestate, "", false)?.end();
+  const endCall = (tracestate) => installed?.recorder.reply(tracestate, "", false)?.end();
   // Subscribers are called in order, and the instrumentation's ends the span of a failed call.
-  watchReplies((tracestate, trail, isProxied) => installed?.recorder.reply(tracestate, trail, isProxied), endUpgraded, countLoss);
+  watchReplies((tracestate, trail, isProxied) => installed?.recorder.reply(tracestate, trail, isProxied), endCall, countLoss);
   watchUndici(countLoss);
   let hasWarned = false;
   watchUntraced((callers) => {

@@ -3,6 +3,7 @@
 
 const channels = require("node:diagnostics_channel");
 const { errorMonitor } = require("node:events");
+const { ClientRequest } = require("node:http");
 const { guarded } = require("./guard.js");
 const { REPLY_HEADER, noteCalleesError } = require("./http.js");
 
@@ -47,10 +48,10 @@ function takeTrail(response) {
  * Reports each response to a traced request, and takes its trail off so that a proxying handler cannot pass it on.
  * A failure to connect is reported as a response with no trail, since that call can have no receiver running on.
  * @param {(tracestate: string, header: string, proxied: boolean) => void} onReply
- * @param {(tracestate: string) => void} onUpgrade
+ * @param {(tracestate: string) => void} onUnended For a call that is over, and whose span no instrumentation ends.
  * @param {() => void} countLoss
  */
-function watchReplies(onReply, onUpgrade, countLoss) {
+function watchReplies(onReply, onUnended, countLoss) {
   /** @type {(name: string, hook: (message: unknown) => void) => void} */
   const subscribe = (name, hook) => channels.subscribe(name, guarded(hook, countLoss));
   subscribe("http.client.response.finish", (message) => {
@@ -65,11 +66,18 @@ function watchReplies(onReply, onUpgrade, countLoss) {
     // No channel tells of an upgrade, and a listener for one would keep its connection open.
     request.prependListener("close", () => request.res?.upgrade && noteUpgrade(String(request.getHeader("tracestate")), "", false));
   });
+  // Nothing of a request without a socket has been sent. After `abort`, no event ends its span.
+  const noteUnsent = guarded((/** @type {ClientRequest} */ request) => (request.aborted ? onUnended : onReply)(String(request.getHeader("tracestate")), "", false), countLoss);
+  const stockDestroy = ClientRequest.prototype.destroy;
+  ClientRequest.prototype.destroy = function (error) {
+    if (!this.destroyed && !this.socket) noteUnsent(this);
+    return stockDestroy.call(this, error);
+  };
   subscribe("undici:request:create", (message) => {
     const { request } = /** @type {{request: {headers: unknown[], upgrade?: unknown}}} */ (message);
     // No channel tells of this upgrade either. The method's name depends on the version.
     for (const name of request.upgrade ? ["onUpgrade", "onRequestUpgrade"] : []) {
-      const [stock, note] = [Reflect.get(request, name), guarded(() => onUpgrade(undiciTracestate(request) ?? ""), countLoss)];
+      const [stock, note] = [Reflect.get(request, name), guarded(() => onUnended(undiciTracestate(request) ?? ""), countLoss)];
       /** @type {(...answer: unknown[]) => unknown} */
       const upgrade = (...answer) => {
         queueMicrotask(note);

@@ -125,3 +125,8 @@ knownIssue("a_call_through_a_bundled_copy_of_the_propagator_is_counted", "no fil
   assert.ok(headers.traceparent);
   if (!outlines().flat().includes("call request")) throw issue;
 });
+
+test("a call that is aborted before it has a socket has its reply, and ends", () => {
+  require("node:http").get(`http://${running.address}/`).on("error", () => {}).abort();
+  assert.deepEqual(outlines().at(-1), ["entry", "reply indirect", "end 3"]);
+});

@@ -4,6 +4,7 @@ const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const { test } = require("node:test");
 const { SpanKind, propagation } = require("@opentelemetry/api");
+const { knownIssue } = require("./known-issue.js");
 const { outlines, recorded, running, stamps, tracer, under } = require("./sdk.js");
 const VECTORS = require("../../../docs/trail-vectors.json");
 
@@ -142,7 +143,7 @@ test("a gRPC stream whose pipeline breaks since its client has left has not fail
 });
 
 /** Calls an echo that reads with `for await`, and stops the request at its first answer. Gives the status codes once `isOver`. */
-async function stoppedEcho(stop, isOver, isSilent = false) {
+async function stoppedEcho(stop, isOver, isSilent = false, createConnection = undefined) {
   const [grpc, same] = [require("@grpc/grpc-js"), (bytes) => bytes];
   const [own, method] = [new grpc.Server(), { path: "/S/echo", requestStream: true, responseStream: true }];
   let closed;
@@ -157,7 +158,7 @@ async function stoppedEcho(stop, isOver, isSilent = false) {
   };
   own.addService({ echo: { ...method, requestDeserialize: same, responseSerialize: same } }, { echo });
   const port = await require("node:util").promisify(own.bindAsync.bind(own))("127.0.0.1:0", grpc.ServerCredentials.createInsecure());
-  const session = require("node:http2").connect(`http://127.0.0.1:${port}`);
+  const session = require("node:http2").connect(`http://127.0.0.1:${port}`, { createConnection });
   const request = session.request({ ":method": "POST", ":path": method.path, "content-type": "application/grpc", te: "trailers" });
   if (isSilent) stop(request);
   else request.once("data", () => stop(request)).write(Buffer.alloc(5));
@@ -211,6 +212,31 @@ test("a gRPC loop whose client cancels before its first answer has not failed", 
   };
   assert.ok(!(await stoppedEcho(isBegun, hasEnded, true)).includes(2));
   assert.deepEqual(outlines().at(-1), ["cancelled", "end 1"]);
+});
+
+test("a gRPC loop whose client's reset is delayed on its way has not failed", async () => {
+  const { setTimeout: sleep } = require("node:timers/promises");
+  const RESET_HEAD = Buffer.from([0, 0, 4, 3, 0, 0, 0, 0, 1]);
+  const connect = ({ port }) => {
+    const socket = require("node:net").connect({ port, host: "127.0.0.1", noDelay: true }).on("error", () => {});
+    const write = async (bytes, _, done) => {
+      const cut = Math.max(bytes.indexOf(RESET_HEAD), 0);
+      socket.write(bytes.subarray(0, cut));
+      if (bytes.includes(RESET_HEAD)) await sleep(200);
+      socket.write(bytes.subarray(cut), () => done());
+    };
+    const delaying = new (require("node:stream").Duplex)({ read() {}, write });
+    socket.on("data", (bytes) => delaying.push(bytes));
+    return delaying;
+  };
+  const cancel = (request) => request.close(require("node:http2").constants.NGHTTP2_CANCEL);
+  assert.ok(!(await stoppedEcho(cancel, (closed) => closed.then(() => sleep(500)), false, connect)).includes(2));
+});
+
+knownIssue("a_grpc_loop_that_aborts_its_call_has_failed_though_its_client_gives_up_at_once", "that looks like a cancel", async (_, issue) => {
+  const giveUp = (request) => request.end().close(require("node:http2").constants.NGHTTP2_CANCEL);
+  const codes = await stoppedEcho(giveUp, (closed) => closed.then(() => require("node:timers/promises").setTimeout(200)));
+  if (!codes.includes(2)) throw issue;
 });
 
 test("a gRPC stream is marked once it has sent a message", async () => {

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 from google.protobuf.json_format import MessageToDict
 from google.protobuf.message import DecodeError
+from opentelemetry import context
 from opentelemetry.proto.trace.v1.trace_pb2 import TracesData
 from opentelemetry.sdk.trace import SpanLimits, TracerProvider
 from opentelemetry.sdk.trace.export import SimpleSpanProcessor
@@ -22,6 +23,10 @@ KEY = "000102030405060708090a0b0c0d0e0f"
 SIGNATURE = "tCsnL6uw"
 TRAIL = "100000000000000aa1.CALLERCALLER"
 INBOUND = {"traceparent": f"00-{'ab' * 16}-00000000000000aa-00", "tracestate": f"other=1,bt={TRAIL}{SIGNATURE}"}
+
+
+class KnownIssue(Exception):
+    """The one way in which a test of a known issue is expected to fail."""
 
 
 def spans_in(request):
@@ -79,6 +84,14 @@ def agent(tmp_path, monkeypatch):
     agent = start_agent(tmp_path)
     yield agent
     agent.shutdown()
+
+
+@pytest.fixture(autouse=True)
+def own_context():
+    """A test that takes an item from a queue leaves the item's giver in its thread's context."""
+    token = context.attach(context.get_current())
+    yield
+    context.detach(token)
 
 
 @pytest.fixture(scope="session")

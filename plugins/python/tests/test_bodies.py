@@ -543,13 +543,13 @@ def test_an_aiohttp_handler_that_hangs_up_on_its_client_has_failed(sdk, sent, le
     assert (failures(sdk), open_visits(sdk)) == (failed, 0)
 
 
-def lose_tls_as_uvloop_does(sdk, closes, lingers):
+def lose_tls_as_uvloop_does(sdk, closes, lingers, close=lambda request: request.transport.close()):
     """It reports the loss of a TLS connection in the same way, whichever side has closed it."""
 
     async def handle(request):
         with sdk.tracer.start_as_current_span("GET", kind=trace.SpanKind.SERVER):
             if closes:
-                request.transport.close()
+                close(request)
             transport.is_closing.return_value = True
             if lingers or not closes:
                 loop.call_soon(connection.connection_lost, None, context=contextvars.Context())
@@ -576,6 +576,28 @@ def lose_tls_as_uvloop_does(sdk, closes, lingers):
 def test_an_aiohttp_request_under_tls_has_failed_only_if_its_handler_hung_up(sdk, closes, lingers):
     lose_tls_as_uvloop_does(sdk, closes, lingers)
     assert failures(sdk) == closes
+
+
+def test_an_aiohttp_request_under_tls_has_failed_if_another_task_closes_its_protocols_transport(sdk):
+    lose_tls_as_uvloop_does(
+        sdk, True, True, lambda request: contextvars.Context().run(request.protocol.transport.close)
+    )
+    assert failures(sdk) == 1
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_an_asgi_server_that_refuses_a_short_body_fails_its_request_unless_the_client_has_left(sdk, has_left):
+    async def app(scope, receive, send):
+        await send({"type": "http.response.start", "status": 200})
+        await receive()
+        await send({"type": "http.response.body"})
+
+    receive = AsyncMock(return_value={"type": "http.disconnect" if has_left else "http.request"})
+    with pytest.raises(ValueError):
+        asyncio.run(
+            traced(sdk, app)(dict(SCOPE), receive, AsyncMock(side_effect=[None, ValueError("too little data")]))
+        )
+    assert failures(sdk) == (not has_left)
 
 
 @pytest.mark.parametrize("close", ["close", "stream.close"])

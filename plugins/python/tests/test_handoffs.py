@@ -12,7 +12,7 @@ import sys
 import threading
 import weakref
 
-import gevent
+import gevent.queue
 import pytest
 from conftest import stamps
 from opentelemetry.trace import SpanKind, get_current_span
@@ -245,3 +245,28 @@ def test_a_forked_child_stays_in_its_requests_trace_until_something_else_gives_i
     traces = {span["name"]: span["traceId"] for span in sdk.recorded() if "name" in span}
     assert traces["own job"] == traces["request"] != traces["later job"]
     assert related(sdk) == [("request", "later job")]
+
+
+@pytest.mark.parametrize("kind", ["SimpleQueue", "gevent.SimpleQueue", "gevent.JoinableQueue", "gevent.Channel"])
+def test_a_job_from_a_queue_that_is_written_in_c_is_related_to_its_request(sdk, kind):
+    def work():
+        for _ in range(2):
+            job(sdk, jobs.get())
+
+    if kind == "SimpleQueue":
+        jobs, worker = queue.SimpleQueue(), threading.Thread(target=work)
+        worker.start()
+    else:
+        jobs, worker = getattr(gevent.queue, kind.removeprefix("gevent."))(1), gevent.spawn(work)
+    for request in ("first", "second"):
+        with sdk.tracer.start_as_current_span(request):
+            jobs.put(f"{request} job")
+    worker.join()
+    assert related(sdk) == [("first", "first job"), ("second", "second job")]
+    assert issubclass(gevent.queue.LifoQueue, gevent.queue.Queue)
+
+
+def test_a_program_that_a_request_runs_is_related_to_it(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        subprocess.run([sys.executable, "-c", SPAWNING.partition("if __name__")[0] + "job()"], check=True, timeout=120)
+    assert related(sdk) == [("request", "job")]

@@ -105,6 +105,8 @@ def _known_chunks(body: Any) -> list[object] | None:
 class _Reply:
     #: An ASGI response lacks its last message, and perhaps its first.
     is_unfinished = False
+    #: The server has raised for a part of the body that came after its client had left.
+    is_excused = False
 
 
 class _Body:
@@ -223,7 +225,15 @@ class _Watcher:
                     self._check_length(spans[0], sent, _promised(method, status, texts))
             # If `send` raises, the client may have left.
             reply.is_unfinished = False
-            result = await send(message)
+            try:
+                result = await send(message)
+            except Exception:
+                # Hypercorn refuses the end of a body that a middleware has cut short for that reason.
+                span = spans[0] if spans and clients.has_left() else None
+                if isinstance(span, RecordedSpan) and span.status.is_unset and kind == "http.response.body":
+                    reply.is_excused = True
+                    span._place.excuse()
+                raise
             reply.is_unfinished = kind in _ASGI_BEFORE_BODY or bool(message.get("more_body"))
             return result
 
@@ -295,7 +305,7 @@ class _Watcher:
             try:
                 result = await stock_call(middleware, scope, clients.watch_asgi(receive), send)
             except Exception as error:
-                for span in own:
+                for span in () if reply.is_excused else own:
                     self._processor.fail_late(span, error)
                 raise
             if own and reply.is_unfinished and not clients.has_left():

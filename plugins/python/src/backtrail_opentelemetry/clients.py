@@ -21,8 +21,6 @@ class HangUpError(Exception):
 class Client:
     has_left: bool = False
     has_tls: bool = False
-    #: aiohttp's protocol object.
-    connection: object = None
     #: The handler has closed its transport while that was open.
     is_closed_here: bool = False
     #: The server has closed the connection first.
@@ -41,7 +39,6 @@ _CURRENT: ContextVar[Client | None] = ContextVar("backtrail-client", default=Non
 
 def install() -> None:
     on_import("aiohttp.web_protocol", _watch_aiohttp)
-    on_import("aiohttp.web_request", _watch_tls_transports)
 
 
 def has_left() -> bool:
@@ -85,14 +82,19 @@ def _watch_aiohttp(module: ModuleType) -> None:
         return connection.transport is not None and not connection.transport.is_closing()
 
     @functools.wraps(stock_handle)
-    async def handle(connection: Any, *args: Any, **kwargs: Any) -> Any:
+    async def handle(connection: Any, request: Any, *args: Any, **kwargs: Any) -> Any:
         client = clients[connection] = Client(has_left=not (is_open(connection) or connection._force_close))
         client.has_tls = is_open(connection) and connection.transport.get_extra_info("sslcontext") is not None
-        client.connection = connection
+        transport = connection.transport
+        # A tunnel may go to `start_tls`, which takes no proxy.
+        if client.has_tls and not isinstance(transport, asyncio.BaseTransport) and request.method != "CONNECT":
+            connection.transport = _WatchedTransport(transport, client)
         _CURRENT.set(client)
         try:
-            return await stock_handle(connection, *args, **kwargs)
+            return await stock_handle(connection, request, *args, **kwargs)
         finally:
+            if type(connection.transport) is _WatchedTransport:
+                connection.transport = transport
             # Without a manager, the connection has been lost already.
             if client.on_dismissed is None or connection._manager is None:
                 clients.pop(connection, None)
@@ -124,6 +126,8 @@ def _watch_aiohttp(module: ModuleType) -> None:
 
 
 class _WatchedTransport(wrapt.ObjectProxy):  # type: ignore[type-arg]
+    """Under TLS, uvloop reports a loss in the same way whichever side closed. Its transports cannot be patched."""
+
     def __init__(self, transport: object, client: Client) -> None:
         super().__init__(transport)
         self._self_client = client
@@ -135,18 +139,3 @@ class _WatchedTransport(wrapt.ObjectProxy):  # type: ignore[type-arg]
     def abort(self) -> None:
         self._self_client.is_closed_here |= not self.is_closing()
         self.__wrapped__.abort()
-
-
-def _watch_tls_transports(module: ModuleType) -> None:
-    """Under TLS, uvloop reports a loss in the same way whichever side closed. Its transports cannot be patched."""
-    stock = module.BaseRequest.transport
-
-    def transport(request: Any) -> object:
-        found, client = stock.__get__(request), _CURRENT.get()
-        if found is None or isinstance(found, asyncio.BaseTransport) or not (client and client.has_tls):
-            return found
-        # A handler may close another request's connection. A tunnel may go to `start_tls`, which takes no proxy.
-        is_watched = client.connection is request.protocol and request.method != "CONNECT"
-        return _WatchedTransport(found, client) if is_watched else found
-
-    module.BaseRequest.transport = property(transport)

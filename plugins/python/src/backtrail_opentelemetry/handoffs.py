@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from opentelemetry.context import Context, create_key, get_value, set_value
-from opentelemetry.trace import SpanContext
+from opentelemetry.trace import SpanContext, get_current_span
 
 #: The agent follows no more links than this, and a worker would otherwise link every later job.
 _MOST_LINKED = 32
@@ -21,6 +21,10 @@ _STARTER, _GIVER = create_key("backtrail-starter"), create_key("backtrail-giver"
 class _Handoff:
     span: SpanContext
     linked: Iterator[int] = field(default_factory=itertools.count)
+
+
+def current() -> SpanContext:
+    return get_current_span().get_span_context()
 
 
 def started_by(starter: SpanContext) -> Context:

@@ -5,7 +5,7 @@ import weakref
 
 from opentelemetry.sdk.trace import Tracer, TracerProvider
 
-from . import patches, pools, quick, servers, spans, tasks, tracers, w3c, workers
+from . import patches, pools, queues, quick, servers, spans, tasks, tracers, w3c, workers
 from .headers import CAPTURE_SETTING, PROXY_HEADERS, REPLY_HEADER
 from .processor import Processor
 
@@ -43,6 +43,7 @@ def _patch_libraries(processor: Processor, tracer: Tracer) -> None:
     quick.install()
     servers.install(processor)
     pools.install()
+    queues.install()
     workers.install()
     tasks.install(processor, tracer)
     captured = [os.environ.get(CAPTURE_SETTING), REPLY_HEADER, *PROXY_HEADERS]
