@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -190,4 +192,27 @@ func TestACallToAWSIsAnsweredByItsStatus(t *testing.T) {
 	span.SetStatus(codes.Error, "")
 	span.End()
 	assert.Contains(t, agent.log(), "reply indirect 1 ; end 3")
+}
+
+func TestAStartRemovesOnlyDeadSpoolsAndCountsTheirFailures(t *testing.T) {
+	agent := start(t)
+	agent.record(t.Context(), codes.Ok)
+	agent.record(t.Context(), codes.Error)
+	agent.record(t.Context(), codes.Unset, trace.WithAttributes(attribute.Int("http.response.status_code", 503)))
+	_, open := agent.tracer.Start(t.Context(), "dies")
+	defer open.End()
+	live, _ := filepath.Glob(agent.folder + "/*.spool")
+	require.NoError(t, os.WriteFile(agent.folder+"/dead.spool", agent.spool(), 0o600))
+	newest, err := os.Create(agent.folder + "/newest.spool")
+	require.NoError(t, err)
+	defer newest.Close()
+	require.NoError(t, syscall.Fallocate(int(newest.Fd()), 0, 0, 257<<20))
+	require.NoError(t, os.Chtimes(newest.Name(), time.Time{}, time.Now().Add(time.Hour)))
+
+	startWithFolder(t, agent.folder)
+	left, _ := filepath.Glob(agent.folder + "/*.spool")
+	require.Len(t, left, 2)
+	require.Contains(t, left, live[0])
+	fresh, _ := os.ReadFile(left[1-slices.Index(left, live[0])])
+	assert.EqualValues(t, 3, binary.LittleEndian.Uint32(fresh[12:]))
 }

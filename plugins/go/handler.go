@@ -2,10 +2,7 @@ package backtrail
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
-	"runtime/debug"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
@@ -67,21 +64,10 @@ func serve(next http.Handler, response *response, r *http.Request, ownsSpan bool
 	defer func() {
 		// A panic that is raised again here keeps its stack.
 		problem := recover()
-		hasClientLeft := errors.Is(r.Context().Err(), context.Canceled)
-		switch {
-		case hasReturned:
-			if response.finish(); response.isShort() && !hasClientLeft {
-				fail(span, "ShortResponse", "the response ended before its Content-Length")
-			}
-		case problem == http.ErrAbortHandler && hasClientLeft:
-			response.noteCancellation()
-		default:
-			fail(span, "panic", fmt.Sprint(problem))
-			span.AddEvent("exception", trace.WithAttributes(
-				attribute.String("exception.type", fmt.Sprintf("%T", problem)),
-				attribute.String("exception.message", fmt.Sprint(problem)),
-				attribute.String("exception.stacktrace", string(debug.Stack())),
-			))
+		if hasReturned || problem == http.ErrAbortHandler {
+			response.finish(hasReturned)
+		} else {
+			response.request.Panic(problem)
 		}
 		if ownsSpan {
 			endRequest(span, r, response)

@@ -7,15 +7,25 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/felixge/httpsnoop"
 
 	"backtrail/internal/trail"
 	"backtrail/internal/visits"
+)
+
+// The sizes of net/http's buffers, which hold a response until it is flushed or outgrows them.
+const (
+	http1Buffers = 6 << 10
+	http2Buffer  = 4 << 10
+	// sniffLen is how much ReadFrom copies before it flushes, on a connection without TLS.
+	sniffLen = 512
 )
 
 var (
@@ -26,19 +36,29 @@ var (
 
 // response watches what a handler writes, and adds the trail to its header.
 type response struct {
-	request    visits.Request
-	stock      http.ResponseWriter
-	ctx        context.Context
-	tracestate string
-	isHead     bool
-	status     atomic.Int32
+	request                visits.Request
+	stock                  http.ResponseWriter
+	ctx                    context.Context
+	tracestate             string
+	isHead, isHTTP2, isTLS bool
+	deadline               deadline
+	status                 atomic.Int32
 	// declared is the Content-Length that the handler owes.
 	declared, written atomic.Int64
+	// flushed is how much had been written at the last flush.
+	flushed atomic.Int64
+	// hasSent says that the client has been sent something. Until then the request may still hang or be cancelled.
+	hasSent, isCancelled, hasTimedOut atomic.Bool
 }
 
 func newResponse(request visits.Request, w http.ResponseWriter, r *http.Request) *response {
 	tracestate := strings.Join(r.Header["Tracestate"], ",")
-	return &response{request: request, stock: w, ctx: r.Context(), tracestate: tracestate, isHead: r.Method == http.MethodHead}
+	made := &response{request: request, stock: w, ctx: r.Context(), tracestate: tracestate}
+	made.isHead, made.isHTTP2, made.isTLS = r.Method == http.MethodHead, r.ProtoMajor == 2, r.TLS != nil
+	if server, found := r.Context().Value(http.ServerContextKey).(*http.Server); found && server.WriteTimeout > 0 {
+		made.deadline.set(time.Now().Add(server.WriteTimeout))
+	}
+	return made
 }
 
 // begin runs just before the header is fixed.
@@ -47,7 +67,6 @@ func (r *response) begin(status int) {
 	if isInterim || r.status.Load() != 0 {
 		return
 	}
-	r.noteCancellation()
 	r.status.Store(int32(status))
 	header, address := r.stock.Header(), ""
 	if local, isTCP := r.ctx.Value(http.LocalAddrContextKey).(*net.TCPAddr); isTCP && r.tracestate != "" {
@@ -55,26 +74,104 @@ func (r *response) begin(status int) {
 	}
 	// A proxying handler may have copied a callee's trail.
 	delete(header, replyHeader)
-	if reply := r.request.Respond(status, r.tracestate, address); reply != "" {
+	if reply := r.request.Trail(r.tracestate, address); reply != "" {
 		header[replyHeader] = []string{reply}
 	}
-	mayBeEmpty := r.isHead || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified
-	if length := header["Content-Length"]; len(length) > 0 && !mayBeEmpty && !hasAny(header, sendfileHeaders) {
+	if length := header["Content-Length"]; len(length) > 0 && !r.hasNoBody() && !hasAny(header, sendfileHeaders) {
 		declared, _ := strconv.ParseInt(length[0], 10, 64)
 		r.declared.Store(declared)
 	}
 }
 
-func (r *response) noteCancellation() {
-	if r.status.Load() == 0 && errors.Is(r.ctx.Err(), context.Canceled) {
-		r.request.Cancel()
+func (r *response) hasNoBody() bool {
+	status := r.status.Load()
+	return r.isHead || status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified
+}
+
+// isCut reports whether the connection is of no more use. Either the client has left, or the server has cut it.
+func (r *response) isCut() bool { return errors.Is(r.ctx.Err(), context.Canceled) }
+
+// bufferLen is the most of a body that the server may hold without having sent anything.
+func (r *response) bufferLen() int64 {
+	if r.isHTTP2 {
+		return http2Buffer
+	}
+	return http1Buffers
+}
+
+func (r *response) noteSent(wasCut bool) {
+	if !r.hasSent.Swap(true) {
+		r.isCancelled.Store(wasCut)
+		r.request.Respond(int(r.status.Load()))
 	}
 }
 
-// finish begins the response of a handler that has written nothing.
-func (r *response) finish() { r.begin(http.StatusOK) }
+// noteWrite takes the result of a write, and whether the connection was cut before it.
+func (r *response) noteWrite(length int64, err error, wasCut bool) {
+	if r.written.Add(length) > r.bufferLen() {
+		r.noteSent(wasCut)
+	}
+	if errors.Is(err, http.ErrHandlerTimeout) || errors.Is(err, os.ErrDeadlineExceeded) && (!wasCut || r.isHTTP2) {
+		r.hasTimedOut.Store(true)
+	}
+}
 
-func (r *response) isShort() bool { return r.written.Load() < r.declared.Load() }
+func (r *response) flush() error {
+	r.begin(http.StatusOK)
+	wasCut, isLate := r.isCut(), r.hasUnflushed() && r.deadline.hasPassed(0)
+	err := http.NewResponseController(r.stock).Flush()
+	r.noteWrite(0, err, wasCut)
+	r.noteSent(wasCut)
+	if err == nil {
+		r.flushed.Store(r.written.Load())
+		if isLate && !r.isCut() {
+			// A middleware further out has moved the deadline.
+			r.deadline.set(time.Time{})
+		}
+	}
+	return err
+}
+
+func (r *response) hasUnflushed() bool {
+	return !r.hasSent.Load() || r.flushed.Load() < r.written.Load()
+}
+
+// finish judges the response by what its client gets, once the handler has returned or aborted.
+func (r *response) finish(hasReturned bool) {
+	wasCut := r.isCut()
+	isCancelled := r.isCancelled.Load() || wasCut && !r.hasSent.Load()
+	hasTimedOut := r.hasTimedOut.Load() || r.missesDeadline(hasReturned)
+	if hasReturned {
+		r.begin(http.StatusOK)
+	}
+	switch {
+	case hasTimedOut:
+		r.request.Fail("WriteTimeout", "the server's time limit broke the response off")
+	case isCancelled:
+		r.request.Cancel()
+	case wasCut:
+	case !hasReturned:
+		r.request.Panic(http.ErrAbortHandler)
+	case r.written.Load() < r.declared.Load():
+		r.request.Fail("ShortResponse", "the response ended before its Content-Length")
+	}
+}
+
+// missesDeadline reports whether the server will fail to write the rest of the response, after its handler.
+func (r *response) missesDeadline(hasReturned bool) bool {
+	hasWholeLength := r.declared.Load() > 0 && r.written.Load() >= r.declared.Load()
+	switch {
+	case !r.hasUnflushed() && (hasWholeLength || r.hasNoBody()):
+		return false
+	case r.isCut():
+		// Only HTTP/2 cuts a response at its deadline without a write.
+		return r.isHTTP2 && r.deadline.hasPassed(headStart)
+	case hasReturned && r.status.Load() != 0 && r.deadline.hasPassed(0):
+		// A flush shows whether the deadline still holds.
+		return r.flush() != nil || r.deadline.hasPassed(0)
+	}
+	return r.deadline.hasPassed(0)
+}
 
 // writer has exactly the optional methods of the server's own.
 func (r *response) writer() http.ResponseWriter {
@@ -85,17 +182,25 @@ func (r *response) writer() http.ResponseWriter {
 		Write:       func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc { return counting(r, next) },
 		WriteString: func(next httpsnoop.WriteStringFunc) httpsnoop.WriteStringFunc { return counting(r, next) },
 		ReadFrom:    func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc { return r.copying(next) },
-		Flush: func(next httpsnoop.FlushFunc) httpsnoop.FlushFunc {
-			return func() { r.begin(http.StatusOK); next() }
-		},
-		FlushError: func(next httpsnoop.FlushErrorFunc) httpsnoop.FlushErrorFunc {
-			return func() error { r.begin(http.StatusOK); return next() }
+		Flush:       func(httpsnoop.FlushFunc) httpsnoop.FlushFunc { return func() { _ = r.flush() } },
+		FlushError:  func(httpsnoop.FlushErrorFunc) httpsnoop.FlushErrorFunc { return r.flush },
+		SetWriteDeadline: func(next httpsnoop.SetWriteDeadlineFunc) httpsnoop.SetWriteDeadlineFunc {
+			return func(at time.Time) error {
+				err := next(at)
+				if err == nil && !r.isCut() {
+					r.deadline.set(at)
+				}
+				return err
+			}
 		},
 		Hijack: func(next httpsnoop.HijackFunc) httpsnoop.HijackFunc {
 			return func() (net.Conn, *bufio.ReadWriter, error) {
+				wasCut := r.isCut()
 				connection, buffers, err := next()
 				if err == nil {
 					r.begin(http.StatusSwitchingProtocols)
+					r.noteSent(wasCut)
+					r.deadline.set(time.Time{})
 				}
 				return connection, buffers, err
 			}
@@ -106,25 +211,48 @@ func (r *response) writer() http.ResponseWriter {
 func counting[T any](r *response, write func(T) (int, error)) func(T) (int, error) {
 	return func(content T) (int, error) {
 		r.begin(http.StatusOK)
+		wasCut := r.isCut()
 		written, err := write(content)
-		r.written.Add(int64(written))
+		r.noteWrite(int64(written), err, wasCut)
 		return written, err
 	}
 }
 
-// copying hands the source on as it is, so that the server can still use sendfile.
+// copying first copies as much as makes the server send something. It hands the rest of the source on as it is, so that the
+// server can still use sendfile.
 func (r *response) copying(readFrom httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc {
-	return func(source io.Reader) (int64, error) {
-		hadBegun := r.status.Load() != 0
-		r.begin(http.StatusOK)
-		copied, err := readFrom(source)
-		if r.written.Add(copied); copied == 0 && !hadBegun {
-			// A source that gives nothing leaves the status open.
-			r.status.Store(0)
-			r.declared.Store(0)
+	return func(source io.Reader) (first int64, err error) {
+		if !r.hasSent.Load() {
+			firstLen, wasCut := int64(sniffLen), r.isCut()
+			if r.isTLS {
+				firstLen = r.bufferLen() + 1
+			}
+			if first, err = r.copy(readFrom, io.LimitReader(source, firstLen)); err != nil || first < firstLen {
+				return first, err
+			}
+			r.noteSent(wasCut)
 		}
-		return copied, err
+		rest, err := r.copy(readFrom, source)
+		return first + rest, err
 	}
+}
+
+func (r *response) copy(readFrom httpsnoop.ReadFromFunc, source io.Reader) (int64, error) {
+	hadBegun, wasCut := r.status.Load() != 0, r.isCut()
+	r.begin(http.StatusOK)
+	copied, err := readFrom(source)
+	if r.isCut() || r.deadline.hasPassed(headStart) {
+		r.noteWrite(copied, err, wasCut)
+	} else {
+		// Any timeout is the source's.
+		r.noteWrite(copied, nil, wasCut)
+	}
+	if copied == 0 && !hadBegun {
+		// A source that gives nothing leaves the status open.
+		r.status.Store(0)
+		r.declared.Store(0)
+	}
+	return copied, err
 }
 
 func hasAny(header http.Header, names []string) bool {

@@ -6,6 +6,7 @@ package btgrpc
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -23,9 +24,29 @@ import (
 // ServerOptions takes the place of [otelgrpc.NewServerHandler], and has the same options. Put them before other interceptors.
 func ServerOptions(options ...otelgrpc.Option) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.StatsHandler(otelgrpc.NewServerHandler(options...)),
+		grpc.StatsHandler(serverHandler{otelgrpc.NewServerHandler(options...)}),
 		grpc.ChainUnaryInterceptor(serveUnary),
 		grpc.ChainStreamInterceptor(serveStream),
+	}
+}
+
+func requestOf(ctx context.Context) (_ visits.Request, found bool) {
+	if processor := visits.Current.Load(); processor != nil {
+		return processor.RequestOf(trace.SpanContextFromContext(ctx))
+	}
+	return visits.Request{}, false
+}
+
+// notePanic must be deferred. A panic that is raised again here keeps its stack.
+func notePanic(ctx context.Context) {
+	if problem := recover(); problem != nil {
+		if request, found := requestOf(ctx); found {
+			request.Panic(problem)
+		}
+		if call, found := ctx.Value(servedKey{}).(*served); found {
+			call.panic.Store(new(fmt.Sprint(problem)))
+		}
+		panic(problem)
 	}
 }
 
@@ -33,11 +54,7 @@ func ServerOptions(options ...otelgrpc.Option) []grpc.ServerOption {
 //
 // A response with no message has its trail in the trailer. A header would stop the client from retrying the call.
 func reply(ctx context.Context) metadata.MD {
-	processor := visits.Current.Load()
-	if processor == nil {
-		return nil
-	}
-	request, found := processor.RequestOf(trace.SpanContextFromContext(ctx))
+	request, found := requestOf(ctx)
 	if !found {
 		return nil
 	}
@@ -49,13 +66,15 @@ func reply(ctx context.Context) metadata.MD {
 		address = from.LocalAddr.String()
 	}
 	tracestate := strings.Join(metadata.ValueFromIncomingContext(ctx, "tracestate"), ",")
-	if header := request.Respond(http.StatusOK, tracestate, address); header != "" {
+	request.Respond(http.StatusOK)
+	if header := request.Trail(tracestate, address); header != "" {
 		return metadata.MD{trail.ReplyHeader: {header}}
 	}
 	return nil
 }
 
 func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	defer notePanic(ctx)
 	response, err := handler(ctx, request)
 	if carrier := reply(ctx); err != nil || grpc.SetHeader(ctx, carrier) != nil {
 		// This fails only if the call is over.
@@ -65,6 +84,7 @@ func serveUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 }
 
 func serveStream(server any, stock grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	defer notePanic(stock.Context())
 	stream := &serverStream{ServerStream: stock}
 	err := handler(server, stream)
 	stream.replying.Do(func() { stock.SetTrailer(reply(stock.Context())) })

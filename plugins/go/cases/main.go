@@ -32,6 +32,7 @@ func main() {
 		w.(http.Flusher).Flush()
 		<-released
 	})
+	addFailures(mux)
 	handler := traced(mux)
 	web, rpc := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { log.Fatal(grpcServer().Serve(rpc)) }()
@@ -52,6 +53,12 @@ func traced(handler http.Handler) http.Handler {
 		backtrail.Start()
 		client.Transport = otelhttp.NewTransport(backtrail.Transport(client.Transport))
 		return otelhttp.NewHandler(backtrail.Handler(handler), "")
+	case "unwrapped":
+		backtrail.Start()
+		return handler
+	case "exporter":
+		backtrail.Start(sdktrace.WithBatcher(must(otlptracehttp.New(context.Background()))))
+		return backtrail.Handler(handler)
 	default:
 		backtrail.Start()
 		client.Transport = backtrail.Transport(client.Transport)

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 )
 
@@ -23,6 +25,13 @@ func run(ctx context.Context, plan string) (status int, body string) {
 	switch step, rest, _ := strings.Cut(plan, "/"); step {
 	case "fail":
 		return 500, ""
+	case "missing":
+		return 404, ""
+	case "die":
+		consume(rest)
+		os.Exit(1)
+	case "flush":
+		_ = otel.GetTracerProvider().(*sdktrace.TracerProvider).ForceFlush(ctx)
 	case "panic":
 		panic("out of parcels")
 	case "hang":

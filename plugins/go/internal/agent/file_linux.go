@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"backtrail/internal/otlp"
@@ -12,17 +13,21 @@ import (
 
 // crates/agent/src/shell/spool.rs specifies the file.
 const (
-	magic        = "BTSPOOL2"
-	droppedAt    = 8
-	readOffsetAt = 16
-	linesEndAt   = 64
-	sourcesAt    = 128
-	slotsAt      = 768 << 10
-	linesAt      = 1 << 20
-	slotLen      = 32
-	slotCount    = (linesAt - slotsAt) / slotLen
-	maxUnread    = 32 << 20
+	magic         = "BTSPOOL2"
+	droppedAt     = 8
+	readOffsetAt  = 16
+	readDroppedAt = 24
+	linesEndAt    = 64
+	sourcesAt     = 128
+	slotsAt       = 768 << 10
+	linesAt       = 1 << 20
+	slotLen       = 32
+	slotCount     = (linesAt - slotsAt) / slotLen
+	maxUnread     = 32 << 20
 )
+
+// inherited counts the spools that this process has removed, and in its high half their failures, until a file of its own tells of them.
+var inherited atomic.Uint64
 
 // file is one spool file.
 type file struct {
@@ -38,7 +43,9 @@ type file struct {
 // createFile makes the spool with this path, less its extension. The agent keeps a process's numbers for its sources,
 // so a file that replaces another begins with the same ones.
 func createFile(stem string, old *file) (*file, error) {
-	hasLost := makeRoom(filepath.Dir(stem)) || old != nil
+	if hasRemoved, failures := makeRoom(filepath.Dir(stem)); hasRemoved {
+		inherited.Add(uint64(failures)<<32 | 1)
+	}
 	draft, err := os.OpenFile(stem+".draft", os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
@@ -49,10 +56,12 @@ func createFile(stem string, old *file) (*file, error) {
 	for place := 0; old != nil && isWritten && place < len(old.sources); place++ {
 		_, isWritten = f.numberOf(old.sources[place])
 	}
-	if hasLost {
+	lost := inherited.Swap(0)
+	if f.droppedFailures = uint32(lost >> 32); lost != 0 || old != nil {
 		f.countDrop(false)
 	}
 	if !isWritten || shareWithAgent(draft.Name()) != nil || os.Rename(draft.Name(), stem+".spool") != nil {
+		inherited.Add(lost)
 		return nil, errors.Join(errors.New("cannot write "+draft.Name()), f.close(), os.Remove(draft.Name()))
 	}
 	return f, nil

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -74,7 +75,7 @@ func Connect(source *otlp.Source) *Link {
 		source: source,
 		// The default transport may be traced, or lead to a proxy.
 		client: http.Client{Transport: &http.Transport{}, Timeout: timeout},
-		outbox: &outbox{hurry: make(chan struct{}, 1), spans: map[*otlp.Source][][]byte{}},
+		outbox: &outbox{hurry: make(chan struct{}, 1)},
 		spools: map[string]*spool{},
 	}
 	link.state.Store(&State{Crumb: trail.UnknownCrumb, Outlet: link.outbox})
@@ -140,11 +141,14 @@ func (link *Link) meetAgent(ctx context.Context) error {
 		RingsID string `json:"rings_id"`
 		Key     string `json:"trail_key"`
 	}
+	var address string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { address = got.Conn.RemoteAddr().String() }})
 	answer, err := link.request(ctx, http.MethodGet, "/api/v1/crumb", nil)
 	if err != nil || json.Unmarshal(answer, &introduction) != nil || !crumbPattern.MatchString(introduction.Crumb) {
 		return cmp.Or(err, errors.New(link.url+" is not a Backtrail agent"))
 	}
 	link.introduced = time.Now()
+	link.outbox.express.address.Store(&address)
 	reachable := ""
 	for _, folder := range []string{introduction.Rings, link.folder} {
 		if id := identify(folder); id != "" && id == introduction.RingsID {

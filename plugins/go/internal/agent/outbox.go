@@ -18,65 +18,82 @@ const maxUnsent = 16 << 20
 type outbox struct {
 	// hurry tells the link that a request may have failed.
 	hurry           chan struct{}
+	express         express
 	mu              sync.Mutex
-	spans           map[*otlp.Source][][]byte
+	lines           []unsent
 	bytes           int
 	droppedFailures int
+}
+
+type unsent struct {
+	source *otlp.Source
+	visit  uint64
+	span   []byte
+}
+
+func requestOf(lines []unsent) []byte {
+	spans := map[*otlp.Source][][]byte{}
+	for _, line := range lines {
+		spans[line.source] = append(spans[line.source], line.span)
+	}
+	return otlp.Request(spans)
 }
 
 func (*outbox) DelayMs() uint64 { return 700 }
 
 func (o *outbox) Write(line Line) {
-	isFailure, room := line.isFailure(), maxUnsent
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if isFailure {
-		room += failuresRoom
+	own, isFailure := unsent{line.Source, line.Visit.Number, slices.Clone(line.Bytes[LinePrefixLen:])}, line.isFailure()
+	if earlier, isKept := o.keep(own, isFailure); isKept && isFailure {
+		o.express.send(own, earlier)
 		select {
 		case o.hurry <- struct{}{}:
 		default:
 		}
 	}
-	if o.bytes+len(line.Bytes) <= room {
-		o.add(line.Source, slices.Clone(line.Bytes[LinePrefixLen:]))
+}
+
+// keep returns the lines that were waiting already. No line is changed once it is in the list.
+func (o *outbox) keep(line unsent, isFailure bool) (earlier []unsent, isKept bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	excess := o.bytes + len(line.span) - maxUnsent
+	if earlier, isKept = o.lines, excess <= 0 || isFailure && excess <= failuresRoom; isKept {
+		o.add(line)
 	} else if isFailure {
 		o.droppedFailures++
 	}
+	return earlier, isKept
 }
 
-func (o *outbox) add(source *otlp.Source, span []byte) {
-	o.spans[source] = append(o.spans[source], span)
-	o.bytes += len(span)
+func (o *outbox) add(line unsent) {
+	o.lines = append(o.lines, line)
+	o.bytes += len(line.span)
 }
 
 // send posts the lines, and keeps them if that fails. Only one send may run at a time.
 func (o *outbox) send(own *otlp.Source, post func(request []byte) error) error {
-	spans, bytes := o.take(own)
-	if len(spans) == 0 {
+	lines, bytes := o.waiting(own)
+	if len(lines) == 0 {
 		return nil
 	}
-	err := post(otlp.Request(spans))
+	if err := post(requestOf(lines)); err != nil {
+		return err
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err == nil {
-		o.bytes -= bytes
-		return nil
-	}
-	for source, earlier := range spans {
-		o.spans[source] = append(earlier, o.spans[source]...)
-	}
-	return err
+	o.lines, o.bytes = slices.Clone(o.lines[len(lines):]), o.bytes-bytes
+	return nil
 }
 
-func (o *outbox) take(own *otlp.Source) (spans map[*otlp.Source][][]byte, bytes int) {
+func (o *outbox) waiting(own *otlp.Source) (lines []unsent, bytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.droppedFailures > 0 {
 		// The agent knows a note that is sent again by its random trace ID.
 		var id trace.TraceID
 		rand.Read(id[:])
-		o.add(own, otlp.AppendNote(nil, id, "", fmt.Append(nil, "dropped ", o.droppedFailures)))
+		o.add(unsent{source: own, span: otlp.AppendNote(nil, id, "", fmt.Append(nil, "dropped ", o.droppedFailures))})
+		o.droppedFailures = 0
 	}
-	spans, o.spans, o.droppedFailures = o.spans, map[*otlp.Source][][]byte{}, 0
-	return spans, o.bytes
+	return o.lines, o.bytes
 }

@@ -81,18 +81,26 @@ func AppendNote(out []byte, id trace.TraceID, name string, stamp []byte) []byte 
 }
 
 // AppendSpan appends the span with this stamp in place of any other.
+//
+// A span that began before the agent was known has no stamp of its own, so the agent may also keep an exporter's copy.
+// Such a span keeps its whole trace state, since only equal copies count once.
 func AppendSpan(out []byte, span sdktrace.ReadOnlySpan, stamp []byte) []byte {
 	limit := len(out) + maxSpanLen
 	own, parent := span.SpanContext(), span.Parent()
-	out = appendContext(out, own)
+	attributes := span.Attributes()
+	isSoleCopy := slices.ContainsFunc(attributes, func(pair attribute.KeyValue) bool { return pair.Key == StampKey })
+	out = appendContext(out, own, isSoleCopy)
 	if id := parent.SpanID(); id.IsValid() {
 		out = appendBytes(out, 4, id[:])
 	}
 	out = appendNumber(appendBytes(out, 5, cut(span.Name())), 6, uint64(span.SpanKind()))
 	out = appendStamp(appendTime(appendTime(out, 7, span.StartTime()), 8, span.EndTime()), stamp)
-	out = appendList(out, 9, span.Attributes(), appendPair, span.DroppedAttributes(), limit)
+	out = appendList(out, 9, attributes, appendPair, span.DroppedAttributes(), limit)
 	out = appendList(out, 11, span.Events(), appendEvent, span.DroppedEvents(), limit)
-	out = appendList(out, 13, span.Links(), appendLink, span.DroppedLinks(), limit)
+	addLink := func(out []byte, field uint64, link sdktrace.Link) []byte {
+		return appendLink(out, field, link, isSoleCopy)
+	}
+	out = appendList(out, 13, span.Links(), addLink, span.DroppedLinks(), limit)
 	return appendFlags(appendStatus(out, span.Status()), 16, own.TraceFlags(), parent.IsRemote())
 }
 
@@ -111,11 +119,11 @@ func appendList[T any](out []byte, field uint64, items []T, add func([]byte, uin
 	return out
 }
 
-func appendContext(out []byte, of trace.SpanContext) []byte {
+func appendContext(out []byte, of trace.SpanContext, hidesOrigin bool) []byte {
 	id, span, state := of.TraceID(), of.SpanID(), of.TraceState()
 	out = appendBytes(appendBytes(out, 1, id[:]), 2, span[:])
 	// A local span's bt member is the plug-in's own note, and no trail.
-	if !of.IsRemote() && state.Get(trail.Member) != "" {
+	if hidesOrigin && !of.IsRemote() && state.Get(trail.Member) != "" {
 		if state.Len() == 1 {
 			return out
 		}
@@ -130,9 +138,9 @@ func appendEvent(out []byte, field uint64, event sdktrace.Event) []byte {
 	return finish(appendList(out, 3, event.Attributes, appendPair, event.DroppedAttributeCount, start+maxSpanLen), start)
 }
 
-func appendLink(out []byte, field uint64, link sdktrace.Link) []byte {
+func appendLink(out []byte, field uint64, link sdktrace.Link, hidesOrigin bool) []byte {
 	out, start := open(out, field)
-	out = appendList(appendContext(out, link.SpanContext), 4, link.Attributes, appendPair, link.DroppedAttributeCount, math.MaxInt)
+	out = appendList(appendContext(out, link.SpanContext, hidesOrigin), 4, link.Attributes, appendPair, link.DroppedAttributeCount, math.MaxInt)
 	return finish(appendFlags(out, 6, link.SpanContext.TraceFlags(), link.SpanContext.IsRemote()), start)
 }
 

@@ -32,6 +32,12 @@ func (stock Propagator) Extract(ctx context.Context, carrier propagation.TextMap
 		return stock.TraceContext.Extract(ctx, carrier)
 	}
 	parent := trail.Read(allLines(carrier, "traceparent"), allLines(carrier, "tracestate"), p.Link.State().Key)
+	p.noteTracedServer(ctx)
+	if outer := p.rereadRequest(ctx, carrier); outer != nil {
+		if ctx = context.WithValue(ctx, outerKey{}, outer); keyOf(outer.span.Parent()) == keyOf(parent) {
+			return ctx
+		}
+	}
 	if !parent.IsValid() {
 		return ctx
 	}

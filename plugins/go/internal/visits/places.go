@@ -28,8 +28,10 @@ type place struct {
 	source *otlp.Source
 	// request is the span itself or its nearest ancestor that takes a request.
 	request spanKey
-	// responseStatus is the HTTP status of a request that has begun its response.
+	// responseStatus is the HTTP status of a request whose client has been sent some of its response.
 	responseStatus atomic.Int32
+	// outer is the span that a middleware further out has made for the same request, or nil.
+	outer *place
 
 	// The visit's lock guards these.
 	role string
@@ -37,6 +39,9 @@ type place struct {
 	awaited   uint32
 	hasCalled bool
 	dialled   string
+	hasInner  bool
+	// failure replaces a status that does not show it.
+	failure *sdktrace.Status
 	// span gives way to weakSpan and sketch once it has been open for long.
 	span     sdktrace.ReadWriteSpan
 	weakSpan func() sdktrace.ReadOnlySpan

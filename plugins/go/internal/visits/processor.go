@@ -4,12 +4,14 @@ package visits
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/codes"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 
@@ -35,6 +37,10 @@ type Processor struct {
 	boot       atomic.Pointer[time.Time]
 	stop       context.CancelFunc
 	isShutDown atomic.Bool
+	// tracedServers has a weak pointer to each server that reads trace headers. The last one saves most requests the look-up.
+	tracedServers    sync.Map
+	lastTracedServer atomic.Pointer[http.Server]
+	warnOfServer     sync.Once
 	// isReplaced keeps the watcher from sending another provider a probe at each look.
 	isReplaced bool
 }
@@ -69,7 +75,7 @@ func (p *Processor) guard() {
 }
 
 // OnStart implements [sdktrace.SpanProcessor].
-func (p *Processor) OnStart(_ context.Context, span sdktrace.ReadWriteSpan) {
+func (p *Processor) OnStart(ctx context.Context, span sdktrace.ReadWriteSpan) {
 	defer p.guard()
 	own, parent, kind := span.SpanContext(), span.Parent(), span.SpanKind()
 	added := &place{key: keyOf(own), source: p.sourceOf(span), span: span, name: span.Name(), role: roleSpan}
@@ -80,6 +86,9 @@ func (p *Processor) OnStart(_ context.Context, span sdktrace.ReadWriteSpan) {
 	case originOf(parent).visit == from.visit:
 		added.visit, added.role = p.lateVisit(own, added.source, added.name, span.StartTime()), roleTop
 	default:
+		if !parent.IsValid() {
+			p.checkServer(ctx)
+		}
 		// A span of any kind may continue a message's trace. No caller waits for it, so its failure is its own to fire.
 		isEntry := kind != trace.SpanKindServer || !from.isSigned
 		added.visit, added.role = p.newVisit(own.TraceID(), from.visit, from, added.source), either(isEntry, roleEntry, roleTop)
@@ -90,6 +99,11 @@ func (p *Processor) OnStart(_ context.Context, span sdktrace.ReadWriteSpan) {
 	}
 	if kind == trace.SpanKindConsumer {
 		added.role = roleEntry
+	}
+	if kind == trace.SpanKindServer {
+		if added.outer = p.outerOf(ctx, added); added.outer != nil {
+			p.passName(span, added.outer)
+		}
 	}
 	p.places.put(added)
 }
@@ -112,9 +126,15 @@ func (p *Processor) OnEnd(span sdktrace.ReadOnlySpan) {
 	if ended == nil {
 		return
 	}
+	if ended.outer != nil {
+		p.passOutcome(span, ended)
+	}
 	v := ended.visit
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if ended.failure != nil && span.Status().Code != codes.Error {
+		span = failedSpan{span, *ended.failure}
+	}
 	ended.settleCalls(span)
 	v.records++
 	v.leave()

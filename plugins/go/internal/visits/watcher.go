@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -73,7 +74,7 @@ func (p *Processor) lookAt(open *place) {
 	if open.request != open.key || open.visit.origin.isSigned || open.isStream {
 		return
 	}
-	if status := open.responseStatus.Load(); status != 0 {
+	if status := cmp.Or(open.responseStatus.Load(), cmp.Or(open.outer, open).responseStatus.Load()); status != 0 {
 		// The agent takes a request with such a span for a stream, and not for hung.
 		open.isStream = true
 		p.addChild(open.span, "http send", attribute.Int("http.response.status_code", int(status)))

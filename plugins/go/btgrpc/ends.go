@@ -1,0 +1,86 @@
+package btgrpc
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
+)
+
+// beginningTime is far longer than a server takes to find a call's method.
+const beginningTime = time.Second
+
+// serverHandler gives otelgrpc the true end of each call. gRPC tells of no end if it lacks the method, and of a good one as a
+// panic unwinds.
+type serverHandler struct{ stats.Handler }
+
+type servedKey struct{}
+
+type served struct {
+	start                time.Time
+	stopWaiting          func() bool
+	hasBegun, hasTrailer atomic.Bool
+	panic                atomic.Pointer[string]
+}
+
+func (h serverHandler) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
+	call := &served{start: time.Now()}
+	traced := context.WithValue(h.Handler.TagRPC(ctx, info), servedKey{}, call)
+	// A call to an unknown method does not even get a trailer if its client has left.
+	call.stopWaiting = context.AfterFunc(ctx, func() { time.AfterFunc(beginningTime, func() { h.endIfDropped(traced, call) }) })
+	return traced
+}
+
+func (h serverHandler) endIfDropped(ctx context.Context, call *served) {
+	if call.hasBegun.Load() || call.hasTrailer.Load() {
+		return
+	}
+	if request, found := requestOf(ctx); found {
+		request.Cancel()
+	}
+	h.end(ctx, call, status.FromContextError(ctx.Err()).Err())
+}
+
+func (h serverHandler) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	if call, found := ctx.Value(servedKey{}).(*served); found {
+		switch event := event.(type) {
+		case *stats.Begin:
+			call.hasBegun.Store(true)
+			call.stopWaiting()
+		case *stats.OutTrailer:
+			if call.hasTrailer.Store(true); !call.hasBegun.Load() {
+				h.end(ctx, call, status.Error(codes.Unimplemented, "the server has no such method"))
+			}
+		case *stats.End:
+			// Every call that returns gets a trailer unless its client has left, so few calls pay for a look at the stack.
+			if event.Error == nil && !call.hasTrailer.Load() && isUnwinding() {
+				if request, found := requestOf(ctx); found {
+					request.ExpectDeath()
+				}
+				h.end(ctx, call, status.Error(codes.Internal, *cmp.Or(call.panic.Load(), new("the call was ended by a panic"))))
+				return
+			}
+		}
+	}
+	h.Handler.HandleRPC(ctx, event)
+}
+
+func (h serverHandler) end(ctx context.Context, call *served, err error) {
+	h.Handler.HandleRPC(ctx, &stats.End{BeginTime: call.start, EndTime: time.Now(), Error: err})
+}
+
+// isUnwinding reports whether a panic or a Goexit has called the deferred function that is running.
+func isUnwinding() bool {
+	var callers [16]uintptr
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(1, callers[:])]); ; {
+		frame, hasMore := frames.Next()
+		if found := frame.Function == "runtime.gopanic" || frame.Function == "runtime.Goexit"; found || !hasMore {
+			return found
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package backtrail
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/contrib/instrumentation/net/http/otelhttp"
+	"go.opentelemetry.io/otel/codes"
+	"go.opentelemetry.io/otel/trace"
+	pb "go.opentelemetry.io/proto/otlp/trace/v1"
+)
+
+func TestAResponsePastTheWriteTimeoutHasFailedOnlyIfItsClientLacksIt(t *testing.T) {
+	const limit = 100 * time.Millisecond
+	wait := func() { time.Sleep(2 * limit) }
+	lift := func(w http.ResponseWriter) { http.NewResponseController(w).SetWriteDeadline(time.Time{}) }
+	late := func(w http.ResponseWriter) { wait(); io.WriteString(w, "x") }
+	for name, write := range map[string]func(http.ResponseWriter){
+		"empty":          func(http.ResponseWriter) { wait() },
+		"small":          late,
+		"large":          func(w http.ResponseWriter) { wait(); w.Write(make([]byte, 100_000)) },
+		"last chunk":     func(w http.ResponseWriter) { w.(http.Flusher).Flush(); wait() },
+		"lifted":         func(w http.ResponseWriter) { lift(w); late(w) },
+		"lifted outside": late,
+	} {
+		for _, protocol := range []string{"HTTP1", "HTTP2"} {
+			isLifted := strings.HasPrefix(name, "lifted")
+			if isLifted && protocol == "HTTP2" {
+				// On a busy machine, its timer could reset the stream before the handler has begun.
+				continue
+			}
+			t.Run(name+" "+protocol, func(t *testing.T) {
+				agent, traced := start(t), Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { write(w) }))
+				server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if name == "lifted outside" {
+						lift(w)
+					}
+					traced.ServeHTTP(w, r)
+				}))
+				server.Config.WriteTimeout, server.Config.Protocols = limit, &http.Protocols{}
+				server.Config.Protocols.SetHTTP1(protocol == "HTTP1")
+				server.Config.Protocols.SetUnencryptedHTTP2(protocol == "HTTP2")
+				server.Start()
+				defer server.Close()
+				_, err := fetch(t.Context(), &http.Transport{Protocols: server.Config.Protocols}, server.URL)
+				require.Equal(t, isLifted, err == nil)
+				assert.Equal(t, !isLifted, agent.last().Status.GetCode() == pb.Status_STATUS_CODE_ERROR)
+			})
+		}
+	}
+}
+
+func TestAClientThatHasHadNoByteCancelsItsRequest(t *testing.T) {
+	stalled := func(length int) func(http.ResponseWriter, func()) {
+		return func(w http.ResponseWriter, hang func()) {
+			w.(io.ReaderFrom).ReadFrom(io.MultiReader(strings.NewReader(strings.Repeat("x", length)), hangingReader(hang)))
+		}
+	}
+	for name, test := range map[string]struct {
+		role  string
+		write func(w http.ResponseWriter, hang func())
+	}{
+		"header":       {"cancelled", func(w http.ResponseWriter, hang func()) { w.WriteHeader(200); hang() }},
+		"small write":  {"cancelled", func(w http.ResponseWriter, hang func()) { io.WriteString(w, "x"); hang() }},
+		"large write":  {"entry", func(w http.ResponseWriter, hang func()) { w.Write(make([]byte, 9000)); hang() }},
+		"stalled copy": {"cancelled", stalled(0)},
+		"begun copy":   {"entry", stalled(600)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := start(t)
+			ctx, leave := context.WithCancel(t.Context())
+			fetch(ctx, http.DefaultTransport, listen(t, Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				test.write(w, func() { leave(); <-r.Context().Done() })
+			}))))
+			agent.last()
+			assert.Regexp(t, `\[GET\] 1 \w+ `+test.role, agent.log())
+		})
+	}
+}
+
+type hangingReader func()
+
+func (hang hangingReader) Read([]byte) (int, error) { hang(); return 0, io.EOF }
+
+func TestAMiddlewareInsideHandlerGivesTheRequestItsRouteAndItsFailure(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /parcels/{id}", func(_ http.ResponseWriter, r *http.Request) {
+		trace.SpanFromContext(r.Context()).SetStatus(codes.Error, "no database")
+	})
+	for name, parent := range map[string]string{"browser": "", "outsider": "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"} {
+		t.Run(name, func(t *testing.T) {
+			agent, request := start(t), httptest.NewRequest(http.MethodGet, "/parcels/7", nil)
+			request.Header.Set("Traceparent", parent)
+			Handler(otelhttp.NewHandler(mux, "")).ServeHTTP(httptest.NewRecorder(), request)
+			assert.Equal(t, 1, strings.Count(agent.log(), "; begin "))
+			assert.Equal(t, []string{"GET /parcels/{id}", "no database"}, []string{agent.last().Name, agent.last().Status.GetMessage()})
+		})
+	}
+}
+
+func TestTheStatusOKDoesNotHideAPanic(t *testing.T) {
+	agent := start(t)
+	rawResponse(t, Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		trace.SpanFromContext(r.Context()).SetStatus(codes.Ok, "")
+		panic(http.ErrAbortHandler)
+	})))
+	assert.Equal(t, pb.Status_STATUS_CODE_ERROR, agent.last().Status.GetCode())
+}
+
+func TestASpanInAServerThatReadsNoTraceHeadersIsALoss(t *testing.T) {
+	agent := start(t)
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { agent.record(r.Context(), codes.Ok, trace.WithNewRoot()) })
+	for losses, served := range []http.Handler{Handler(handler), handler} {
+		rawResponse(t, served)
+		assert.EqualValues(t, losses, agent.spool()[8])
+	}
+}

@@ -1,0 +1,79 @@
+package visits
+
+import (
+	"context"
+	"strings"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/propagation"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+	"go.opentelemetry.io/otel/trace"
+
+	"backtrail/internal/failure"
+)
+
+// One request may pass several middlewares that each make a server span, as with otelgin inside Handler.
+// Only the outermost span is judged and sees the response leave. Only an inner one has the route and the application's status.
+
+// outerKey keeps the open request whose headers a middleware has read again.
+type outerKey struct{}
+
+// rereadRequest returns the open request, if any, in which a middleware is reading HTTP headers.
+func (p *Processor) rereadRequest(ctx context.Context, carrier propagation.TextMapCarrier) *place {
+	if _, isHTTP := carrier.(propagation.HeaderCarrier); !isHTTP {
+		return nil
+	}
+	request, _ := p.RequestOf(trace.SpanContextFromContext(ctx))
+	return request.place
+}
+
+// outerOf returns the span that a middleware further out has made for the request that this server span takes, or nil.
+func (p *Processor) outerOf(ctx context.Context, inner *place) *place {
+	if inner.request == inner.key {
+		outer, _ := ctx.Value(outerKey{}).(*place)
+		return outer
+	}
+	request, found := p.RequestOf(inner.span.Parent())
+	if !found {
+		return nil
+	}
+	outer := request.place
+	outer.visit.mu.Lock()
+	defer outer.visit.mu.Unlock()
+	// A handler may route requests of its own, as for a batch, and survive their failures.
+	if outer.hasInner && textOf(inner.span, "url.path") != textOf(outer.span, "url.path") {
+		return nil
+	}
+	outer.hasInner = true
+	return outer
+}
+
+// passName gives the plug-in's own span an inner one's route, and its name if that says more than the method.
+func (p *Processor) passName(inner sdktrace.ReadOnlySpan, outer *place) {
+	if outer.source != p.own {
+		return
+	}
+	if name := inner.Name(); strings.Contains(name, "/") {
+		outer.span.SetName(name)
+	}
+	if route := textOf(inner, "http.route"); route != "" {
+		outer.span.SetAttributes(attribute.String("http.route", route))
+	}
+}
+
+// passOutcome fails the outer span along with an inner one, unless that is judged in a visit of its own.
+func (p *Processor) passOutcome(span sdktrace.ReadOnlySpan, inner *place) {
+	p.passName(span, inner.outer)
+	if inner.visit == inner.outer.visit && failure.HasFailed(span) {
+		Request{p, inner.outer}.Fail(textOf(span, "error.type"), span.Status().Description)
+	}
+}
+
+func textOf(span sdktrace.ReadOnlySpan, key attribute.Key) string {
+	for _, pair := range span.Attributes() {
+		if pair.Key == key {
+			return pair.Value.AsString()
+		}
+	}
+	return ""
+}
