@@ -19,7 +19,8 @@ Without the agent's folder the last 0.2 s before the halt are still lost, as at 
 | A caller asks for a reply with no hosts | Every callee of a Java service would need a roll call, and every SDK would change. |
 
 So the header is taken off at the server, as in Python. One advice on `HttpServletResponse` covers the servlet containers. Netty calls the response customizer after the handler, which removes it there.
-Other servers, such as bare Undertow or Armeria, still pass it on. Each needs a hook of its own.
-On real servers, Tomcat, Jetty's servlets and Netty took it off, and the JDK's server and Jetty's core API did not (`known_issue_the_jdks_server_passes_no_copied_trail_on`). Traces through all of them were whole.
+Undertow calls it then too. The JDK's server and Jetty's core API call it before the handler, so each has an advice where its header is fixed, which puts the request's own trail back.
+All of these took the copy off on real servers. Only Tomcat, Netty and the JDK's server have tests (`the_jdks_server_passes_no_copied_trail_on_and_fails_a_short_body`). Others, such as Armeria, have no hook and were not tried.
+An advice and a commit listener both failed for Undertow, on the wrong guess that it calls the customizer first.
 
 **Tests.** `a_request_that_spring_finishes_as_the_jvm_exits_is_complete` and `a_java_handler_that_copies_headers_passes_no_trail_on` in `plugins/cases`, and `ResponseTrailsTest`.

@@ -24,3 +24,7 @@ Test: `what does not fit beside a failure follows it at once`, in both plug-ins.
 
 **Still open.** What the kernel does not take at once could only be saved by making the request wait for its agent, which may be paused.
 The failure still fires, with a gap, and [the promises](../../docs/promises.md#where-the-promises-stop) say so.
+
+**Java and Go** did not inherit the fix, as a tester of those plug-ins showed: a failure only woke another thread. Both now write it to a new connection before the application goes on.
+They bound the unanswered connections, at 32, and not their rate, so the last failure of a burst leaves too. Test: `without_the_agents_folder_a_failure_just_before_an_exit_fires`.
+It failed on the old Go plug-in. On the old Java one the other thread won the race in the one run that was made, so only the tester's script has shown that half.

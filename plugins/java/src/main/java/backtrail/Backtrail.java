@@ -36,7 +36,7 @@ public final class Backtrail {
     public static SdkTracerProvider build(SdkTracerProviderBuilder builder) {
         Function<String, String> setting = name ->
                 System.getProperty(name, System.getenv(name.replace('.', '_').toUpperCase(Locale.ROOT)));
-        Processor.install(builder, Processor.Settings.read(setting, Set.of()));
+        Processor.install(builder, Processor.Settings.read(setting, Set.of())).doubtPropagator();
         return builder.build();
     }
 

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 
@@ -36,6 +37,7 @@ public final class PlainService {
     private final GrpcTelemetry grpc = GrpcTelemetry.create(telemetry);
     private final Rpc rpc = new Rpc(
             List.of(BacktrailGrpc.server(), grpc.createServerInterceptor()),
+            List.of(BacktrailGrpc.serverTracer(telemetry)),
             List.of(BacktrailGrpc.client(), grpc.createClientInterceptor()));
     private final Plans plans =
             new Plans(telemetry, Context.taskWrapping(Executors.newCachedThreadPool()), this::call, rpc);
@@ -59,15 +61,17 @@ public final class PlainService {
                 .put("service.name", System.getenv("OTEL_SERVICE_NAME"))
                 .build();
         SdkTracerProviderBuilder provider = SdkTracerProvider.builder().setResource(resource);
+        if (List.of("stock", "exporter").contains(tracing)) {
+            var exporter = OtlpHttpSpanExporter.builder()
+                    .setEndpoint(System.getenv("OTEL_EXPORTER_OTLP_ENDPOINT") + "/v1/traces");
+            long delayMs = Long.parseLong(System.getenv().getOrDefault("OTEL_BSP_SCHEDULE_DELAY", "5000"));
+            provider.addSpanProcessor(BatchSpanProcessor.builder(exporter.build())
+                    .setScheduleDelay(Duration.ofMillis(delayMs))
+                    .build());
+        }
         return switch (tracing) {
             case "none" -> OpenTelemetry.noop();
-            case "stock" -> {
-                var exporter = OtlpHttpSpanExporter.builder()
-                        .setEndpoint(System.getenv("OTEL_EXPORTER_OTLP_ENDPOINT") + "/v1/traces");
-                provider.addSpanProcessor(
-                        BatchSpanProcessor.builder(exporter.build()).build());
-                yield sdk(provider.build(), W3CTraceContextPropagator.getInstance());
-            }
+            case "stock" -> sdk(provider.build(), W3CTraceContextPropagator.getInstance());
             default -> sdk(Backtrail.build(provider), Backtrail.propagator());
         };
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -53,6 +54,8 @@ final class Plans {
         String rest = split(plan)[1];
         return switch (step) {
             case "panic" -> throw new IllegalStateException("out of parcels");
+            case "missing" -> new Answer(404, "");
+            case "silent" -> new Answer(204, "");
             case "call" -> client.apply(rest);
             case "retry" -> {
                 client.apply(rest);
@@ -89,6 +92,15 @@ final class Plans {
             case "late" ->
                 pool.execute(() -> work(() -> tracer.spanBuilder("work").startSpan(), rest));
             case "consume" -> pool.execute(() -> consume(rest));
+            case "die" -> {
+                consume(rest);
+                Runtime.getRuntime().halt(1);
+            }
+            case "flush" ->
+                ((OpenTelemetrySdk) telemetry)
+                        .getSdkTracerProvider()
+                        .forceFlush()
+                        .join(1, TimeUnit.MINUTES);
             default -> {}
         }
     }

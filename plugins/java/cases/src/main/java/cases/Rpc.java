@@ -9,6 +9,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The gRPC server and client of a service. Each list of interceptors has the innermost first. */
-record Rpc(List<ServerInterceptor> serving, List<ClientInterceptor> calling) {
+record Rpc(List<ServerInterceptor> serving, List<ServerStreamTracer.Factory> tracers, List<ClientInterceptor> calling) {
     private static final MethodDescriptor.Marshaller<StringValue> TEXT =
             ProtoUtils.marshaller(StringValue.getDefaultInstance());
     private static final MethodDescriptor<StringValue, StringValue> RUN = MethodDescriptor.newBuilder(TEXT, TEXT)
@@ -50,6 +51,7 @@ record Rpc(List<ServerInterceptor> serving, List<ClientInterceptor> calling) {
                 .addMethod(RUN, handler)
                 .build());
         serving.forEach(builder::intercept);
+        tracers.forEach(builder::addStreamTracerFactory);
         System.out.println("listening 127.0.0.1:" + httpPort + " 127.0.0.1:"
                 + builder.build().start().getPort());
     }
@@ -57,6 +59,8 @@ record Rpc(List<ServerInterceptor> serving, List<ClientInterceptor> calling) {
     private static void answer(Plans.Answer answer, StreamObserver<StringValue> response) {
         if (answer.status() == 200) {
             response.onNext(StringValue.of(answer.body()));
+            response.onCompleted();
+        } else if (answer.status() == 204) {
             response.onCompleted();
         } else {
             response.onError(Status.UNAVAILABLE.asException());

@@ -30,7 +30,10 @@ public class SpringService {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Plans plans = new Plans(
-            GlobalOpenTelemetry.get(), Executors.newCachedThreadPool(), this::call, new Rpc(List.of(), List.of()));
+            GlobalOpenTelemetry.get(),
+            Executors.newCachedThreadPool(),
+            this::call,
+            new Rpc(List.of(), List.of(), List.of()));
 
     /** Serves until it is killed. */
     public static void main(String[] arguments) throws IOException {
@@ -73,6 +76,13 @@ public class SpringService {
         closing.countDown();
     }
 
+    @GetMapping("/logged/{*plan}")
+    ResponseEntity<String> logged(@PathVariable("plan") String plan) {
+        System.out.println(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1")).build().headers());
+        return run(plan);
+    }
+
     @GetMapping("/relay/{address}")
     void relay(@PathVariable("address") String address, HttpServletResponse response) {
         copyHeaders(address, response::setHeader);
@@ -84,6 +94,10 @@ public class SpringService {
         server.createContext("/", exchange -> {
             copyHeaders(address, exchange.getResponseHeaders()::set);
             exchange.sendResponseHeaders(200, -1);
+        });
+        server.createContext("/short", exchange -> {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.close();
         });
         server.start();
         return "127.0.0.1:" + server.getAddress().getPort();

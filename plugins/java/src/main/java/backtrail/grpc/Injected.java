@@ -1,40 +1,21 @@
 package backtrail.grpc;
 
-import backtrail.internal.TrailPropagator;
+import backtrail.javaagent.Hooks;
 import io.grpc.ClientInterceptor;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
 import io.opentelemetry.api.GlobalOpenTelemetry;
-import io.opentelemetry.context.Context;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
-/** The interceptors, as the Java agent injects them into the application's class loader. Not for applications. */
+/** The hooks, as the Java agent injects them into the application's class loader. Not for applications. */
 public final class Injected {
-    private static final Object[] HOOKS = askForHooks();
-
     /** Gives responses their trails. */
-    public static final ServerInterceptor SERVER = new ReplyWriter(hook(1));
+    public static final ServerInterceptor SERVER = new ReplyWriter(Hooks.RESPOND);
+
+    /** Sees the calls that the server itself fails. */
+    public static final ServerStreamTracer.Factory ENDS = new CallEnds(GlobalOpenTelemetry.get(), Hooks.FAIL);
 
     /** Reads responses' trails. */
-    public static final ClientInterceptor CLIENT = new ReplyReader(hook(2));
+    public static final ClientInterceptor CLIENT = new ReplyReader(Hooks.REPLIED);
 
     private Injected() {}
-
-    /**
-     * The functions that do nothing stay if the plug-in's propagator is not in use. The agent has then been told so.
-     */
-    private static Object[] askForHooks() {
-        Function<Context, String> respond = request -> "";
-        BiConsumer<Context, String> replied = (call, trail) -> {};
-        Object[] asking = {TrailPropagator.ASKS_FOR_HOOKS, respond, replied};
-        GlobalOpenTelemetry.getPropagators()
-                .getTextMapPropagator()
-                .inject(Context.root(), asking, (carrier, key, value) -> {});
-        return asking;
-    }
-
-    @SuppressWarnings("unchecked")
-    private static <T> T hook(int place) {
-        return (T) HOOKS[place];
-    }
 }

@@ -26,6 +26,7 @@ final class ReplyWriter implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        CallEnds.noteRequest();
         return next.startCall(new Call<>(call, respond), headers);
     }
 

@@ -19,26 +19,40 @@ import java.util.regex.Pattern;
  * @param endpoint the SDK's OTLP endpoint. Both of the agent's ports answer plain HTTP.
  */
 record AgentClient(String endpoint) {
+    static final String EXPORT = "POST /v1/traces";
+
     private static final int TIMEOUT_MS = 2000;
     private static final Pattern FIELD = Pattern.compile("\"(\\w+)\"\\s*:\\s*\"([^\"\\\\\\x00]*)\"");
 
     /** Takes the method and the path, and returns the body of a 200. */
     String request(String target, byte[] body) throws IOException {
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-            URI address = URI.create(endpoint.contains("://") ? endpoint : "http://" + endpoint);
-            socket.connect(
-                    new InetSocketAddress(address.getHost(), address.getPort() < 0 ? 80 : address.getPort()),
-                    TIMEOUT_MS);
+            socket.connect(address(), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
-            String head = target + " HTTP/1.0\r\nHost: " + address.getAuthority()
-                    + "\r\nContent-Type: application/x-protobuf\r\nContent-Length: " + body.length;
-            socket.getOutputStream().write((head + "\r\n\r\n").getBytes(UTF_8));
+            socket.getOutputStream().write(head(target, body.length));
             socket.getOutputStream().write(body);
             String[] response = new String(socket.getInputStream().readNBytes(1 << 20), UTF_8).split("\r\n\r\n", 2);
             if (response.length < 2 || !response[0].startsWith(" 200", "HTTP/1.0".length())) {
                 throw new IOException(target + " was refused");
             }
             return response[1];
+        }
+    }
+
+    /** Call it only once {@link #address} has shown the endpoint to be sound. */
+    byte[] head(String target, int length) {
+        return (target + " HTTP/1.0\r\nHost: " + url().getAuthority()
+                        + "\r\nContent-Type: application/x-protobuf\r\nContent-Length: " + length + "\r\n\r\n")
+                .getBytes(UTF_8);
+    }
+
+    private URI url() {
+        return URI.create(endpoint.contains("://") ? endpoint : "http://" + endpoint);
+    }
+
+    InetSocketAddress address() throws IOException {
+        try {
+            return new InetSocketAddress(url().getHost(), url().getPort() < 0 ? 80 : url().getPort());
         } catch (IllegalArgumentException malformed) {
             throw new IOException(malformed);
         }

@@ -65,6 +65,10 @@ final class Calls {
         }
     }
 
+    static boolean isHttpCall(ReadableSpan span) {
+        return span != null && span.getKind() == SpanKind.CLIENT && span.getAttribute(METHOD) != null;
+    }
+
     private static boolean isQuery(Attributes attributes) {
         return first(attributes, DATABASE) != null || "aws-api".equals(first(attributes, RPC));
     }

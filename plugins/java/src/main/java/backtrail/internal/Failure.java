@@ -43,7 +43,13 @@ final class Failure {
         span.getAttributes()
                 .forEach(
                         (key, value) -> words.put(key.getKey(), value.toString().toLowerCase(Locale.ROOT)));
-        StatusCode status = span.getStatus().getStatusCode();
+        boolean hasException =
+                span.getEvents().stream().anyMatch(event -> event.getName().equals("exception"));
+        return hasFailed(words, span.getStatus().getStatusCode(), hasException && isRequest(span));
+    }
+
+    /** The words are the span's attributes, as text in lower case. Only a request's exception counts. */
+    static boolean hasFailed(Map<String, String> words, StatusCode status, boolean hasException) {
         int http = httpCode(words);
         List<Integer> rpc = rpcCodes(words);
         boolean blamesServer = http >= 500 || rpc.stream().anyMatch(SERVER_FAULTS::contains);
@@ -52,9 +58,7 @@ final class Failure {
         }
         boolean blamesCaller = http >= 400 || rpc.stream().anyMatch(code -> code != 0);
         boolean hasErrorType = !List.of("", "none").contains(words.getOrDefault("error.type", ""));
-        boolean hasException =
-                span.getEvents().stream().anyMatch(event -> event.getName().equals("exception"));
-        boolean isUnanswered = isRequest(span) && http == 0 && rpc.isEmpty();
+        boolean isUnanswered = http == 0 && rpc.isEmpty();
         return status != StatusCode.OK
                 && ("true".equals(words.get("error")) || hasErrorType && !blamesCaller || hasException && isUnanswered);
     }

@@ -5,21 +5,14 @@ import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** The folder that the agent shares with the applications. */
 final class Folder {
-    /** Bounds what a host's spools hold while no agent runs, since each process that exits leaves one. */
-    private static final long MAX_BYTES = 256 << 20;
-
     private static final int SET_GROUP_ID = 1 << 10;
 
     private Folder() {}
@@ -36,24 +29,34 @@ final class Folder {
     }
 
     /** Makes the socket by which the agent sees that this process lives. It need not accept. */
-    @SuppressWarnings("try")
     static ServerSocketChannel listen(Path path) throws IOException {
         ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-        // A socket's address has only 108 bytes, so it goes through a descriptor of the folder.
-        try (FileChannel opened = FileChannel.open(path.getParent());
-                Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
-            String wanted = identify(path.getParent());
-            Path folder = descriptors
-                    .filter(link -> identify(link).equals(wanted))
-                    .findFirst()
-                    .orElseThrow(IOException::new);
-            listener.bind(UnixDomainSocketAddress.of(folder.resolve(path.getFileName())));
+        try {
+            withAddress(path, listener::bind);
             shareWithAgent(path);
             return listener;
         } catch (IOException error) {
             listener.close();
             Files.deleteIfExists(path);
             throw error;
+        }
+    }
+
+    interface AddressUser {
+        void use(UnixDomainSocketAddress address) throws IOException;
+    }
+
+    /** A socket's address has only 108 bytes, so it goes through a descriptor of the folder. */
+    @SuppressWarnings("try")
+    static void withAddress(Path socket, AddressUser user) throws IOException {
+        try (FileChannel opened = FileChannel.open(socket.getParent());
+                Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+            String wanted = identify(socket.getParent());
+            Path folder = descriptors
+                    .filter(link -> identify(link).equals(wanted))
+                    .findFirst()
+                    .orElseThrow(IOException::new);
+            user.use(UnixDomainSocketAddress.of(folder.resolve(socket.getFileName())));
         }
     }
 
@@ -67,25 +70,5 @@ final class Folder {
                 && !folder.get("uid").equals(0)) {
             Files.setAttribute(path, "unix:uid", folder.get("uid"));
         }
-    }
-
-    /** Removes the spools that were written longest ago, beyond the folder's bound. Returns whether there were any. */
-    static boolean makeRoom(Path folder) throws IOException {
-        Map<Path, Long> times = new HashMap<>();
-        try (DirectoryStream<Path> spools = Files.newDirectoryStream(folder, "*.spool")) {
-            spools.forEach(spool -> times.put(spool, spool.toFile().lastModified()));
-        }
-        long total = 0;
-        boolean hasRemoved = false;
-        for (Path spool : times.keySet().stream()
-                .sorted(Comparator.comparing(times::get).reversed())
-                .toList()) {
-            total += Files.isRegularFile(spool, LinkOption.NOFOLLOW_LINKS) ? SpoolFile.unreadBytes(spool) : 0;
-            if (total > MAX_BYTES && spool.toFile().delete()) {
-                hasRemoved = true;
-                Files.deleteIfExists(Path.of(spool.toString().replaceFirst("spool$", "sock")));
-            }
-        }
-        return hasRemoved;
     }
 }

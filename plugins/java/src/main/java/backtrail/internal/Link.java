@@ -34,9 +34,10 @@ final class Link {
     private final Source source;
     private final ScheduledExecutorService thread = newThread("backtrail-link");
     private final AtomicBoolean isHurried = new AtomicBoolean();
-    private final Outbox outbox = new Outbox(this::hurry);
+    private final Express express;
+    private final Outbox outbox;
     private final AtomicReference<String> unfit = new AtomicReference<>();
-    private volatile State state = new State(Down.UNKNOWN_CRUMB, "", outbox);
+    private volatile State state;
 
     // Only the link's thread uses these. Open visits may still write to a spool that has been given up.
     private final Map<Path, Spool> spools = new HashMap<>();
@@ -64,6 +65,9 @@ final class Link {
         this.agent = agent;
         this.folder = folder;
         this.source = source;
+        express = new Express(agent);
+        outbox = new Outbox(express, this::hurry);
+        state = new State(Down.UNKNOWN_CRUMB, "", outbox);
         flush().join(START_SECONDS, TimeUnit.SECONDS);
         thread.scheduleWithFixedDelay(this::flush, INTERVAL_MS, INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -105,6 +109,7 @@ final class Link {
     }
 
     private boolean send() {
+        express.tidy();
         try {
             // Spans go only to an endpoint that has just shown itself to be an agent.
             if (System.nanoTime() - askAgainNs >= 0) {
@@ -130,6 +135,7 @@ final class Link {
             throw new IOException("not an agent");
         }
         askAgainNs = System.nanoTime() + INTRODUCTION_LIFE_NS;
+        express.open();
         Path rings = Path.of(introduction.getOrDefault("rings", ""));
         String id = introduction.getOrDefault("rings_id", "");
         Outlet outlet = Stream.of(folder, rings)

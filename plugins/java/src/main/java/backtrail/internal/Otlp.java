@@ -42,18 +42,24 @@ final class Otlp {
         return stamp.isEmpty() ? out : pair(out, 9, STAMP.getKey(), stamp, 0);
     }
 
-    /** The span with this stamp, if any, and without the attributes that only the plug-in has asked for. */
+    /**
+     * The span with this stamp, if any, and without the attributes that only the plug-in has asked for.
+     *
+     * <p>A span that began before the agent was known has no stamp of its own, so the agent may also keep an exporter's
+     * copy. Nothing is left out of such a span, since only equal copies count once.
+     */
     static Proto span(Proto out, SpanData span, String stamp, Set<String> hidden) {
         SpanContext parent = span.getParentSpanContext();
-        context(out, span.getSpanContext());
+        boolean isSoleCopy = span.getAttributes().get(STAMP) != null;
+        context(out, span.getSpanContext(), isSoleCopy);
         if (parent.isValid()) {
             out.id(4, parent.getSpanId());
         }
         out.text(5, cut(span.getName())).number(6, span.getKind().ordinal() + 1);
         stamp(out.fixed64(7, span.getStartEpochNanos()).fixed64(8, span.getEndEpochNanos()), stamp);
-        attributes(out, 9, span.getAttributes(), span.getTotalAttributeCount(), hidden);
+        attributes(out, 9, span.getAttributes(), span.getTotalAttributeCount(), isSoleCopy ? hidden : Set.of());
         list(out, 11, span.getEvents(), span.getTotalRecordedEvents(), Otlp::event);
-        list(out, 13, span.getLinks(), span.getTotalRecordedLinks(), Otlp::link);
+        list(out, 13, span.getLinks(), span.getTotalRecordedLinks(), (into, link) -> link(into, link, isSoleCopy));
         StatusData status = span.getStatus();
         if (status.getStatusCode() != StatusCode.UNSET) {
             int start = out.open(15);
@@ -64,12 +70,12 @@ final class Otlp {
         return out.fixed32(16, flags(span.getSpanContext(), parent.isRemote()));
     }
 
-    private static void context(Proto out, SpanContext of) {
+    private static void context(Proto out, SpanContext of, boolean hidesOrigin) {
         out.id(1, of.getTraceId()).id(2, of.getSpanId());
         List<String> members = new ArrayList<>();
         // A local span's bt member is its origin, and no trail.
         of.getTraceState().forEach((key, value) -> {
-            if (of.isRemote() || !key.equals(Headers.MEMBER)) {
+            if (!hidesOrigin || of.isRemote() || !key.equals(Headers.MEMBER)) {
                 members.add(key + "=" + value);
             }
         });
@@ -86,8 +92,8 @@ final class Otlp {
                 event.getTotalAttributeCount());
     }
 
-    private static void link(Proto out, LinkData link) {
-        context(out, link.getSpanContext());
+    private static void link(Proto out, LinkData link, boolean hidesOrigin) {
+        context(out, link.getSpanContext(), hidesOrigin);
         attributes(out, 4, link.getAttributes(), link.getTotalAttributeCount());
         out.fixed32(6, flags(link.getSpanContext(), link.getSpanContext().isRemote()));
     }

@@ -13,14 +13,22 @@ import java.util.Map;
  */
 final class Outbox implements Outlet {
     private static final int MAX_UNSENT = 16 << 20;
+    /** This much fits in a new socket's buffer, even if the agent is paused. */
+    private static final int BESIDE_FAILURE = 48 << 10;
 
+    private static final int AFTER_FAILURE = 1 << 20;
+
+    private final Express express;
     private final Runnable hurry;
-    private final List<Map.Entry<Source, byte[]>> spans = new ArrayList<>();
+    private final List<Unsent> spans = new ArrayList<>();
     private int bytes;
     private int droppedFailures;
 
+    private record Unsent(Source source, String traceId, byte[] span) {}
+
     /** {@code hurry} is told that a request has failed. */
-    Outbox(Runnable hurry) {
+    Outbox(Express express, Runnable hurry) {
+        this.express = express;
         this.hurry = hurry;
     }
 
@@ -32,43 +40,76 @@ final class Outbox implements Outlet {
     @Override
     public void write(Line line) {
         boolean isFailure = line.isFailure();
+        Unsent own;
         synchronized (this) {
-            if (bytes + line.buffer().length <= MAX_UNSENT + (isFailure ? FAILURES_ROOM : 0)) {
-                add(line);
-            } else if (isFailure) {
-                droppedFailures++;
+            if (bytes + line.buffer().length > MAX_UNSENT + (isFailure ? FAILURES_ROOM : 0)) {
+                droppedFailures += isFailure ? 1 : 0;
+                return;
             }
+            own = add(line);
         }
         if (isFailure) {
+            if (express.tidy()) {
+                sendAtOnce(own);
+            }
             hurry.run();
         }
     }
 
-    private void add(Line line) {
-        byte[] span = line.buffer().copyFrom(Line.PREFIX_LEN);
-        spans.add(Map.entry(line.source(), span));
-        bytes += span.length;
+    /** A failure takes its trace's earlier lines with it. Those that might not fit follow separately. */
+    private void sendAtOnce(Unsent failure) {
+        List<Unsent> beside = new ArrayList<>();
+        List<Unsent> after = new ArrayList<>();
+        int total = failure.span().length;
+        for (Unsent line : othersOfTrace(failure)) {
+            total += line.span().length;
+            if (total <= BESIDE_FAILURE + AFTER_FAILURE) {
+                (total <= BESIDE_FAILURE ? beside : after).add(line);
+            }
+        }
+        beside.add(failure);
+        express.post(requestOf(beside));
+        if (!after.isEmpty()) {
+            express.post(requestOf(after));
+        }
+    }
+
+    private synchronized List<Unsent> othersOfTrace(Unsent own) {
+        return spans.stream()
+                .filter(line -> line != own && line.traceId().equals(own.traceId()))
+                .toList();
+    }
+
+    private Unsent add(Line line) {
+        Unsent added = new Unsent(line.source(), line.traceId(), line.buffer().copyFrom(Line.PREFIX_LEN));
+        spans.add(added);
+        bytes += added.span().length;
+        return added;
+    }
+
+    private static byte[] requestOf(List<Unsent> lines) {
+        Map<Source, List<byte[]>> bySource = new LinkedHashMap<>();
+        lines.forEach(line -> bySource.computeIfAbsent(line.source(), source -> new ArrayList<>())
+                .add(line.span()));
+        Proto request = new Proto();
+        bySource.forEach((source, ofSource) -> request.bytes(1, source.resourceSpans(ofSource)));
+        return request.copyFrom(0);
     }
 
     /** Posts the lines, and keeps them if that fails. Only one thread may send. */
     void send(Source own, AgentClient agent) throws IOException {
-        List<Map.Entry<Source, byte[]>> waiting = waiting(own);
+        List<Unsent> waiting = waiting(own);
         if (waiting.isEmpty()) {
             return;
         }
-        Map<Source, List<byte[]>> bySource = new LinkedHashMap<>();
-        waiting.forEach(span -> bySource.computeIfAbsent(span.getKey(), source -> new ArrayList<>())
-                .add(span.getValue()));
-        Proto request = new Proto();
-        bySource.forEach((source, ofSource) -> request.bytes(1, source.resourceSpans(ofSource)));
-        agent.request("POST /v1/traces", request.copyFrom(0));
+        agent.request(AgentClient.EXPORT, requestOf(waiting));
         synchronized (this) {
             spans.subList(0, waiting.size()).clear();
-            bytes -= waiting.stream().mapToInt(span -> span.getValue().length).sum();
+            bytes -= waiting.stream().mapToInt(line -> line.span().length).sum();
         }
     }
 
-    private synchronized List<Map.Entry<Source, byte[]>> waiting(Source own) {
+    private synchronized List<Unsent> waiting(Source own) {
         if (droppedFailures > 0) {
             // The agent knows a note that is sent again by its random trace ID.
             add(Line.note(own, IdGenerator.random().generateTraceId(), "", "dropped " + droppedFailures));

@@ -23,12 +23,12 @@ interface Outlet {
      *
      * @param entry the span if the built-in triggers judge it, or null
      */
-    record Line(Source source, Proto buffer, SpanData entry) {
+    record Line(Source source, String traceId, Proto buffer, SpanData entry) {
         /** The room before the span, for the line's length and its source's number. */
         static final int PREFIX_LEN = 6;
 
         static Line note(Source source, String traceId, String name, String stamp) {
-            return new Line(source, Otlp.note(new Proto(PREFIX_LEN, 256), traceId, name, stamp), null);
+            return new Line(source, traceId, Otlp.note(new Proto(PREFIX_LEN, 256), traceId, name, stamp), null);
         }
 
         boolean isFailure() {

@@ -4,7 +4,6 @@ import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.lang.ref.WeakReference;
-import java.util.function.BooleanSupplier;
 
 /** An open span's part in its visit. */
 final class Place {
@@ -17,8 +16,15 @@ final class Place {
 
     /** Null once the watcher has let the span be freed. */
     volatile ReadableSpan span;
-    /** Says whether a request has begun its response. Null until a hook has asked for its trail. */
-    volatile BooleanSupplier hasResponded;
+    /** Null until a hook has asked for a request's trail. */
+    volatile Response response;
+    /** A failure that a hook has seen, or null. */
+    volatile Outcomes.Broken failure;
+    /** Whether the span is an HTTP client's, or lies in one. */
+    volatile boolean isInHttpCall;
+
+    /** The thread whose loop over polled messages has begun this span, or null. */
+    volatile Thread looper;
 
     volatile boolean hasChildren;
 
@@ -52,6 +58,12 @@ final class Place {
     ReadableSpan liveSpan() {
         ReadableSpan held = span;
         return held == null ? weakSpan.get() : held;
+    }
+
+    int awaitedCall() {
+        synchronized (visit) {
+            return awaited;
+        }
     }
 
     /** Records the answer to the span's last call, if that is still awaited. */

@@ -2,6 +2,7 @@ package backtrail.internal;
 
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanContext;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.context.Context;
@@ -44,6 +45,7 @@ public final class Processor implements SpanProcessor {
     private final SpanProcessor others;
 
     private volatile boolean isShutDown;
+    private volatile boolean isPropagatorInDoubt;
 
     /**
      * Where the agent is, and what to leave out.
@@ -155,6 +157,35 @@ public final class Processor implements SpanProcessor {
         return inner == null || inner.request == null ? null : places.get(inner.request);
     }
 
+    /** The open request that the context's span lies in, or null. */
+    static Place requestIn(Context context) {
+        return current == null
+                ? null
+                : current.requestOf(Span.fromContext(context).getSpanContext());
+    }
+
+    /**
+     * Has each request check that the plug-in's propagator reads headers. Nothing else shows what a hand-built SDK
+     * uses.
+     */
+    public void doubtPropagator() {
+        isPropagatorInDoubt = true;
+    }
+
+    void trustPropagator() {
+        if (isPropagatorInDoubt) {
+            isPropagatorInDoubt = false;
+        }
+    }
+
+    private void checkPropagator(ReadableSpan span) {
+        if (isPropagatorInDoubt
+                && (span.getKind() == SpanKind.SERVER
+                        || span.getParentSpanContext().isRemote())) {
+            reportUnfit("a request has come, and Backtrail.propagator() has read none");
+        }
+    }
+
     @Override
     public void onStart(Context context, ReadWriteSpan span) {
         try {
@@ -162,7 +193,11 @@ public final class Processor implements SpanProcessor {
             if (origin == null) {
                 reportUnfit("the sampler was replaced after the plug-in was installed");
             } else {
-                places.put(Id.of(span.getSpanContext()), place(span, origin));
+                checkPropagator(span);
+                Place added = place(span, origin);
+                added.isInHttpCall |= Calls.isHttpCall(span);
+                PollLoops.noteStart(added);
+                places.put(Id.of(span.getSpanContext()), added);
             }
         } catch (Throwable problem) {
             link.countLoss(problem);
@@ -177,7 +212,9 @@ public final class Processor implements SpanProcessor {
         Place above = isInherited ? placeOf(parent) : null;
         if (above != null && above.visit.enter()) {
             above.hasChildren = true;
-            return new Place(span, above.visit, Visit.Role.SPAN, source, above.request);
+            Place below = new Place(span, above.visit, Visit.Role.SPAN, source, above.request);
+            below.isInHttpCall = above.isInHttpCall;
+            return below;
         }
         long startNs = clock.now() - span.getLatencyNanos();
         if (isInherited) {
@@ -208,16 +245,23 @@ public final class Processor implements SpanProcessor {
     }
 
     /**
-     * Records a call from the span, and returns its tracestate. That is empty for a span that the plug-in has not seen.
+     * Records a call from the span, and returns its tracestate. That is empty for a span that the plug-in has not seen,
+     * and if there is no call.
+     *
+     * @param mayBeRead the headers may only be being read. That is so unless an HTTP client's span has yet to make its
+     *     call.
      */
-    String call(SpanContext span) {
+    String call(SpanContext span, boolean mayBeRead) {
         try {
             Origin origin = Origin.of(span);
-            if (origin == null) {
+            Place reader = mayBeRead ? placeOf(span) : null;
+            if (origin == null || mayBeRead && (reader == null || !reader.isInHttpCall)) {
                 return "";
             }
+            int awaited = mayBeRead && Calls.isHttpCall(reader.liveSpan()) ? reader.awaitedCall() : 0;
+            int number = awaited == 0 ? recordCall(span) : awaited;
             Link.State state = link.state();
-            String trail = Down.parse(origin.inbound()).next(span.getSpanId(), recordCall(span), state.crumb());
+            String trail = Down.parse(origin.inbound()).next(span.getSpanId(), number, state.crumb());
             return Headers.writeState(trail + Down.sign(state.key(), span.getTraceId()), span.getTraceState());
         } catch (Throwable problem) {
             link.countLoss(problem);
@@ -248,7 +292,7 @@ public final class Processor implements SpanProcessor {
             if (ended == null) {
                 return;
             }
-            SpanData data = span.toSpanData();
+            SpanData data = Outcomes.judged(ended, span.toSpanData());
             synchronized (ended.visit) {
                 Calls.settle(ended, data, link.state().crumb());
                 ended.awaited = 0;
@@ -270,7 +314,7 @@ public final class Processor implements SpanProcessor {
     /** Only gRPC shows that a client has given up before the response. */
     private static boolean isCancelled(Place ended, Attributes attributes) {
         return ended.role == Visit.Role.ENTRY
-                && ended.hasResponded == null
+                && ended.response == null
                 && ended.takesRequest()
                 && (Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
                         || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code"))));

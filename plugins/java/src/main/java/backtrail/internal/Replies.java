@@ -6,7 +6,6 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 
 /** Responses' trails, out and in, for the hooks. They do nothing until the plug-in is installed, and never throw. */
 public final class Replies {
@@ -32,20 +31,30 @@ public final class Replies {
     }
 
     /** The same for a response that may begin later. Only a caller inside the fleet is told of hosts. */
-    public static String prepare(Context context, BooleanSupplier hasBegun) {
-        Processor processor = Processor.current();
-        Place request = processor == null
-                ? null
-                : processor.requestOf(Span.fromContext(context).getSpanContext());
+    public static String prepare(Context context, Response response) {
+        Place request = Processor.requestIn(context);
         if (request == null) {
             return "";
         }
-        request.hasResponded = hasBegun;
+        request.response = response;
+        return trailOf(request, context);
+    }
+
+    /** Gives the response its own trail again as its header leaves, since the handler may have copied another's. */
+    static void restore(Context context) {
+        Place request = Processor.requestIn(context);
+        if (request != null && request.response != null) {
+            request.response.replaceTrail(trailOf(request, context));
+        }
+    }
+
+    private static String trailOf(Place request, Context context) {
         Visit visit = request.visit;
         if (!visit.origin.isSigned()) {
             return Down.parse(TrailPropagator.trailIn(context)).strayReply(visit.id.trace());
         }
-        return Down.parse(visit.origin.inbound()).reply(processor.link().state().crumb(), visit.served(), "");
+        return Down.parse(visit.origin.inbound())
+                .reply(Processor.current().link().state().crumb(), visit.served(), "");
     }
 
     /** Records the answer to the last call of the context's span. The header may be null. */

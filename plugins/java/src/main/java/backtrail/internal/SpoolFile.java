@@ -28,13 +28,14 @@ final class SpoolFile implements Closeable {
     static final int SLOTS = 8192;
 
     private static final byte[] MAGIC = "BTSPOOL2".getBytes(UTF_8);
-    private static final int DROPPED_AT = 8;
+    static final int DROPPED_AT = 8;
     private static final int READ_OFFSET_AT = 16;
+    static final int READ_DROPPED_AT = 24;
     private static final int SOURCES_AT = 128;
-    private static final int SLOTS_AT = 768 << 10;
-    private static final int SLOT_LEN = 32;
-    private static final int LINES_AT = 1 << 20;
-    private static final int MAX_UNREAD = 32 << 20;
+    static final int SLOTS_AT = 768 << 10;
+    static final int SLOT_LEN = 32;
+    static final int LINES_AT = 1 << 20;
+    static final int MAX_UNREAD = 32 << 20;
 
     private final Path path;
     private final Map<Source, Integer> numbers = new LinkedHashMap<>();
@@ -58,15 +59,17 @@ final class SpoolFile implements Closeable {
     SpoolFile(String stem, SpoolFile old) throws IOException {
         path = Path.of(stem + ".spool");
         Path draft = Path.of(stem + ".draft");
-        boolean hasLost = Folder.makeRoom(path.getParent()) || old != null;
+        DeadSpools.makeRoom(path.getParent());
         Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         file = new RandomAccessFile(draft.toFile(), "rw");
-
+        long lost = DeadSpools.INHERITED.getAndSet(0);
+        droppedFailures = (int) (lost >>> 32);
         try {
-            fill(old == null ? Set.of() : old.numbers.keySet(), hasLost);
+            fill(old == null ? Set.of() : old.numbers.keySet(), lost != 0 || old != null);
             Folder.shareWithAgent(draft);
             Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException error) {
+            DeadSpools.INHERITED.addAndGet(lost);
             close();
             Files.deleteIfExists(draft);
             throw error;
@@ -186,7 +189,7 @@ final class SpoolFile implements Closeable {
         }
     }
 
-    private static long readOffset(RandomAccessFile spool) {
+    static long readOffset(RandomAccessFile spool) {
         return Math.max(littleEndian(word(spool, READ_OFFSET_AT)).getLong(), LINES_AT);
     }
 

@@ -10,20 +10,32 @@ import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** W3C Trace Context with trails. Each {@link #inject} is a call. */
+/** W3C Trace Context with trails. Each {@link #inject} is a call, unless it is known to be none. */
 public final class TrailPropagator implements TextMapPropagator {
     /**
-     * The carrier by which hooks in the application's class loader ask for {@link Replies}. Under OpenTelemetry's Java
+     * The carrier by which hooks in the application's class loader ask for their functions. Under OpenTelemetry's Java
      * agent, they can reach the propagators but not the plug-in's classes. The carrier is an array with this word and
-     * room for two functions.
+     * room for the functions by name.
      */
     public static final String ASKS_FOR_HOOKS = "backtrail hooks";
 
+    private static final Map<String, Object> HOOKS = Map.of(
+            "respond", (Function<Context, String>) Replies::respond,
+            "restore", (Consumer<Context>) Replies::restore,
+            "replied", (BiConsumer<Context, String>) Replies::repliedToClient,
+            "fail", (BiConsumer<Context, String>) Outcomes::fail,
+            "timedOut", (Consumer<Context>) Outcomes::timedOut,
+            "caught", (BiConsumer<Context, Throwable>) Outcomes::caught,
+            "hasClientLeft", (Predicate<Throwable>) Outcomes::hasClientLeft,
+            "movesOn", (Consumer<Object>) PollLoops::movesOn);
     private static final TextMapPropagator STOCK = W3CTraceContextPropagator.getInstance();
     private static final ContextKey<Extracted> EXTRACTED = ContextKey.named("backtrail-extracted");
 
@@ -41,6 +53,7 @@ public final class TrailPropagator implements TextMapPropagator {
         if (processor == null || context == null || getter == null) {
             return STOCK.extract(context, carrier, getter);
         }
+        processor.trustPropagator();
         try {
             return read(processor, context, carrier, getter);
         } catch (LinkageError misfit) {
@@ -86,15 +99,20 @@ public final class TrailPropagator implements TextMapPropagator {
         return read == null ? "" : read.trail();
     }
 
+    /** The Java agent injects whenever anything asks a request of the JDK's client for its headers. */
+    private static boolean mayBeRead(TextMapSetter<?> setter) {
+        String type = setter.getClass().getName();
+        return type.startsWith("io.opentelemetry.javaagent.") && type.contains("httpclient.internal.HttpHeadersSetter");
+    }
+
     @Override
     public <C> void inject(Context context, C carrier, TextMapSetter<C> setter) {
-        if (carrier instanceof Object[] asking && asking.length == 3 && ASKS_FOR_HOOKS.equals(asking[0])) {
-            asking[1] = (Function<Context, String>) Replies::respond;
-            asking[2] = (BiConsumer<Context, String>) Replies::repliedToClient;
+        if (carrier instanceof Object[] asking && asking.length == 2 && ASKS_FOR_HOOKS.equals(asking[0])) {
+            asking[1] = HOOKS;
         }
         Processor processor = Processor.current();
         SpanContext span = Span.fromContext(context).getSpanContext();
-        String tracestate = processor == null || setter == null ? "" : processor.call(span);
+        String tracestate = processor == null || setter == null ? "" : processor.call(span, mayBeRead(setter));
         if (tracestate.isEmpty()) {
             STOCK.inject(context, carrier, setter);
             return;

@@ -104,7 +104,8 @@ final class Visit {
         records++;
         leave();
         Proto buffer = Otlp.span(new Proto(Outlet.Line.PREFIX_LEN, 768), span, takeStamp(role), hidden);
-        outlet.write(new Outlet.Line(from, buffer, role == Role.ENTRY || role == Role.CANCELLED ? span : null));
+        outlet.write(
+                new Outlet.Line(from, id.trace(), buffer, role == Role.ENTRY || role == Role.CANCELLED ? span : null));
     }
 
     /** The same for a span that was encoded earlier, with no stamp. */
@@ -112,7 +113,7 @@ final class Visit {
         records++;
         leave();
         outlet.write(new Outlet.Line(
-                from, Otlp.stamp(new Proto(Outlet.Line.PREFIX_LEN, 768).raw(span), takeStamp(role)), null));
+                from, id.trace(), Otlp.stamp(new Proto(Outlet.Line.PREFIX_LEN, 768).raw(span), takeStamp(role)), null));
     }
 
     private void leave() {

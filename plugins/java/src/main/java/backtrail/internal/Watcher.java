@@ -63,11 +63,12 @@ final class Watcher {
     }
 
     private void lookAt(Place open) {
+        PollLoops.endIfThreadIsDead(open);
         // A request that is dropped has hung, so its own span never counts as forgotten.
         if (open.role != Visit.Role.ENTRY && !open.takesRequest()) {
             recordIfForgotten(open);
         } else if (open.role == Visit.Role.ENTRY && open.takesRequest() && !open.isStream) {
-            open.isStream = open.hasResponded != null && open.hasResponded.getAsBoolean();
+            open.isStream = open.response != null && open.response.hasBegun();
             if (open.isStream) {
                 addChild(open, "http send", STREAMING);
             } else if (!open.span.getName().equals(open.name)) {

@@ -8,13 +8,9 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ServerBuilder;
 import io.opentelemetry.javaagent.extension.instrumentation.InstrumentationModule;
 import io.opentelemetry.javaagent.extension.instrumentation.TypeInstrumentation;
-import io.opentelemetry.javaagent.extension.instrumentation.TypeTransformer;
 import java.util.List;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
-import net.bytebuddy.description.method.MethodDescription;
-import net.bytebuddy.description.type.TypeDescription;
-import net.bytebuddy.matcher.ElementMatcher;
 
 /** Adds the plug-in's interceptors to every gRPC server and channel, inside OpenTelemetry's own. */
 public final class GrpcModule extends InstrumentationModule {
@@ -31,35 +27,25 @@ public final class GrpcModule extends InstrumentationModule {
 
     @Override
     public List<String> getAdditionalHelperClassNames() {
-        return Stream.of(
-                        "ReplyWriter",
-                        "ReplyWriter$Call",
-                        "ReplyReader",
-                        "ReplyReader$Call",
-                        "ReplyReader$Response",
-                        "Injected")
-                .map(name -> "backtrail.grpc." + name)
+        Stream<String> own = Stream.of(
+                "ReplyWriter",
+                "ReplyWriter$Call",
+                "ReplyReader",
+                "ReplyReader$Call",
+                "ReplyReader$Response",
+                "CallEnds",
+                "CallEnds$Call",
+                "CallEnds$Getter",
+                "Injected");
+        return Stream.concat(own.map(name -> "backtrail.grpc." + name), Stream.of(Hook.HOOKS))
                 .toList();
     }
 
     @Override
     public List<TypeInstrumentation> typeInstrumentations() {
         return List.of(
-                new Hook("io.grpc.internal.ServerImplBuilder", isConstructor(), "$ServerAdvice"),
-                new Hook("io.grpc.internal.ManagedChannelImplBuilder", named("build"), "$ClientAdvice"));
-    }
-
-    private record Hook(String type, ElementMatcher<? super MethodDescription> method, String advice)
-            implements TypeInstrumentation {
-        @Override
-        public ElementMatcher<TypeDescription> typeMatcher() {
-            return named(type);
-        }
-
-        @Override
-        public void transform(TypeTransformer transformer) {
-            transformer.applyAdviceToMethod(method, GrpcModule.class.getName() + advice);
-        }
+                Hook.onClass("io.grpc.internal.ServerImplBuilder", isConstructor(), "GrpcModule$ServerAdvice"),
+                Hook.onClass("io.grpc.internal.ManagedChannelImplBuilder", named("build"), "GrpcModule$ClientAdvice"));
     }
 
     /** A server's first interceptor is its innermost. */
@@ -70,6 +56,7 @@ public final class GrpcModule extends InstrumentationModule {
         @Advice.OnMethodExit(suppress = Throwable.class)
         public static void onExit(@Advice.This ServerBuilder<?> builder) {
             builder.intercept(Injected.SERVER);
+            builder.addStreamTracerFactory(Injected.ENDS);
         }
     }
 

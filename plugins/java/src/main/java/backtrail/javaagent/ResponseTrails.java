@@ -28,10 +28,8 @@ public final class ResponseTrails implements HttpServerResponseCustomizer {
     @Override
     public <R> void customize(Context request, R response, HttpServerResponseMutator<R> mutator) {
         NETTY_MESSAGE.get(response.getClass()).ifPresent(message -> removeCopiedTrail(message, response));
-        String trail = Replies.prepare(request, () -> hasBegun(response));
-        if (!trail.isEmpty()) {
-            mutator.appendHeader(response, Replies.HEADER, trail);
-        }
+        ServerResponse<R> seen = new ServerResponse<>(response, mutator);
+        seen.start(Replies.prepare(request, seen));
     }
 
     /** Netty comes here after the handler, which may have copied another response's headers. */
@@ -41,21 +39,6 @@ public final class ResponseTrails implements HttpServerResponseCustomizer {
             headers.getReturnType().getMethod("remove", String.class).invoke(headers.invoke(response), Replies.HEADER);
         } catch (ReflectiveOperationException readOnly) {
             Logger.getLogger("backtrail").log(Level.FINE, "cannot change a response's headers", readOnly);
-        }
-    }
-
-    /**
-     * Servlet containers and Undertow come here before the handler, and Netty as it writes. Any other response may not
-     * have begun.
-     */
-    private static boolean hasBegun(Object response) {
-        String type = response.getClass().getName();
-        try {
-            return Boolean.TRUE.equals(response.getClass()
-                    .getMethod(type.startsWith("io.undertow.server.") ? "isResponseStarted" : "isCommitted")
-                    .invoke(response));
-        } catch (ReflectiveOperationException other) {
-            return type.startsWith("io.netty.");
         }
     }
 }

@@ -1,21 +1,20 @@
 package backtrail.javaagent;
 
-import static io.opentelemetry.javaagent.extension.matcher.AgentElementMatchers.hasClassesNamed;
-import static io.opentelemetry.javaagent.extension.matcher.AgentElementMatchers.implementsInterface;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import backtrail.internal.Replies;
+import io.opentelemetry.context.Context;
 import io.opentelemetry.javaagent.extension.instrumentation.InstrumentationModule;
 import io.opentelemetry.javaagent.extension.instrumentation.TypeInstrumentation;
-import io.opentelemetry.javaagent.extension.instrumentation.TypeTransformer;
 import java.util.List;
+import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
-import net.bytebuddy.description.type.TypeDescription;
-import net.bytebuddy.matcher.ElementMatcher;
+import net.bytebuddy.implementation.bytecode.assign.Assigner;
 
-/** Keeps a servlet that copies another response's headers from passing on that response's trail. */
+/** Follows a servlet's response to its true end, and keeps it from passing on another response's trail. */
 public final class ServletModule extends InstrumentationModule {
     /** The Java agent makes it. */
     public ServletModule() {
@@ -23,28 +22,53 @@ public final class ServletModule extends InstrumentationModule {
     }
 
     @Override
-    public List<TypeInstrumentation> typeInstrumentations() {
-        return List.of(
-                new Hook("jakarta.servlet.http.HttpServletResponse"),
-                new Hook("javax.servlet.http.HttpServletResponse"));
+    public List<String> getAdditionalHelperClassNames() {
+        return List.of(Hook.HOOKS, Hook.PACKAGE + "PatientListener");
     }
 
-    private record Hook(String response) implements TypeInstrumentation {
-        @Override
-        public ElementMatcher<ClassLoader> classLoaderOptimization() {
-            return hasClassesNamed(response);
-        }
+    @Override
+    public List<TypeInstrumentation> typeInstrumentations() {
+        Hook spring = Hook.onClass(
+                "org.springframework.web.servlet.DispatcherServlet",
+                named("processHandlerException").and(takesArgument(3, Exception.class)),
+                "ServletModule$ExceptionAdvice");
+        return Stream.concat(
+                        Stream.of(spring),
+                        Stream.of("jakarta.servlet.", "javax.servlet.").flatMap(ServletModule::hooksIn))
+                .toList();
+    }
 
-        @Override
-        public ElementMatcher<TypeDescription> typeMatcher() {
-            return implementsInterface(named(response));
-        }
+    private static Stream<TypeInstrumentation> hooksIn(String api) {
+        return Stream.of(
+                Hook.onInterface(
+                        api + "http.HttpServletResponse",
+                        namedOneOf("setHeader", "addHeader").and(takesArguments(String.class, String.class)),
+                        "ServletModule$HeaderAdvice"),
+                Hook.onInterface(
+                        api + "AsyncContext",
+                        named("addListener").and(takesArgument(0, named(api + "AsyncListener"))),
+                        "ServletModule$ListenerAdvice"));
+    }
 
-        @Override
-        public void transform(TypeTransformer transformer) {
-            transformer.applyAdviceToMethod(
-                    namedOneOf("setHeader", "addHeader").and(takesArguments(String.class, String.class)),
-                    ServletModule.class.getName() + "$HeaderAdvice");
+    /** Runs where Spring turns a handler's exception into a status, or drops it if the response has begun. */
+    public static final class ExceptionAdvice {
+        private ExceptionAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        public static void onEnter(@Advice.Argument(3) Exception thrown) {
+            Hooks.CAUGHT.accept(Context.current(), thrown);
+        }
+    }
+
+    /** Runs in each asynchronous request. */
+    public static final class ListenerAdvice {
+        private ListenerAdvice() {}
+
+        @Advice.OnMethodEnter(suppress = Throwable.class)
+        @Advice.AssignReturned.ToArguments(
+                @Advice.AssignReturned.ToArguments.ToArgument(value = 0, typing = Assigner.Typing.DYNAMIC))
+        public static Object onEnter(@Advice.Argument(0) Object listener) {
+            return PatientListener.around(listener);
         }
     }
 

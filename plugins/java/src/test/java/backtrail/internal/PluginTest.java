@@ -20,18 +20,23 @@ import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
+import io.opentelemetry.sdk.resources.internal.Entity;
+import io.opentelemetry.sdk.resources.internal.EntityUtil;
 import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.SpanProcessor;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -80,6 +85,10 @@ class PluginTest {
                 .disableShutdownHook()
                 .build()
                 .getOpenTelemetrySdk();
+        awaitAgent();
+    }
+
+    private void awaitAgent() {
         // On a busy machine the first request for an introduction may time out.
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
             while (!Processor.current().link().state().hasMetAgent()) {
@@ -134,7 +143,12 @@ class PluginTest {
                                 "bytes", Value.of(new byte[] {-1}), "list", Value.of(Value.of(1), Value.empty()))))
                 .build();
         SpanContext parent = Headers.read("00-" + "1".repeat(32) + "-" + "2".repeat(16) + "-01", "rojo=1", "");
+        Entity service = Entity.builder(
+                        "service",
+                        Attributes.builder().put("service.name", "rates").build())
+                .build();
         Span span = SdkTracerProvider.builder()
+                .addResource(EntityUtil.createResource(List.of(service)))
                 .addSpanProcessor(SimpleSpanProcessor.create(InMemorySpanExporter.create()))
                 .build()
                 .tracerBuilder("scope")
@@ -260,6 +274,50 @@ class PluginTest {
     void aMissingPropagatorIsReported() throws Exception {
         start(Map.of("otel.propagators", "baggage"));
         agent.waitFor("lacks tracecontext] unfit");
+    }
+
+    private void startByHand() {
+        Map<String, String> settings =
+                Map.of("otel.exporter.otlp.endpoint", agent.endpoint(), "backtrail.data.dir", agent.folder + "/none");
+        settings.forEach(System::setProperty);
+        sdk = OpenTelemetrySdk.builder()
+                .setTracerProvider(Backtrail.build(SdkTracerProvider.builder()))
+                .build();
+        settings.keySet().forEach(System::clearProperty);
+        awaitAgent();
+    }
+
+    @Test
+    void aHandBuiltSdkIsReportedIfARequestDoesNotPassThePropagator() throws Exception {
+        startByHand();
+        span(SpanKind.SERVER).end();
+        assertFalse(agent.find("has read none] unfit").isEmpty());
+    }
+
+    @Test
+    void aStartRemovesOnlyDeadSpoolsAndCountsTheirFailures() throws IOException {
+        start(Map.of());
+        span(SpanKind.SERVER).end();
+        span(SpanKind.SERVER).setStatus(StatusCode.ERROR).end();
+        span(SpanKind.SERVER).setAttribute("http.response.status_code", 503).end();
+        span(SpanKind.SERVER);
+        List<File> live = spools();
+        Files.write(agent.folder.resolve("dead.spool"), agent.spool().array());
+        File newest = agent.folder.resolve("newest.spool").toFile();
+        try (RandomAccessFile file = new RandomAccessFile(newest, "rw")) {
+            file.setLength(258 << 20);
+        }
+        assertTrue(newest.setLastModified(System.currentTimeMillis() + 3_600_000));
+
+        new Spool(agent.folder);
+        List<File> left = new ArrayList<>(spools());
+        assertTrue(left.removeAll(live));
+        assertEquals(1, left.size());
+        assertEquals(3, Files.readAllBytes(left.get(0).toPath())[12]);
+    }
+
+    private List<File> spools() {
+        return List.of(agent.folder.toFile().listFiles((folder, name) -> name.endsWith(".spool")));
     }
 
     @Test

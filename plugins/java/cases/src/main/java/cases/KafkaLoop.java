@@ -1,0 +1,56 @@
+package cases;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RestController;
+
+/** The usual loop over polled messages, whose handler throws. */
+@RestController
+public class KafkaLoop {
+    @GetMapping("/kafka/{next}/{parent}/{state}")
+    void consume(
+            @PathVariable("next") String next,
+            @PathVariable("parent") String parent,
+            @PathVariable("state") String state) {
+        ConsumerRecord<String, String> message = new ConsumerRecord<>("parcels", 0, 0, "key", "no number");
+        message.headers().add("traceparent", parent.getBytes(UTF_8)).add("tracestate", state.getBytes(UTF_8));
+        new Thread(() -> loop(message, next)).start();
+    }
+
+    private static void loop(ConsumerRecord<String, String> message, String next) {
+        MockConsumer<String, String> consumer = new MockConsumer<>("earliest");
+        TopicPartition partition = new TopicPartition(message.topic(), message.partition());
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, 0);
+        consumer.addRecord(message);
+        try {
+            for (var polled : consumer.poll(Duration.ZERO)) {
+                if (next.equals("break")) {
+                    break;
+                }
+                Integer.parseInt(polled.value());
+            }
+            consumer.poll(Duration.ZERO);
+        } catch (NumberFormatException thrown) {
+            switch (next) {
+                case "poll" -> consumer.poll(Duration.ZERO);
+                case "close" -> consumer.close();
+                default -> throw thrown;
+            }
+        }
+        GlobalOpenTelemetry.getTracer("cases")
+                .spanBuilder("other work")
+                .startSpan()
+                .end();
+        new Semaphore(0).acquireUninterruptibly();
+    }
+}

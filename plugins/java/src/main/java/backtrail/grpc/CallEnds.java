@@ -1,0 +1,100 @@
+package backtrail.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.opentelemetry.api.OpenTelemetry;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.context.propagation.TextMapGetter;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+
+/**
+ * Sees the calls that the server itself fails. No interceptor gets a call to an unknown method. A call that the server
+ * resets, as when its handler gives no answer or one that cannot be encoded, seems to them to be cancelled by its
+ * client.
+ */
+final class CallEnds extends ServerStreamTracer.Factory {
+    static final io.grpc.Context.Key<Call> CURRENT = io.grpc.Context.key("backtrail-call");
+
+    final OpenTelemetry telemetry;
+    final BiConsumer<Context, String> fail;
+
+    CallEnds(OpenTelemetry telemetry, BiConsumer<Context, String> fail) {
+        this.telemetry = telemetry;
+        this.fail = fail;
+    }
+
+    /** Call it from an interceptor inside OpenTelemetry's. */
+    static void noteRequest() {
+        Call call = CURRENT.get();
+        if (call != null) {
+            call.request = Context.current();
+        }
+    }
+
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+        return new Call(headers);
+    }
+
+    final class Call extends ServerStreamTracer {
+        volatile Context request;
+
+        private final Metadata headers;
+        private volatile boolean hasMethod;
+
+        Call(Metadata headers) {
+            this.headers = headers;
+        }
+
+        @Override
+        public io.grpc.Context filterContext(io.grpc.Context context) {
+            return context.withValue(CURRENT, this);
+        }
+
+        @Override
+        public void serverCallStarted(ServerCallInfo<?, ?> call) {
+            hasMethod = true;
+        }
+
+        @Override
+        public void streamClosed(Status status) {
+            String message = Objects.toString(status.getDescription(), "");
+            if (request != null && status.getCode() == Status.Code.INTERNAL) {
+                fail.accept(request, message);
+            } else if (!hasMethod && status.getCode() == Status.Code.UNIMPLEMENTED) {
+                // A client may ask for any number of methods, so none gives the span its name.
+                telemetry
+                        .getTracer("backtrail")
+                        .spanBuilder("grpc")
+                        .setParent(telemetry
+                                .getPropagators()
+                                .getTextMapPropagator()
+                                .extract(Context.root(), headers, new Getter()))
+                        .setSpanKind(SpanKind.SERVER)
+                        .setAttribute("rpc.system.name", "grpc")
+                        .setAttribute(
+                                "rpc.response.status_code", status.getCode().name())
+                        .startSpan()
+                        .setStatus(StatusCode.ERROR, message)
+                        .end();
+            }
+        }
+    }
+
+    static final class Getter implements TextMapGetter<Metadata> {
+        @Override
+        @SuppressWarnings("deprecation")
+        public Iterable<String> keys(Metadata headers) {
+            return headers.keys();
+        }
+
+        @Override
+        public String get(Metadata headers, String key) {
+            return headers.get(Metadata.Key.of(key, Metadata.ASCII_STRING_MARSHALLER));
+        }
+    }
+}

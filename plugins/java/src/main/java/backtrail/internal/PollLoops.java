@@ -1,0 +1,77 @@
+package backtrail.internal;
+
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.context.Context;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One thread's loops over polled Kafka messages.
+ *
+ * <p>The stock iterator ends a message's span only when it is asked for the next, so an exception that leaves the loop
+ * leaves the span open. Such a message has failed once its consumer polls again or closes, or its thread dies. Nothing
+ * shows whether an exception or a {@code break} has left the loop.
+ */
+final class PollLoops {
+    private static final ThreadLocal<PollLoops> OF_THREAD = new ThreadLocal<>();
+    private static final Outcomes.Broken LEFT =
+            new Outcomes.Broken("LoopLeft", "the loop over the polled messages was left at this one");
+
+    private final List<Place> open = new ArrayList<>();
+    private WeakReference<Object> consumer;
+    /** What was current before the first of the open spans. */
+    private Context before;
+
+    private PollLoops() {}
+
+    /** Call it for each span, before that is made current. */
+    static void noteStart(Place started) {
+        PollLoops loops = started.span.getKind() == SpanKind.CONSUMER ? OF_THREAD.get() : null;
+        if (loops != null
+                && started.span.getInstrumentationScopeInfo().getName().contains(".kafka-clients-")) {
+            if (loops.forgetEnded()) {
+                loops.before = Context.current();
+            }
+            started.looper = Thread.currentThread();
+            loops.open.add(started);
+        }
+    }
+
+    /** The consumer is about to poll or close. Another consumer may do so while a message is being handled. */
+    static void movesOn(Object consumer) {
+        if (OF_THREAD.get() == null) {
+            OF_THREAD.set(new PollLoops());
+        }
+        PollLoops loops = OF_THREAD.get();
+        if (loops.forgetEnded()) {
+            loops.consumer = new WeakReference<>(consumer);
+        } else if (loops.consumer.refersTo(consumer)) {
+            if (loops.open.stream()
+                    .anyMatch(left -> left.context.equals(Span.current().getSpanContext()))) {
+                // This stands for the closing of the iterator's scope, without which later work would join the
+                // message's trace.
+                loops.before.makeCurrent();
+            }
+            loops.open.forEach(PollLoops::end);
+        }
+    }
+
+    static void endIfThreadIsDead(Place open) {
+        if (open.looper != null && !open.looper.isAlive()) {
+            end(open);
+        }
+    }
+
+    /** Returns whether none is left. */
+    private boolean forgetEnded() {
+        open.removeIf(place -> place.span.hasEnded());
+        return open.isEmpty();
+    }
+
+    private static void end(Place left) {
+        Outcomes.fail(left, LEFT);
+        ((Span) left.span).end();
+    }
+}

@@ -1,0 +1,48 @@
+package backtrail.javaagent;
+
+import io.opentelemetry.context.Context;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+
+/**
+ * Keeps two events from the Java agent's {@code AsyncListener}, so that it ends the request's span only when the
+ * request completes. At a timeout it would end the span before the application has set the status. It would take a
+ * client that leaves for an error. Not for applications.
+ */
+public final class PatientListener implements InvocationHandler {
+    private final Context request = Context.current();
+    private final Object stock;
+
+    private PatientListener(Object stock) {
+        this.stock = stock;
+    }
+
+    /** Returns any other listener as it is. */
+    public static Object around(Object listener) {
+        if (listener == null || !listener.getClass().getName().startsWith("io.opentelemetry.javaagent.")) {
+            return listener;
+        }
+        Class<?> type = listener.getClass();
+        return Proxy.newProxyInstance(type.getClassLoader(), type.getInterfaces(), new PatientListener(listener));
+    }
+
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+        if (method.getName().equals("onTimeout")) {
+            Hooks.TIMED_OUT.accept(request);
+            return null;
+        }
+        if (method.getName().equals("onError")
+                && Hooks.HAS_CLIENT_LEFT.test((Throwable)
+                        method.getParameterTypes()[0].getMethod("getThrowable").invoke(arguments[0]))) {
+            return null;
+        }
+        try {
+            return method.invoke(stock, arguments);
+        } catch (InvocationTargetException thrown) {
+            throw thrown.getCause();
+        }
+    }
+}
