@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAMS = Path(os.environ.get("BACKTRAIL_PROGRAMS", ROOT / "target/debug")).resolve()
@@ -27,13 +27,17 @@ def wait_for(look: Callable[[], T], holds: Callable[[T], object] = bool) -> T:
     return found
 
 
+class Traced(Protocol):
+    trace_id: str
+
+
 class Request:
     """An outsider's request in a new trace. It is sent at once."""
 
-    def __init__(self, target: str, flags: str = "01", tracestate: str = "") -> None:
+    def __init__(self, target: str, flags: str = "01", tracestate: str = "", **others: str) -> None:
         address, _, path = target.removeprefix("http://").partition("/")
         self.trace_id = secrets.token_hex(16)
-        headers = {"traceparent": f"00-{self.trace_id}-00000000000000aa-{flags}", "tracestate": tracestate}
+        headers = {"traceparent": f"00-{self.trace_id}-00000000000000aa-{flags}", "tracestate": tracestate, **others}
         self.connection = http.client.HTTPConnection(address, timeout=PATIENCE_SECONDS)
         self.connection.request("GET", f"/{path}", headers={name: text for name, text in headers.items() if text})
         self.status, self.body, self.headers = 0, "", http.client.HTTPMessage()
@@ -95,23 +99,24 @@ class Fleet:
         self._up.terminate()
         self._up.wait()
 
-    def flag(self, request: Request) -> None:
+    def flag(self, request: Traced) -> None:
         with closing(http.client.HTTPConnection(self.nodes["store-0"]["http"].removeprefix("http://"))) as store:
             body = json.dumps({"trace_id": request.trace_id})
             store.request("POST", "/api/v1/triggers", body, {"content-type": "application/json"})
             assert store.getresponse().status < 300
 
-    def first(self, request: Request) -> Trace:
+    def first(self, request: Traced) -> Trace:
         """The first revision of the request's trace."""
         return self._wait(request, "1", lambda _: True)
 
-    def latest(self, request: Request, holds: Callable[[Trace], object]) -> Trace:
+    def latest(self, request: Traced, holds: Callable[[Trace], object]) -> Trace:
         """The latest revision, once it is as wanted."""
         return self._wait(request, "latest", holds)
 
-    def _wait(self, request: Request, revision: str, holds: Callable[[Trace], object]) -> Trace:
-        def read() -> list[Trace]:
-            answer = get(f"{self.nodes['store-0']['http']}/api/v1/traces/{request.trace_id}?revision={revision}")
-            return [Trace(json.loads(answer.body))] if answer.status == 200 else []
+    def read(self, request: Traced, revision: str = "latest") -> list[Trace]:
+        """The revision, if it is stored by now."""
+        answer = get(f"{self.nodes['store-0']['http']}/api/v1/traces/{request.trace_id}?revision={revision}")
+        return [Trace(json.loads(answer.body))] if answer.status == 200 else []
 
-        return wait_for(read, lambda found: found and holds(found[0]))[0]
+    def _wait(self, request: Traced, revision: str, holds: Callable[[Trace], object]) -> Trace:
+        return wait_for(lambda: self.read(request, revision), lambda found: found and holds(found[0]))[0]

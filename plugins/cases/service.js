@@ -20,6 +20,7 @@ const work = (span, target) => context.with(trace.setSpan(context.active(), span
 
 const steps = {
   ok: () => {},
+  missing: () => [404],
   fail: () => [500],
   panic() {
     throw new Error("out of parcels");
@@ -53,9 +54,17 @@ const steps = {
   },
 };
 
+const writers = {
+  stream: (response) => response.write(".", () => released().then(() => response.end())),
+  short: (response) => response.writeHead(200, { "content-length": 2 }).end("."),
+  break: (response) => response.write(".", () => response.destroy(new Error("out of parcels"))),
+  stall: (response) => response.writeHead(200),
+  timeout: (response) => response.setTimeout(1),
+};
+
 const server = require("node:http").createServer(async (request, response) => {
   const [, step, ...rest] = request.url.split("/");
-  if (step === "stream") return response.write(".", () => released().then(() => response.end()));
+  if (step in writers) return writers[step](response);
   try {
     const [status, body] = (await steps[step](rest.join("/"))) ?? [200];
     response.writeHead(status).end(body);

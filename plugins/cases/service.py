@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import requests
-from flask import Flask
+from flask import Flask, Response
 from opentelemetry import context, propagate, trace
 from werkzeug.serving import make_server
 
@@ -19,6 +19,8 @@ pool = ThreadPoolExecutor()
 def run(plan: str) -> tuple[str, int]:
     step, _, rest = plan.partition("/")
     match step:
+        case "missing":
+            return "", 404
         case "panic":
             raise RuntimeError("out of parcels")
         case "hang":
@@ -46,6 +48,23 @@ def run(plan: str) -> tuple[str, int]:
 def stream() -> Iterator[str]:
     yield "."
     released.acquire()
+
+
+@app.get("/short")
+def short() -> Response:
+    return Response(iter("."), headers={"content-length": "2"})
+
+
+@app.get("/break")
+def break_off() -> Iterator[str]:
+    yield "."
+    raise RuntimeError("out of parcels")
+
+
+@app.get("/stall")
+def stall() -> Iterator[str]:
+    threading.Event().wait()
+    yield "."
 
 
 def call(target: str) -> tuple[str, int]:

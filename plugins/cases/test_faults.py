@@ -4,9 +4,11 @@ import os
 import signal
 import subprocess
 from contextlib import ExitStack, closing
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import pytest
+from clients import Outcome, Rpc
 from conftest import NO_WAIT, each
 from fleet import Fleet, Request, get, wait_for
 from outside import FolderHider, Outside
@@ -68,15 +70,61 @@ def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
     assert fleet.first(hung.finish()).triggers == {("crash", language)}
 
 
-@with_spool
-def test_without_the_agents_folder_a_trace_is_whole_but_unverified(own, tmp_path, language):
-    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
-
+def without_folder(own, fleet, language):
     class Hider(FolderHider):
         agent = fleet.nodes["host-0"]["otlp_http"].removeprefix("http://")
 
     endpoint = f"http://{own(Outside(Hider))}"
-    service = own(Service(fleet, 0, language, COMMANDS[language], OTEL_EXPORTER_OTLP_ENDPOINT=endpoint))
+    return own(Service(fleet, 0, language, COMMANDS[language], OTEL_EXPORTER_OTLP_ENDPOINT=endpoint))
+
+
+@pytest.mark.parametrize("language", each("go", "java_sdk"))
+def test_without_the_agents_folder_a_failure_just_before_an_exit_fires(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    service = without_folder(own, fleet, language)
+    # On a busy machine the first request for an introduction may time out.
+    fleet.first(get(f"{service}/fail"))
+    sender = get(f"{service}/publish")
+    get(f"{service}/die/{sender.body}")
+    assert service.process.wait() == 1
+    assert fleet.first(sender).triggers == {("failed", language)}
+
+
+@pytest.mark.parametrize("language", each("go", "java_sdk"))
+def test_a_span_from_before_the_agent_is_stored_once_though_an_exporter_sends_it_too(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+
+    class LateAgent(FolderHider):
+        agent = str(own(Outside(BaseHTTPRequestHandler)))
+
+    settings = {
+        "TRACING": "exporter",
+        "OTEL_BSP_SCHEDULE_DELAY": "600000",
+        "OTEL_EXPORTER_OTLP_ENDPOINT": f"http://{own(Outside(LateAgent))}",
+        "BACKTRAIL_DATA_DIR": str(tmp_path / "none"),
+    }
+    service = own(Service(fleet, 0, language, COMMANDS[language], **settings))
+    early = get(f"{service}/fail")
+    LateAgent.agent = service.agent["otlp_http"].removeprefix("http://")
+    fleet.first(early)
+    get(f"{service}/flush")
+    fleet.flag(early)
+    assert fleet.latest(early, lambda trace: len(trace.triggers) == 2).counts == {language: 1}
+
+
+@pytest.mark.xdist_group("go")
+def test_a_grpc_handler_whose_panic_kills_its_server_has_failed_and_crashed(own, tmp_path):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    call = Rpc(own(Service(fleet, 0, "go", COMMANDS["go"])), "Run/panic")
+    assert call.outcome() == Outcome.FAILED
+    [span] = fleet.latest(call, lambda trace: ("crash", "go") in trace.triggers).spans
+    assert span["status"] == {"code": 2, "message": "out of parcels"}
+
+
+@with_spool
+def test_without_the_agents_folder_a_trace_is_whole_but_unverified(own, tmp_path, language):
+    fleet = own(Fleet(tmp_path, 1, NO_WAIT))
+    service = without_folder(own, fleet, language)
     trace = fleet.latest(get(f"{service}/call/{service}/fail"), lambda trace: trace.counts == {language: 3})
     assert trace.gaps == {"unverified"}
 

@@ -83,11 +83,36 @@ def test_a_java_handler_that_copies_headers_passes_no_trail_on(running, peer, ou
     assert stray.headers.get_all("backtrail-trail") == [f"1AAAAAAAAAAAA{parent[44:52]}.{stray.trace_id}"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only servlets and Netty have a hook")
 @pytest.mark.xdist_group("java")
-def test_known_issue_the_jdks_server_passes_no_copied_trail_on(running, peer):
+def test_the_jdks_server_passes_no_copied_trail_on_and_fails_a_short_body(fleet, running, peer):
     relay = get(f"{running('java')}/jdk-relay/{peer}").body
     assert "backtrail-trail" not in get(relay).headers
+    with closing((short := Request(f"{relay}/short")).connection):
+        assert fleet.first(short).triggers == {("failed", "java")}
+
+
+@pytest.mark.xdist_group("java")
+def test_reading_the_headers_of_the_jdks_request_is_no_call(fleet, running, peer):
+    assert_complete(fleet.first(get(f"{running('java')}/logged/call/{peer}/fail")), java=2, peer=1)
+
+
+@pytest.mark.xdist_group("java")
+@pytest.mark.parametrize("afterwards", ["poll", "close", "die"])
+def test_a_kafka_handler_that_throws_out_of_its_loop_has_failed(fleet, running, peer, afterwards):
+    request = get(f"{peer}/publish")
+    get(f"{running('java')}/kafka/{afterwards}/{request.body}")
+    trace = fleet.first(request)
+    assert trace.triggers == {("failed", "java")}
+    assert_complete(trace, peer=2, java=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a break from an exception")
+@pytest.mark.xdist_group("java")
+def test_known_issue_a_kafka_loop_that_is_left_by_a_break_has_not_failed(fleet, running, peer):
+    request = get(f"{peer}/publish")
+    get(f"{running('java')}/kafka/break/{request.body}")
+    fleet.flag(request)
+    assert "LoopLeft" not in str(fleet.latest(request, lambda trace: trace.is_complete).spans)
 
 
 def test_a_consumers_failure_brings_its_producer(fleet, service, peer):
@@ -161,3 +186,10 @@ def test_a_grpc_failure_has_its_trail_in_the_trailer_so_that_it_can_be_retried(r
         answered, failed = (run.future(plan, metadata=other_trace) for plan in (b"\n\2ok", b"\n\4fail"))
         assert (answered.initial_metadata(), answered.trailing_metadata()) == ((stray,), ())
         assert (failed.initial_metadata(), failed.trailing_metadata()) == ((), (stray,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of the plug-in's runs for such a request")
+@pytest.mark.xdist_group("go")
+def test_known_issue_a_go_server_with_no_handler_and_no_span_is_not_an_outside_api(fleet, peer):
+    with closing(Service(fleet, 0, "unwrapped", COMMANDS["go"], TRACING="unwrapped")) as unwrapped:
+        assert not fleet.first(get(f"{peer}/call/{unwrapped}/fail")).is_complete

@@ -1,6 +1,5 @@
 //! The Rust service of the cases that all languages share. plugins/cases/README.md says what it must do.
 
-use std::convert::Infallible;
 use std::sync::LazyLock;
 
 use axum::body::Body;
@@ -9,7 +8,7 @@ use axum::http::{Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use backtrail_sdk::tower::{ClientLayer, ServerLayer};
 use backtrail_sdk::{InSpan, Inbound, Peer, Recorder, current, span};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, future, stream};
 use http_body_util::BodyExt;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -31,10 +30,11 @@ async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
             println!("hanging");
             RELEASED.notified().await;
         }
-        "stream" => {
-            let end = RELEASED.notified().map(|()| Ok::<_, Infallible>("."));
-            return Body::from_stream(end.into_stream()).into_response();
-        }
+        "missing" => return StatusCode::NOT_FOUND.into_response(),
+        "stream" => return begun(RELEASED.notified().map(|()| Ok("."))).into_response(),
+        "short" => return ([("content-length", "2")], begun(future::ok(""))).into_response(),
+        "break" => return begun(future::err("out of parcels")).into_response(),
+        "stall" => return Body::from_stream(stream::pending::<Part>()).into_response(),
         "release" => RELEASED.notify_one(),
         "call" => return call(target).await,
         "retry" => return call(target.clone()).then(|_| call(target)).await,
@@ -54,6 +54,13 @@ async fn run(State(recorder): State<Recorder>, uri: Uri) -> Response {
     }
     let has_failed = matches!(step, "fail" | "outlive" | "late");
     if has_failed { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::OK }.into_response()
+}
+
+type Part = Result<&'static str, &'static str>;
+
+/// A body with one byte, and then the rest.
+fn begun(rest: impl Future<Output = Part> + Send + 'static) -> Body {
+    Body::from_stream(stream::iter([Ok(".")]).chain(rest.into_stream()))
 }
 
 async fn call(target: String) -> Response {

@@ -1,0 +1,87 @@
+"""Outsiders' requests, and how each has ended for its client."""
+
+import http.client
+import secrets
+import select
+from contextlib import closing
+from enum import Enum, auto
+from typing import Protocol
+
+import grpc  # type: ignore[import-untyped]
+from fleet import PATIENCE_SECONDS, Request, Traced, wait_for
+from services import Service
+
+
+class Outcome(Enum):
+    SERVED = auto()
+    FAILED = auto()
+    WAITING = auto()
+    """The client has had no byte."""
+    STREAMING = auto()
+
+
+class Client(Traced, Protocol):
+    def outcome(self) -> Outcome: ...
+
+
+class Fetch(Request):
+    """Reads its response to the end."""
+
+    def __init__(self, service: Service, plan: str) -> None:
+        super().__init__(f"{service}/{plan}", connection="close")
+
+    def outcome(self) -> Outcome:
+        try:
+            self.finish()
+        except (http.client.IncompleteRead, ConnectionError):
+            return Outcome.FAILED
+        is_cut_json = self.body.startswith("[") and not self.body.endswith(("[]", '"}]'))
+        return Outcome.SERVED if 0 < self.status < 500 and not is_cut_json else Outcome.FAILED
+
+
+class Listen(Fetch):
+    """Stays for a response that does not end."""
+
+    def outcome(self) -> Outcome:
+        return Outcome.STREAMING if select.select([self.connection.sock], [], [], 0)[0] else Outcome.WAITING
+
+
+class GiveUp(Fetch):
+    """Leaves once its handler has begun."""
+
+    def __init__(self, service: Service, plan: str) -> None:
+        before = len(service.printed("hanging"))
+        super().__init__(service, plan)
+        wait_for(lambda: len(service.printed("hanging")) > before)
+        self.connection.close()
+
+    def outcome(self) -> Outcome:
+        return Outcome.WAITING
+
+
+class Leave(Fetch):
+    """Leaves once the response has begun."""
+
+    def __init__(self, service: Service, plan: str) -> None:
+        super().__init__(service, plan)
+        with closing(self.connection):
+            self.connection.getresponse().close()
+
+    def outcome(self) -> Outcome:
+        return Outcome.STREAMING
+
+
+class Rpc:
+    """A unary gRPC call. The plan begins with its method."""
+
+    def __init__(self, service: Service, plan: str) -> None:
+        method, _, text = plan.partition("/")
+        self.trace_id = secrets.token_hex(16)
+        self._channel = grpc.insecure_channel(service.grpc, [("grpc.enable_http_proxy", 0)])
+        headers = (("traceparent", f"00-{self.trace_id}-00000000000000aa-01"),)
+        run = self._channel.unary_unary(f"/cases.Plans/{method}")
+        self._call = run.future(bytes([10, len(text)]) + text.encode(), PATIENCE_SECONDS, headers)
+
+    def outcome(self) -> Outcome:
+        with self._channel:
+            return Outcome.FAILED if self._call.exception() else Outcome.SERVED
