@@ -1,6 +1,7 @@
 //! Emptying the plug-ins' spools into the pool, each line exactly once even if the agent is killed.
 
 mod folder;
+mod lengths;
 mod open_visits;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use backtrail_model::Class;
 use backtrail_model::trail::TrailKey;
 use backtrail_node::throttled;
 
+use self::lengths::Lengths;
 use self::open_visits::OpenVisits;
 use super::drain::Clock;
 use super::spool::{DRAFT_EXTENSION, EXTENSION, Lifeline, Reader, SOCKET_EXTENSION, Slice};
@@ -32,6 +34,7 @@ struct Spool {
     lifeline: Lifeline,
     inode: u64,
     open_visits: OpenVisits,
+    lengths: Lengths,
 }
 
 impl Spool {
@@ -43,7 +46,7 @@ impl Spool {
         agent: &mut Agent,
         clock: Clock<'_>,
     ) -> Option<io::Result<usize>> {
-        Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, process, slice, agent, clock))
+        Some(drain_one(self.reader.as_mut()?, &mut self.open_visits, &mut self.lengths, process, slice, agent, clock))
     }
 
     /// Tells the agent that the process has died, or that its file cannot be read, or both.
@@ -149,7 +152,10 @@ impl Spools {
                     };
                     let Some(known) = known else {
                         let (lifeline, open_visits) = (Lifeline::of(&path), OpenVisits::of(&path));
-                        self.by_process.insert(process, Spool { reader, lifeline, inode, open_visits });
+                        self.by_process.insert(
+                            process,
+                            Spool { reader, lifeline, inode, open_visits, lengths: Lengths::default() },
+                        );
                         continue;
                     };
                     // The process lives on in a new file, and has written its last line to the old one.
@@ -174,6 +180,7 @@ impl Spools {
 fn drain_one(
     reader: &mut Reader,
     open_visits: &mut OpenVisits,
+    lengths: &mut Lengths,
     process: u64,
     slice: &mut Slice,
     agent: &mut Agent,
@@ -184,6 +191,7 @@ fn drain_one(
     while reader.read(slice)? {
         let sequence = agent.receipt() + 1;
         open_visits.note(&slice.records);
+        lengths.add_to(&mut slice.records, clock().ms);
         if slice.dropped > 0 {
             open_visits.forget();
         }

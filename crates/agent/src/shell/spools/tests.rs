@@ -8,7 +8,8 @@ use std::process::{Command, Stdio};
 use std::sync::{RwLock, RwLockReadGuard};
 
 use backtrail_model::trail::KEY_FILE;
-use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason, proto};
+use backtrail_model::{ClusterKey, Epoch, HostId, RefusalReason, Ticket, Trigger, TriggerId, proto};
+use backtrail_wire::link::{ToAgent, ToCoordinator};
 
 use super::*;
 use crate::Now;
@@ -412,4 +413,26 @@ fn sources_share_the_first_ones_resource_up_to_a_bound() {
         let reader = &host.spools.by_process[&0xa1].reader;
         assert_eq!(reader.as_ref().map(|reader| &*reader.sources[100].service), service);
     }
+}
+
+#[test]
+fn a_visit_is_dated_by_the_reading_of_its_end_and_not_by_later_records_of_other_traces() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut host, mut plugin) = (Host::start(folder.path()), Plugin::start(folder.path()));
+    let at = |ms: u64| Now { ms, unix_us: ms * 1_000 };
+    let begin_at = |trace, ms: u64| line(trace, &format!("1 2a note 0\nbegin entry {ms}000000/{ms} 0  GET /\n."), "");
+    for (ms, text) in
+        [(5_005, begin_at(1, 5_000)), (5_010, line(1, "1 2a entry 0\nend 1\n.", "")), (5_990, begin_at(2, 5_990))]
+    {
+        plugin.write(&text);
+        host.spools.drain(&mut host.agent, &|| at(ms), true);
+    }
+    let id = TriggerId { host: HostId(99), epoch: Epoch(9), sequence: 0 };
+    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 0 };
+    host.agent.link_up(at(5_990), 0);
+    host.agent.receive(at(5_990), 0, ToAgent::Ask { trace: 1.into(), ticket: Ticket(1), trigger, allowance: 1 << 20 });
+    host.agent.advance(at(5_990));
+    let date =
+        |message: &ToCoordinator| if let ToCoordinator::Piece(piece) = message { piece.newest_at_ms } else { None };
+    assert_eq!(host.agent.output(0).iter().find_map(date), Some(5_100));
 }
