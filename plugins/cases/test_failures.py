@@ -53,13 +53,9 @@ WAYS = {
     "gRPC end with no answer": Way(Rpc, "Run/silent", FAILED, JAVA),
 }
 
-# The rows that are expected to fail.
-OPEN = {("node", "hang after the status"), ("python", "hang after the status")}
-
 
 def row(language, way):
-    expected = [pytest.mark.xfail(strict=True, raises=AssertionError)] if (language, way) in OPEN else []
-    return pytest.param(language, way, marks=[pytest.mark.xdist_group(f"{language} failures"), *expected])
+    return pytest.param(language, way, marks=pytest.mark.xdist_group(f"{language} failures"))
 
 
 @pytest.fixture(scope="module")
@@ -90,7 +86,7 @@ def test_a_request_fires_as_it_ended_for_its_client(try_all, language, way):
     client, outcome = clients[way], WAYS[way].outcome
     if (seen := client.outcome()) != outcome:
         pytest.fail(f"the client saw {seen}")
-    if outcome in (FAILED, WAITING) and (language, way) not in OPEN:
+    if outcome in (FAILED, WAITING):
         fleet.first(client)
     rules = {rule for trace in fleet.read(client) for rule, _ in trace.triggers}
     if outcome == WAITING:
