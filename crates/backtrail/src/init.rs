@@ -118,7 +118,8 @@ struct Cluster<'a> {
     /// Those that the last run named, unless it was of a version that kept no record.
     listed_before: Option<Vec<String>>,
     authority: Authority,
-    is_authority_new: bool,
+    /// The authority is new, at once or by a rotation.
+    has_authority_changed: bool,
     key: String,
     api_token: String,
     read_token: String,
@@ -136,7 +137,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
     }
     let revoked = args.keys.revoked_keys(&args.dir)?;
-    let cluster = Cluster::open(args)?;
+    let cluster = Cluster::open(args, &keys::folders_of(&args.dir, &revoked)?)?;
     revoked.iter().try_for_each(|key| cluster.authority.revoke(key))?;
     let dialled = |places: &[Place]| Value::from(places.iter().map(Place::dialled).collect::<Vec<_>>());
     let web_names = cluster.remember("web-names", &args.web_names)?;
@@ -185,8 +186,19 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The originals of the tokens that these folders hold.
+fn exposed_tokens(dir: &Path, folders: &[String]) -> Vec<PathBuf> {
+    let held = |folder: &String| {
+        let folder = dir.join(folder);
+        let own = folder.join(NODE_TOKEN);
+        let shared = [API_TOKEN, READ_TOKEN, METRICS_TOKEN].into_iter().filter(move |file| folder.join(file).exists());
+        shared.map(|file| dir.join("authority").join(file)).chain([own])
+    };
+    folders.iter().flat_map(held).collect()
+}
+
 impl<'a> Cluster<'a> {
-    fn open(args: &'a Args) -> anyhow::Result<Self> {
+    fn open(args: &'a Args, stolen: &[String]) -> anyhow::Result<Self> {
         let (dir, is_authority_new) = (&args.dir, args.keys.new_authority);
         let (authority, has_nodes) =
             (dir.join("authority"), dir.join("agent").exists() || dir.join("store-0").exists());
@@ -201,11 +213,12 @@ impl<'a> Cluster<'a> {
                  run `init --new-authority` in its own folder."
             );
         }
+        let remove = |files: &[PathBuf]| files.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file);
         if is_authority_new && has_nodes {
-            let replaced = [API_TOKEN, READ_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file));
-            replaced.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?;
+            remove(&[API_TOKEN, READ_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file)))?;
         }
         args.keys.change_authority(&authority)?;
+        remove(&exposed_tokens(dir, stolen))?;
         let secret = |file: &str, fresh: &str| {
             let path = authority.join(file);
             if !path.exists() {
@@ -218,7 +231,7 @@ impl<'a> Cluster<'a> {
             dir,
             listed_before: last_list.exists().then(|| read_json(&last_list)).transpose()?,
             listed: args.stores.iter().chain(&args.coordinators).map(Place::dialled).collect(),
-            is_authority_new,
+            has_authority_changed: is_authority_new || args.keys.rotate_authority,
             authority: Authority::open_or_create(&authority)?,
             key: secret(KEY_FILE, &format!("{:016x}", rand::random::<u64>()))?,
             api_token: secret(API_TOKEN, Token::generate().reveal())?,
@@ -279,7 +292,7 @@ impl<'a> Cluster<'a> {
             write_private(&dir.join(API_TOKEN), &self.api_token)?;
             write_private(&dir.join(READ_TOKEN), &self.read_token)?;
             settings.push(("read-token-file", READ_TOKEN.into()));
-        } else if self.is_authority_new || !dir.join(NODE_TOKEN).exists() {
+        } else if self.has_authority_changed || !dir.join(NODE_TOKEN).exists() {
             write_private(&dir.join(NODE_TOKEN), Token::generate().reveal())?;
         }
         settings.extend([("token-file", token_file.into()), ("metrics-token-file", METRICS_TOKEN.into())]);

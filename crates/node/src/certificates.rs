@@ -46,7 +46,7 @@ const AUTHORITY_ID_DIGITS: usize = 8;
 pub(crate) type Chain = Vec<CertificateDer<'static>>;
 
 /// What a node's certificate says.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Subject {
     pub role: Role,
     /// A node's name, [`SHARED`] or [`ENROLMENT`].
@@ -68,6 +68,11 @@ impl Subject {
             hosts: uris(HOST_URI).map(Into::into).collect(),
             public_key: certificate.subject_public_key_info().to_vec(),
         })
+    }
+
+    /// Whether it is an agent's whose name the operator has not reserved. A host's own folder lists that name as a host too.
+    pub fn is_claim(&self) -> bool {
+        self.role == Role::Agent && !self.hosts.contains(&self.name)
     }
 }
 
@@ -110,6 +115,11 @@ pub(crate) fn parse_chain(pem: &str) -> anyhow::Result<Chain> {
     Ok(chain)
 }
 
+pub(crate) fn write_chain(path: &Path, chain: &Chain) -> anyhow::Result<()> {
+    let blocks: Vec<_> = chain.iter().map(|certificate| pem::Pem::new("CERTIFICATE", &certificate[..])).collect();
+    write_private(path, &pem::encode_many(&blocks))
+}
+
 pub(crate) fn read(path: &Path) -> anyhow::Result<String> {
     read_optional(path)?.with_context(|| format!("cannot read {} (`backtrail init` writes it)", path.display()))
 }
@@ -129,7 +139,7 @@ pub fn check_host(host: &str) -> anyhow::Result<()> {
 }
 
 /// Writes a file that only its owner can read, in folders that only its owner can enter. An old file keeps its owner
-/// and mode, and is left as it was if the write fails.
+/// and mode, and is left as it was if the write or the power fails.
 pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     let write = || {
         let dir = path.parent().unwrap_or(path);
@@ -140,6 +150,7 @@ pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
             fchown(&draft, Some(old.uid()), Some(old.gid()))?;
             draft.as_file().set_permissions(old.permissions())?;
         }
+        draft.as_file().sync_all()?;
         draft.into_temp_path().persist(path).map_err(std::io::Error::from)
     };
     write().with_context(|| format!("cannot write {}", path.display()))

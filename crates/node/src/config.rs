@@ -59,7 +59,8 @@ pub struct NodeConfig {
     #[arg(long, env = "BACKTRAIL_TLS_DIR", value_name = "DIR")]
     pub tls_dir: Option<PathBuf>,
 
-    /// Where an agent that enrols keeps its host's own key. It must outlast a reboot [default: hosts/ in --tls-dir]
+    /// Where an agent or a coordinator keeps its renewed certificate, and an agent that enrols its host's own key. It must
+    /// outlast a reboot [default: inside --tls-dir]
     #[arg(long, env = "BACKTRAIL_HOST_KEY_DIR", value_name = "DIR")]
     pub host_key_dir: Option<PathBuf>,
 

@@ -1,71 +1,34 @@
 //! Who may make an HTTP request.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use subtle::ConstantTimeEq;
 
-const SHORTEST_TOKEN: usize = 16;
+use crate::TokenFile;
+
 /// The requests that only read, though they are POSTs.
 const BULK_READS: [&str; 2] = ["/api/v1/bulk/status", "/api/v1/bulk/traces"];
 /// This path needs a token even of a trusted user, so that a browser asks for one.
 pub const SIGN_IN: &str = "/sign-in";
 
-/// A secret that HTTP clients show, as a bearer token or as the password of basic authentication.
-#[derive(Clone)]
-pub struct Token(String);
-
-impl Token {
-    pub fn generate() -> Self {
-        Self(format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>()))
-    }
-
-    pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let token = text.trim_start_matches('\u{feff}').trim();
-        ensure!(
-            token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic()),
-            "{} must hold one token of at least {SHORTEST_TOKEN} ASCII characters, with no spaces",
-            path.display()
-        );
-        Ok(Self(token.into()))
-    }
-
-    pub fn reveal(&self) -> &str {
-        &self.0
-    }
-
-    fn is(&self, shown: &str) -> bool {
-        self.0.as_bytes().ct_eq(shown.as_bytes()).into()
-    }
-}
-
-impl std::fmt::Debug for Token {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Token(..)")
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Tokens {
-    pub(crate) everything: Option<Token>,
-    pub(crate) reading: Option<Token>,
-    pub(crate) metrics: Option<Token>,
+    pub(crate) everything: Option<TokenFile>,
+    pub(crate) reading: Option<TokenFile>,
+    pub(crate) metrics: Option<TokenFile>,
     /// A request that shows no token is judged as if the node had none.
     pub(crate) trusts_own_user: bool,
 }
 
 impl Tokens {
     pub(crate) fn is_reading_everything(&self) -> bool {
-        self.reading.as_ref().zip(self.everything.as_ref()).is_some_and(|(reading, all)| all.is(reading.reveal()))
+        self.reading.as_ref().zip(self.everything.as_ref()).is_some_and(|(reading, all)| all.is_same_as(reading))
     }
 }
 
@@ -96,13 +59,15 @@ pub async fn same_origin(request: Request, next: Next) -> Response {
 
 /// Axum middleware that checks the token.
 pub(crate) async fn admit(State(tokens): State<Arc<Tokens>>, request: Request, next: Next) -> Response {
-    match refusal(&tokens, &request) {
+    let (head, body) = request.into_parts();
+    let request = Request::from_parts(head, ());
+    match refusal(&tokens, &request).await {
         Some(refusal) => refusal,
-        None => next.run(request).await,
+        None => next.run(request.map(|()| body)).await,
     }
 }
 
-fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
+async fn refusal(tokens: &Tokens, request: &Request<()>) -> Option<Response> {
     if tokens.everything.is_none() {
         return refusal_without_token(request);
     }
@@ -111,10 +76,9 @@ fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
         let is_trusted = tokens.trusts_own_user && path != SIGN_IN && refusal_without_token(request).is_none();
         return (!is_trusted).then(|| challenge(request, "give the token, as a bearer token or a password"));
     };
-    let is_shown = |token: &Option<Token>| token.as_ref().is_some_and(|token| token.is(&shown));
-    if is_shown(&tokens.everything) || is_shown(&tokens.metrics) && path == "/metrics" {
+    if holds(&tokens.everything, &shown).await || path == "/metrics" && holds(&tokens.metrics, &shown).await {
         None
-    } else if is_shown(&tokens.reading) {
+    } else if holds(&tokens.reading, &shown).await {
         let reason = "this token only reads, and this action needs api.token from the folder oncall/";
         (!is_read(request)).then(|| refuse(StatusCode::FORBIDDEN, reason))
     } else {
@@ -122,14 +86,21 @@ fn refusal(tokens: &Tokens, request: &Request) -> Option<Response> {
     }
 }
 
-pub(crate) fn is_read(request: &Request) -> bool {
+async fn holds(file: &Option<TokenFile>, shown: &str) -> bool {
+    match file {
+        Some(file) => file.holds(shown).await,
+        None => false,
+    }
+}
+
+pub(crate) fn is_read<B>(request: &Request<B>) -> bool {
     let (method, path) = (request.method(), request.uri().path());
     matches!(*method, Method::GET | Method::HEAD) || method == Method::POST && BULK_READS.contains(&path)
 }
 
 /// A listener without a token is on loopback, and checks the caller's user in its place. It also checks the `Host`
 /// header: otherwise a page could point its own name at 127.0.0.1 and count as the same origin.
-fn refusal_without_token(request: &Request) -> Option<Response> {
+fn refusal_without_token(request: &Request<()>) -> Option<Response> {
     // Metrics hold no trace, and Prometheus has a user of its own.
     let is_scrape = request.uri().path() == "/metrics";
     let reason = if !text(request.headers(), "host").is_none_or(names_loopback) {
@@ -143,7 +114,7 @@ fn refusal_without_token(request: &Request) -> Option<Response> {
 }
 
 /// Makes a browser ask for the token. It shows the page if its user cancels.
-fn challenge(request: &Request, reason: &'static str) -> Response {
+fn challenge(request: &Request<()>, reason: &'static str) -> Response {
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Backtrail: any user name, the token as password\"")];
     if text(request.headers(), "accept").is_some_and(|accepted| accepted.starts_with("text/html")) {
         return (StatusCode::UNAUTHORIZED, challenge, Html(include_str!("sign_in.html"))).into_response();

@@ -37,13 +37,13 @@ mod stream;
 mod tasks;
 mod throttle;
 mod tls;
+mod tokens;
 
 pub use audit::USER_HEADER;
 pub use backoff::Backoff;
 pub use config::{NodeConfig, Role};
-pub use guard::Token;
 pub use http::HttpServer;
-pub use keys::{Issued, Registrar};
+pub use keys::{AgreedTime, Issued, Registrar};
 pub use metrics::Metrics;
 pub use node::Node;
 pub use prometheus;
@@ -52,5 +52,6 @@ pub use stream::Stream;
 pub use tasks::{blocking, joined};
 pub use throttle::Throttle;
 pub use tls::api_client_config;
+pub use tokens::{Token, TokenFile};
 #[doc(hidden)]
 pub use tracing;

@@ -13,10 +13,10 @@ use backtrail_model::ClusterKey;
 use backtrail_model::version::Version;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::guard::{self, Token, Tokens};
+use crate::guard::{self, Tokens};
 use crate::keys::{Gauges, Keeper};
 use crate::security::{bind, is_loopback};
-use crate::{HttpServer, Metrics, NodeConfig, Registrar, Role, Security, audit};
+use crate::{HttpServer, Metrics, NodeConfig, Registrar, Role, Security, TokenFile, audit};
 
 /// Clones share their metrics and readiness.
 #[derive(Clone, Debug)]
@@ -40,7 +40,7 @@ impl Node {
             is_loopback(http) || (config.tls_dir.is_some() && config.token_file.is_some()),
             "--http {http} is not a loopback address, so it needs --tls-dir and --token-file (`backtrail init` writes both)"
         );
-        let read = |file: &Option<PathBuf>| file.as_deref().map(Token::read).transpose();
+        let read = |file: &Option<PathBuf>| file.clone().map(TokenFile::open).transpose();
         let tokens = Tokens {
             everything: read(&config.token_file).context("--token-file")?,
             reading: read(&config.read_token_file).context("--read-token-file")?,

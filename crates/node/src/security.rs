@@ -15,7 +15,7 @@ use crate::certificates::{ENROLMENT, SHARED, Subject, server_name};
 use crate::dial::{first_to_answer, insist};
 use crate::keys::Keys;
 use crate::read_ahead::ReadAhead;
-use crate::{Issued, Role, Stream, blocking, local_user, throttled};
+use crate::{AgreedTime, Issued, Role, Stream, local_user, throttled};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A whole fleet dials a coordinator as soon as it restarts.
@@ -85,11 +85,13 @@ impl Security {
 
     /// Takes the error of a dialled stream's first read, which is where TLS 1.3 tells a dialer that it was refused.
     pub fn note_first_read(&self, error: &io::Error) {
-        let revoked = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked);
-        if let Some(keys) = &self.keys
-            && error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&revoked)
-        {
-            keys.was_refused.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.keys.iter().for_each(|keys| keys.note_if_refused(error));
+    }
+
+    /// Has a store node date and judge certificates by this time.
+    pub fn follow_time(&self, agreed: AgreedTime) {
+        if let Some(keys) = &self.keys {
+            keys.identity().folder.trust.clock.follow(agreed);
         }
     }
 
@@ -97,11 +99,10 @@ impl Security {
         self.keys.is_some()
     }
 
-    /// Refuses the earlier certificates of other keys for these hosts' names, and ends their links.
-    pub async fn set_name_holders(&self, holders: Vec<Issued>) {
-        if let Some(keys) = self.keys.clone() {
-            blocking(move || keys.set_name_holders(holders)).await;
-        }
+    /// Refuses the earlier certificates of other keys for these hosts' names, and ends their links. Returns whether one of
+    /// them got its link before any list was confirmed. Call it inside a runtime.
+    pub fn set_name_holders(&self, holders: Vec<Issued>, is_confirmed: bool) -> bool {
+        self.keys.as_ref().is_some_and(|keys| keys.set_name_holders(holders, is_confirmed))
     }
 
     /// Whether this node's folder revokes the key with this ID.

@@ -21,7 +21,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Role;
 use crate::certificates::{Chain, Subject, expiry, key_id, parse_chain, read, server_name};
-use crate::keys::Holders;
+use crate::keys::{Clock, Holders};
 use crate::read_ahead::ReadAhead;
 
 /// The ALPN name of a connection that only asks for a certificate.
@@ -65,11 +65,13 @@ impl Tls {
 
 fn dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<ClientConfig, rustls::Error> {
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    builder.with_root_certificates(trust.roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())
+    let verifier = ByRole::new(trust.clone(), None)?;
+    builder.dangerous().with_custom_certificate_verifier(verifier).with_client_auth_cert(chain.clone(), key.clone_key())
 }
 
+/// It ignores the peer's expiry, since a node learns the time from its new certificate.
 pub(crate) fn renewal_dialer(trust: &Trust, chain: &Chain, key: &PrivateKeyDer) -> Result<TlsConnector, rustls::Error> {
-    let mut config = dialer(trust, chain, key)?;
+    let mut config = dialer(&trust.ignoring_expiry(), chain, key)?;
     config.alpn_protocols.push(RENEWAL.into());
     Ok(Arc::new(config).into())
 }
@@ -81,6 +83,7 @@ pub(crate) struct Trust {
     verifier: Arc<dyn ClientCertVerifier>,
     pub(crate) revoked: Arc<BTreeSet<String>>,
     pub(crate) holders: Holders,
+    pub(crate) clock: Clock,
     ignores_expiry: bool,
 }
 
@@ -88,7 +91,8 @@ impl Trust {
     pub(crate) fn new(authorities: Chain) -> anyhow::Result<Self> {
         let roots = roots(authorities)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
-        Ok(Self { roots, verifier, revoked: Arc::default(), holders: Holders::default(), ignores_expiry: false })
+        let (revoked, holders, clock) = Default::default();
+        Ok(Self { roots, verifier, revoked, holders, clock, ignores_expiry: false })
     }
 
     pub(crate) fn ignoring_expiry(&self) -> Self {
@@ -99,6 +103,15 @@ impl Trust {
     pub(crate) fn check(&self, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
         let (leaf, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
         self.verify_client_cert(leaf, intermediates, UnixTime::now()).map(drop)
+    }
+
+    /// A store node can sign itself any expiry, so its certificate's says nothing. Ignoring it lets store nodes link,
+    /// and so agree on the time, whatever their clocks say.
+    fn time_to_judge(&self, leaf: &CertificateDer) -> UnixTime {
+        if self.ignores_expiry || Subject::of(leaf).is_some_and(|subject| subject.role == Role::Store) {
+            return UnixTime::since_unix_epoch(Duration::from_secs(expiry(leaf)));
+        }
+        self.clock.for_peers()
     }
 
     pub(crate) fn check_revocation(&self, leaf: &CertificateDer) -> Result<(), rustls::Error> {
@@ -145,11 +158,10 @@ impl ClientCertVerifier for Trust {
         &self,
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
-        now: UnixTime,
+        _: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
         self.check_revocation(leaf)?;
-        let last_valid = || UnixTime::since_unix_epoch(Duration::from_secs(expiry(leaf)));
-        self.verifier.verify_client_cert(leaf, intermediates, if self.ignores_expiry { last_valid() } else { now })
+        self.verifier.verify_client_cert(leaf, intermediates, self.time_to_judge(leaf))
     }
 
     standard_signatures!();
@@ -158,10 +170,9 @@ impl ClientCertVerifier for Trust {
 /// For an HTTPS client, such as reqwest's `use_preconfigured_tls`. It trusts any node of `role` that the authority in
 /// `ca_file` signed, at whatever address, and nothing else.
 pub fn api_client_config(ca_file: &Path, role: Role) -> anyhow::Result<ClientConfig> {
-    let roots = parse_chain(&read(ca_file)?).and_then(roots).with_context(|| ca_file.display().to_string())?;
-    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider()).build()?;
+    let trust = parse_chain(&read(ca_file)?).and_then(Trust::new).with_context(|| ca_file.display().to_string())?;
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
-    Ok(builder.dangerous().with_custom_certificate_verifier(Arc::new(ByRole { verifier, role })).with_no_client_auth())
+    Ok(builder.dangerous().with_custom_certificate_verifier(ByRole::new(trust, Some(role))?).with_no_client_auth())
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with cargo and a C compiler alone")]
@@ -178,11 +189,21 @@ fn roots(authorities: Chain) -> anyhow::Result<Arc<RootCertStore>> {
     Ok(roots.into())
 }
 
-/// Standard verification, against the role's name in place of the one that was dialled.
+/// Standard verification of a listener, against its role's name.
 #[derive(Debug)]
 struct ByRole {
     verifier: Arc<WebPkiServerVerifier>,
-    role: Role,
+    trust: Trust,
+    /// For a client that dials another name than the role's.
+    role: Option<Role>,
+}
+
+impl ByRole {
+    fn new(trust: Trust, role: Option<Role>) -> Result<Arc<Self>, rustls::Error> {
+        let verifier = WebPkiServerVerifier::builder_with_provider(trust.roots.clone(), provider()).build();
+        let verifier = verifier.map_err(|error| rustls::Error::General(error.to_string()))?;
+        Ok(Arc::new(Self { verifier, trust, role }))
+    }
 }
 
 impl ServerCertVerifier for ByRole {
@@ -190,11 +211,12 @@ impl ServerCertVerifier for ByRole {
         &self,
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
-        _dialled: &ServerName<'_>,
+        dialled: &ServerName<'_>,
         ocsp: &[u8],
-        now: UnixTime,
+        _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.verifier.verify_server_cert(leaf, intermediates, &server_name(self.role), ocsp, now)
+        let name = self.role.map_or_else(|| dialled.to_owned(), server_name);
+        self.verifier.verify_server_cert(leaf, intermediates, &name, ocsp, self.trust.time_to_judge(leaf))
     }
 
     standard_signatures!();

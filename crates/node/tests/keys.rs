@@ -21,9 +21,12 @@ struct Running {
 impl Running {
     /// It answers each byte with whether the dialer may be the host of that one-letter name.
     fn start(dir: &Path, role: Role, name: &str) -> Self {
+        Self::start_with(dir, role, name, Box::new(|_, _| Box::pin(async { Ok(()) })))
+    }
+
+    fn start_with(dir: &Path, role: Role, name: &str, registrar: Registrar) -> Self {
         let config = NodeConfig { name: Some(name.into()), tls_dir: Some(dir.into()), ..NodeConfig::default() };
         let node = Node::new(&config, role).unwrap();
-        let registrar: Registrar = Box::new(|_| Box::pin(async { Ok(()) }));
         let _keys = node.keep_keys((role == Role::Store).then_some(registrar)).unwrap();
         let callers = if role == Role::Store { &[Role::Coordinator] } else { &[Role::Agent] };
         let listener = node.security.listen("127.0.0.1:0".parse().unwrap(), callers).unwrap();
@@ -135,6 +138,50 @@ async fn a_cluster_that_was_off_for_a_year_renews_itself_and_an_expired_certific
     link_with_plain_rustls(&cluster.path().join("coordinator"), &store).await.unwrap_err();
     let fresh = write(&Authority::open_or_create(cluster.path()).unwrap(), cluster.path(), Role::Coordinator);
     link_with_plain_rustls(&fresh, &store).await.expect("a renewal keeps the address");
+}
+
+#[tokio::test]
+async fn a_coordinator_with_an_old_folder_takes_links_after_a_restart_with_no_store() {
+    let cluster = tempfile::tempdir().unwrap();
+    let (_, [agent, coordinator, store]) = start_all(cluster.path(), 100);
+    coordinator.link(&store).await;
+    agent.link(&coordinator).await;
+    agent.try_link(&Running::start(&cluster.path().join("coordinator"), Role::Coordinator, "a")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_node_with_no_quorum_renews_a_coordinator_and_enrols_no_host() {
+    let cluster = tempfile::tempdir().unwrap();
+    let mut authority = Authority::open_or_create(cluster.path()).unwrap();
+    authority.expiry_unix_s -= 100 * DAY_SECONDS;
+    let [agent, coordinator, store] = Role::ALL.map(|role| {
+        let hanging = Box::new(|_, _| Box::pin(std::future::pending()) as _);
+        Running::start_with(&write(&authority, cluster.path(), role), role, "a", hanging)
+    });
+    coordinator.link(&store).await;
+    coordinator.until_shows("certificate_renewal_failing").await;
+    agent.try_link(&coordinator).await.unwrap_err();
+    assert_eq!(agent.metric("certificate_expiry_timestamp_seconds"), 0);
+}
+
+#[tokio::test]
+async fn nodes_link_and_renew_by_the_agreed_time_however_wrong_their_own_clocks_are() {
+    for clocks_ahead_days in [200, -200] {
+        let cluster = tempfile::tempdir().unwrap();
+        let agreed = move || UnixTime::now().as_secs().checked_add_signed(-clocks_ahead_days * DAY_SECONDS as i64);
+        let mut authority = Authority::open_or_create(cluster.path()).unwrap();
+        let fresh_unix_s = agreed().unwrap() + LIFETIME_SECONDS;
+        authority.expiry_unix_s = fresh_unix_s - 10 * DAY_SECONDS;
+        let nodes = Role::ALL.map(|role| Running::start(&write(&authority, cluster.path(), role), role, "a"));
+        let [agent, coordinator, store] = &nodes;
+        store.node.security.follow_time(Box::new(agreed));
+        coordinator.link(store).await;
+        agent.link(coordinator).await;
+        for node in &nodes {
+            let error_s = || node.metric("certificate_expiry_timestamp_seconds").abs_diff(fresh_unix_s);
+            eventually(async || (error_s() < DAY_SECONDS).then_some(())).await;
+        }
+    }
 }
 
 #[tokio::test]

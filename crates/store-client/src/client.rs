@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::sleep;
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Group;
 use crate::beat::{self, BEAT};
@@ -72,6 +72,7 @@ struct Shared {
     /// Chunks need one of these too, so that seals never wait for a giant trace to be packed.
     chunk_packers: Semaphore,
     is_hurried: AtomicBool,
+    misled: CancellationToken,
     /// This coordinator's, as of its last sync. Every store node is told, to show it.
     weight: AtomicU8,
     pack_bytes: IntCounter,
@@ -94,13 +95,16 @@ impl StoreClient {
             packers: Semaphore::new(cores + chunk_packers),
             chunk_packers: Semaphore::new(chunk_packers),
             is_hurried: AtomicBool::new(false),
+            misled: CancellationToken::new(),
             weight: AtomicU8::new(0),
             pack_bytes: node.metrics.counter("pack_bytes_total", "Bytes of packs built for the store."),
             packs_in_flight: node.metrics.gauge("packs_in_flight", "Packs that the store has not acknowledged yet."),
         });
         shared.view.export_metrics(&node.metrics);
-        shared.spawn(shared.clone().dispatch());
-        shared.spawn(shared.clone().follow_name_holders(node.security.clone()));
+        match node.security.has_tls() {
+            true => shared.spawn(shared.clone().follow_name_holders(node.security.clone())),
+            false => shared.spawn(shared.clone().dispatch()),
+        }
         shared.spawn(shared.clone().listen(node.name.as_str().into(), node.zone.as_deref().map(Text::from)));
         (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }
@@ -109,6 +113,12 @@ impl StoreClient {
     pub fn until_resharded(&self) -> impl Future<Output = ()> + use<> {
         let view = self.shared.view.clone();
         async move { view.until_resharded(view.wait_for_layout().await.shards()).await }
+    }
+
+    /// Returns once the coordinator turns out to have taken a link from a key that had lost its name. This client has
+    /// then sent the store nothing, and never will.
+    pub fn until_misled(&self) -> impl Future<Output = ()> + use<> {
+        self.shared.misled.clone().cancelled_owned()
     }
 
     /// Returns once the store turns out to require a version that this program lacks.

@@ -13,13 +13,13 @@ pub const LIST: &str = "keys";
 #[derive(clap::Args)]
 pub struct Changes {
     /// Shut out a key from `backtrail certificates`, or the keys of a folder such as coordinator-1 or agent, which then
-    /// gets a new one
+    /// gets a new one. Every token that lay beside the key is replaced
     #[arg(long, value_delimiter = ',', value_name = "KEY|FOLDER,...")]
     revoke: Vec<String>,
 
     /// Begin to replace the authority while the cluster runs. The folders trust both, and can be copied in any order
     #[arg(long, conflicts_with_all = ["retire_authority", "new_authority"])]
-    rotate_authority: bool,
+    pub rotate_authority: bool,
 
     /// End that change, once `backtrail status` says that every node has moved: the folders trust only the new authority
     #[arg(long)]
@@ -36,11 +36,22 @@ pub fn entry(dir: &Path, folder: &str) -> Option<String> {
     key_id_in(&dir.join(folder)).map(|key| format!("{folder} {key}"))
 }
 
+fn entries(dir: &Path) -> anyhow::Result<Vec<String>> {
+    let list = dir.join("authority").join(format!("{LIST}.json"));
+    if list.exists() { read_json(&list) } else { Ok(Vec::new()) }
+}
+
+/// The folder that lay beside each key. A key that no folder has had is that of a host which enrolled.
+pub fn folders_of(dir: &Path, keys: &[String]) -> anyhow::Result<Vec<String>> {
+    let entries = entries(dir)?;
+    let folder = |key: &String| entries.iter().find_map(|entry| entry.strip_suffix(key)?.strip_suffix(' '));
+    Ok(keys.iter().map(|key| folder(key).unwrap_or("agent").into()).collect())
+}
+
 impl Changes {
     /// The IDs of the keys that `--revoke` names.
     pub fn revoked_keys(&self, dir: &Path) -> anyhow::Result<Vec<String>> {
-        let list = dir.join("authority").join(format!("{LIST}.json"));
-        let mut entries: Vec<String> = if list.exists() { read_json(&list)? } else { Vec::new() };
+        let mut entries = entries(dir)?;
         let (mut keys, folders): (Vec<_>, Vec<_>) = self.revoke.iter().cloned().partition(|word| is_key_id(word));
         for folder in folders.iter().map(|folder| folder.trim_start_matches("./").trim_end_matches('/')) {
             entries.extend(entry(dir, folder));
@@ -54,8 +65,7 @@ impl Changes {
             );
             if folder.starts_with("store-") && !self.new_authority {
                 eprintln!(
-                    "warning: {folder} also holds the issuer's key and the API's tokens. If it was stolen, replace the \
-                     authority and the tokens too."
+                    "warning: {folder} also holds the issuer's key. If it was stolen, replace the authority too."
                 );
             }
         }
@@ -90,7 +100,8 @@ impl Changes {
 Each then refuses the former authority, and opens its older links anew."
         } else if !self.revoke.is_empty() && !self.new_authority {
             "Copy every node's folder over the one in use, beginning with the store nodes and coordinators. Nodes need no
-restart. Each then refuses the revoked keys, and ends their links."
+restart. Each then refuses the revoked keys and the tokens that lay beside them, and ends their links.
+Prometheus needs its new folder too, and so do people if you revoked a store node."
         } else {
             return None;
         };

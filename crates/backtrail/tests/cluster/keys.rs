@@ -39,9 +39,30 @@ impl Site {
 
     /// Every machine calls itself `till`.
     fn start_agent(&self, machine: &str) -> Process {
+        self.start_agent_with(machine, "")
+    }
+
+    fn start_agent_with(&self, machine: &str, flags: &str) -> Process {
         let ports = "--http 127.0.0.1:0 --otlp-grpc 127.0.0.1:0 --otlp-http 127.0.0.1:0";
         let own = format!("--data-dir {machine} --host-key-dir {machine}-key --pool-size 16MiB");
-        self.start(machine, &format!("agent --config agent/agent.toml --name till {own} {ports}"))
+        self.start(machine, &format!("agent --config agent/agent.toml --name till {own} {ports} {flags}"))
+    }
+
+    fn start_coordinator(&self) -> Process {
+        self.start("coordinator", "coordinator --config coordinator-0/coordinator.toml --export-delay 0s")
+    }
+
+    fn start_store(&self) -> Process {
+        self.start("store", "store --config store-0/store.toml --data-dir data")
+    }
+
+    fn read(&self, file: &str) -> String {
+        std::fs::read_to_string(self.dir.path().join(file)).unwrap()
+    }
+
+    fn get(&self, port: u16, path: &str, token: &str) -> Option<u16> {
+        let request = http().get(format!("http://{}:{port}/{path}", self.host)).bearer_auth(token.trim());
+        Some(request.send().ok()?.status().as_u16())
     }
 
     fn until_logged(&self, log: &str, words: &[&str]) {
@@ -55,10 +76,14 @@ impl Site {
         eventually(|| self.ask("status").and_then(|status| holds(status.contains(words), &status)));
     }
 
-    fn store_a_trace_of(&self, machine: &str, id: TraceId) {
+    fn fail_a_request_on(&self, machine: &str, id: TraceId) {
         let recorder = Recorder::builder("shop").data_dir(self.dir.path().join(machine)).build().unwrap();
         eventually(|| holds(recorder.is_attached(), "no agent"));
         recorder.visit("pay", Inbound::root(id)).fail("declined");
+    }
+
+    fn store_a_trace_of(&self, machine: &str, id: TraceId) {
+        self.fail_a_request_on(machine, id);
         eventually(|| self.ask(&format!("trace {id}")).and_then(|shown| holds(shown.contains("on till"), &shown)));
     }
 
@@ -66,9 +91,7 @@ impl Site {
         let site = Self { dir: tempfile::tempdir().unwrap(), host: unused_host().to_string() };
         site.init("").unwrap();
         let agent = site.start_agent("first");
-        let coordinator =
-            site.start("coordinator", "coordinator --config coordinator-0/coordinator.toml --export-delay 0s");
-        let store = site.start("store", "store --config store-0/store.toml --data-dir data");
+        let (coordinator, store) = (site.start_coordinator(), site.start_store());
         eventually(|| output(&mut site.command("stores bootstrap --config store-0/store.toml")));
         site.until_status_has("1 host, 0 silent");
         (site, [agent, coordinator, store])
@@ -112,6 +135,95 @@ fn a_certificate_opens_no_link_once_its_name_has_passed_to_another_key() {
     let returned = site.start_agent("first");
     site.until_logged("first", &["the name till belongs to the key"]);
     kill([returned, second, coordinator, store]);
+}
+
+/// The name `till` passes from the machine `first`, which is off, to `second`.
+fn pass_the_name_on(site: &Site, mut first: Process) -> Process {
+    first.stop(Signal::TERM);
+    eventually(|| site.ask("remove-host till"));
+    let second = site.start_agent("second");
+    site.store_a_trace_of("second", 2.into());
+    second
+}
+
+#[test]
+fn a_former_key_stores_nothing_through_a_coordinator_that_restarts_while_the_store_is_down() {
+    let (_turn, (site, [first, coordinator, store])) = (turn(), Site::found());
+    kill([pass_the_name_on(&site, first), coordinator, store]);
+    let (coordinator, returned) = (site.start_coordinator(), site.start_agent("first"));
+    site.fail_a_request_on("first", 3.into());
+    eventually(|| {
+        let answer = site.get(15421, "api/v1/collections/3", &site.read("coordinator-0/node.token"));
+        holds(answer == Some(200), "the coordinator has not taken the trigger")
+    });
+    let store = site.start_store();
+    site.until_logged("first", &["the name till belongs to the key"]);
+    let second = site.start_agent("second");
+    site.store_a_trace_of("second", 4.into());
+    assert_eq!(site.ask("trace 3 --json").ok(), None);
+    kill([returned, second, coordinator, store]);
+}
+
+#[test]
+fn a_former_key_cannot_take_its_name_back_by_passing_for_a_hosts_own_folder() {
+    let (_turn, (site, [first, coordinator, store])) = (turn(), Site::found());
+    let second = pass_the_name_on(&site, first);
+    std::fs::write(site.dir.path().join("first-key/till/ca.pem"), site.read("agent/ca.pem")).unwrap();
+    let returned = site.start_agent_with("first", "--tls-dir first-key/till");
+    site.until_logged("first", &["the name till belongs to the key"]);
+    kill([returned, second, coordinator, store]);
+}
+
+#[test]
+fn a_host_that_was_rebuilt_since_a_backup_renews_after_the_restore() {
+    let (_turn, (site, [first, coordinator, store])) = (turn(), Site::found());
+    let stores = |line| output(&mut site.command(&format!("stores {line} --config store-0/store.toml")));
+    stores("backup saved").unwrap();
+    let second = pass_the_name_on(&site, first);
+    let key_of_till = || Ok(json(&site.ask("certificates --json")?)["certificates"][0]["key"].clone());
+    let key = eventually(key_of_till);
+    kill([store]);
+    std::fs::remove_dir_all(site.dir.path().join("data")).unwrap();
+    let store = site.start_store();
+    eventually(|| stores("restore saved"));
+    assert_ne!(eventually(key_of_till), key);
+    // A new authority makes the renewal due.
+    site.init("--rotate-authority").unwrap();
+    eventually(|| holds(key_of_till()? == key, "the backup's key keeps the name"));
+    kill([second, coordinator, store]);
+}
+
+#[test]
+fn revoking_a_key_ends_every_token_that_lay_beside_it_and_no_other() {
+    let (_turn, (site, nodes)) = (turn(), Site::found());
+    let ports = format!("--http {}:15410 --otlp-grpc 127.0.0.1:0 --otlp-http 127.0.0.1:0", site.host);
+    let line = format!("agent --config agent/agent.toml --name other --data-dir other --pool-size 16MiB {ports}");
+    let other = site.start("other", &line);
+    let doors = [
+        ("agent/node.token", 15410),
+        ("agent/metrics.token", 15431),
+        ("coordinator-0/node.token", 15421),
+        ("store-0/read.token", 15431),
+        ("store-0/api.token", 15431),
+    ];
+    let enrolled = json(&eventually(|| site.ask("certificates --json")))["certificates"][0]["key"].clone();
+    let steps = [
+        (format!("--revoke {}", text(&enrolled)), [401, 401, 200, 200, 200]),
+        ("--revoke agent".into(), [401, 401, 200, 200, 200]),
+        ("--revoke coordinator-0".into(), [200, 401, 401, 200, 200]),
+        ("--revoke store-0".into(), [200, 401, 200, 401, 401]),
+        ("--rotate-authority".into(), [401, 200, 401, 200, 200]),
+    ];
+    eventually(|| holds(site.get(15410, "metrics", "").is_some(), "the agent does not listen"));
+    for (flags, expected) in steps {
+        let tokens = || doors.map(|(file, port)| (site.read(file), port));
+        let answers = |tokens: [(String, u16); 5]| tokens.map(|(it, port)| site.get(port, "metrics", &it).unwrap());
+        let stolen = tokens();
+        site.init(&flags).unwrap();
+        eventually(|| holds(answers(stolen.clone()) == expected, format!("{flags}: {:?}", answers(stolen.clone()))));
+        assert_eq!(answers(tokens()), [200; 5], "{flags}");
+    }
+    kill(nodes.into_iter().chain([other]));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The thread that runs the core.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -50,6 +52,7 @@ pub(super) struct Inbox {
     emptied_at: Mutex<Option<Instant>>,
     /// The core's table of coordinators, for the lanes to read.
     tier: Mutex<Arc<Tier>>,
+    is_abandoned: AtomicBool,
     /// How many parts the links sort their messages for.
     pub parts: usize,
 }
@@ -65,6 +68,11 @@ impl Inbox {
         if std::mem::take(&mut state.1) {
             self.arrival.notify_one();
         }
+    }
+
+    /// Stops the core at once, as a kill would.
+    pub(super) fn abandon(&self) {
+        self.is_abandoned.store(true, Relaxed);
     }
 
     /// See [`Coordinator::send_drafts`].
@@ -126,7 +134,7 @@ impl Driver {
         let past_second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
         let (began, mut events) = (Instant::now() - Duration::new(0, past_second), Vec::new());
         let mut stop_by = None;
-        loop {
+        while !self.inbox.is_abandoned.load(Relaxed) {
             self.inbox.swap(&mut events, self.core.is_idle());
             rests.end();
             let woke = Instant::now();

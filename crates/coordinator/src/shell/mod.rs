@@ -12,6 +12,7 @@ mod strain;
 mod workers;
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,7 +115,18 @@ async fn address_towards(peer: &str, any: IpAddr) -> std::io::Result<IpAddr> {
 
 /// Runs until `shutdown`, then finishes the traces in progress.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
-    let node = Node::new(&config.node, Role::Coordinator)?;
+    let mut node = Node::new(&config.node, Role::Coordinator)?;
+    let security = node.security.clone();
+    while serve(&config, node, &shutdown).await?.is_continue() {
+        tracing::warn!("a key that has lost its name had a link, so this coordinator drops all that it has heard");
+        node = Node::new(&config.node, Role::Coordinator)?;
+        node.security = security.clone();
+    }
+    Ok(())
+}
+
+/// `Continue` calls for a new start, at which agents offer their traces again.
+async fn serve(config: &Config, node: Node, shutdown: &CancellationToken) -> anyhow::Result<ControlFlow<()>> {
     let _keys = node.keep_keys(None)?;
     config.stores.iter().try_for_each(|address| node.security.check_dialable(address))?;
     let listener = node.security.listen(config.listen, &[Role::Agent])?;
@@ -130,6 +142,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let (parts, lends_parts) = (config.cores().min(MOST_PARTS), config.cores() > 1);
     let inbox = Arc::new(Inbox::new(parts));
     let mut too_old = std::pin::pin!(store.until_too_old());
+    let mut misled = std::pin::pin!(store.until_misled());
     let asked = Arc::clone(&inbox);
     let inquiries = inquiries::Inquiries::new(&inbox);
     tokio::spawn(stopped.clone().run_until_cancelled_owned(inquiries.clone().run()));
@@ -178,7 +191,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
                 stop_driver.cancel();
                 break Err(anyhow::anyhow!("the store was made anew with another number of shards: start this coordinator again"));
             }
-            result = &mut driver => break result.context("the coordinator's core stopped"),
+            () = &mut misled => {
+                inbox.abandon();
+                break driver.await.map(ControlFlow::Continue).context("the coordinator's core stopped");
+            }
+            result = &mut driver => break result.map(ControlFlow::Break).context("the coordinator's core stopped"),
         }
     };
     stopped.cancel();

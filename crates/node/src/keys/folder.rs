@@ -8,7 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsConnector;
 
-use super::Holders;
+use super::{Clock, Holders};
 use crate::Role;
 use crate::certificates::{
     CA_FILE, CERT_FILE, Chain, ISSUER_FILE, Issuer, KEY_FILE, REVOKED_FILE, Subject, is_key_id, parse_chain, read,
@@ -49,7 +49,7 @@ pub(crate) struct Folder {
 
 impl Folder {
     /// The certificate may have expired, since that does not keep it from being renewed.
-    pub(super) fn parse(files: Files, dir: &Path, role: Role, holders: Holders) -> anyhow::Result<Self> {
+    pub(super) fn parse(files: Files, dir: &Path, role: Role, holders: Holders, clock: Clock) -> anyhow::Result<Self> {
         let path = |file| dir.join(file).display().to_string();
         let certificate = path(CERT_FILE);
         let chain = parse_chain(&files.chain).context(path(CERT_FILE))?;
@@ -61,7 +61,7 @@ impl Folder {
         (trust.ignoring_expiry().check(&chain))
             .with_context(|| format!("{certificate} is not valid under the {CA_FILE} beside it"))?;
         trust.revoked = parse_revoked(files.revoked.as_deref().unwrap_or_default()).context(path(REVOKED_FILE))?.into();
-        trust.holders = holders;
+        (trust.holders, trust.clock) = (holders, clock);
         let renewal_dialer = renewal_dialer(&trust, &chain, &key)
             .with_context(|| format!("{} is not the key of {CERT_FILE}", path(KEY_FILE)))?;
         let issuers = files.issuers.as_deref().map(Issuer::parse_all).transpose().context(path(ISSUER_FILE))?;

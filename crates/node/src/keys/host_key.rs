@@ -1,19 +1,18 @@
-//! The key that a host makes for itself, and the certificate for which it has enrolled.
+//! The key that a host makes for itself.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::pki_types::PrivateKeyDer;
 
-use crate::certificates::{CERT_FILE, Chain, KEY_FILE, new_key, parse_chain, read, write_private};
+use crate::certificates::{KEY_FILE, new_key, read, write_private};
 use crate::parse;
 
 pub(super) struct HostKey {
     pub private: PrivateKeyDer<'static>,
     pub public: Vec<u8>,
-    certificate_file: PathBuf,
 }
 
 impl HostKey {
@@ -30,16 +29,6 @@ impl HostKey {
         let key = KeyPair::from_pem(&read(&file)?)
             .with_context(|| format!("{} is not a key: remove it, and the host enrols anew", file.display()))?;
         let private = PrivateKeyDer::Pkcs8(key.serialize_der().into());
-        Ok(Self { private, public: key.subject_public_key_info(), certificate_file: file.with_file_name(CERT_FILE) })
-    }
-
-    pub fn saved_chain(&self) -> Option<Chain> {
-        parse_chain(&read(&self.certificate_file).ok()?).ok()
-    }
-
-    /// With this, a restart needs no issuer.
-    pub fn save_chain(&self, chain: &Chain) -> anyhow::Result<()> {
-        let blocks: Vec<_> = chain.iter().map(|certificate| pem::Pem::new("CERTIFICATE", &certificate[..])).collect();
-        write_private(&self.certificate_file, &pem::encode_many(&blocks))
+        Ok(Self { private, public: key.subject_public_key_info() })
     }
 }

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use prometheus::{IntCounter, IntGauge};
-use rustls::pki_types::UnixTime;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{Files, Folder};
 use super::host_key::HostKey;
-use super::renewal::{PATIENCE, Request};
+use super::renewal::{PATIENCE, Refusal, Renewed, Request};
 use super::{Identity, Keys, Registrar};
-use crate::certificates::{ENROLMENT, LIFETIME_SECONDS, SHARED};
+use crate::certificates::{
+    CERT_FILE, Chain, ENROLMENT, LIFETIME_SECONDS, SHARED, Subject, expiry, parse_chain, read, write_chain,
+};
+use crate::tls::Trust;
 use crate::{Backoff, Metrics, Role, blocking};
 
 const RELOAD_EVERY: Duration = Duration::from_secs(2);
@@ -23,6 +25,8 @@ const SETTLING: Duration = Duration::from_millis(200);
 /// The wait between attempts doubles from the first to the second, or to [`RELOAD_EVERY`] while no link can be opened.
 const RETRY: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(20));
 const WARN_EVERY: Duration = Duration::from_secs(60);
+/// The last renewal of a folder's own certificate.
+const RENEWED_FILE: &str = "renewed.pem";
 
 pub(crate) struct Gauges {
     expiry: IntGauge,
@@ -48,7 +52,7 @@ impl Gauges {
 pub(crate) struct Keeper {
     keys: Arc<Keys>,
     name: String,
-    host_key_dir: PathBuf,
+    host_key_dir: Option<PathBuf>,
     /// While the folder is one for enrolment.
     host_key: Option<HostKey>,
     /// The store does not list the certificate that this folder calls for.
@@ -73,7 +77,7 @@ impl Keeper {
             keys.registrar.get_or_init(|| registrar);
         }
         let mut keeper = Self {
-            host_key_dir: host_key_dir.unwrap_or_else(|| keys.dir.join("hosts")),
+            host_key_dir,
             keys,
             name: name.into(),
             host_key: None,
@@ -113,7 +117,6 @@ impl Keeper {
     fn note_attempt(&mut self, result: anyhow::Result<()>) {
         self.gauges.is_failing.set(result.is_err().into());
         self.is_unlisted = result.is_err();
-        // A clock that runs ahead finds even a new certificate due.
         let wait = if result.is_ok() { RETRY.1 } else { self.backoff.next_delay() };
         self.tried = (Instant::now(), wait);
         // Nodes start in any order, so the first few failures are no news.
@@ -129,8 +132,8 @@ impl Keeper {
         }
         sleep(SETTLING).await;
         if files == Files::read(&keys.dir)? {
-            let holders = keys.identity().folder.trust.holders.clone();
-            let folder = Arc::new(Folder::parse(files, &keys.dir, keys.role, holders)?);
+            let Trust { holders, clock, .. } = keys.identity().folder.trust.clone();
+            let folder = Arc::new(Folder::parse(files, &keys.dir, keys.role, holders, clock)?);
             self.take_folder(&folder)?;
             tracing::info!(revoked_keys = folder.trust.revoked.len(), "reloaded --tls-dir");
             blocking(move || keys.leases.end_untrusted(|chain| folder.trust.ignoring_expiry().check(chain))).await;
@@ -140,19 +143,18 @@ impl Keeper {
 
     fn take_folder(&mut self, folder: &Arc<Folder>) -> anyhow::Result<()> {
         let (present, enrols) = (self.keys.identity(), folder.subject.name == ENROLMENT);
-        self.host_key = enrols.then(|| HostKey::open_or_create(&self.host_key_dir, &self.name)).transpose()?;
-        let saved = self.host_key.as_ref().and_then(|key| Some((key.saved_chain()?, &key.private)));
+        self.host_key = enrols.then(|| HostKey::open_or_create(&self.hosts_dir(), &self.name)).transpose()?;
+        let own_key = self.host_key.as_ref().map_or(&folder.key, |key| &key.private);
+        let saved = self.saved_chain(folder).map(|chain| (chain, own_key));
         // A host goes on with the certificate that it has until it has enrolled with the new folder.
         let is_kept = present.opens_links() && (enrols || folder.chain == present.folder.chain);
         let earlier = saved.into_iter().chain(is_kept.then(|| (present.chain.clone(), &present.key)));
         let mut trusted = earlier.filter(|(chain, _)| folder.trust.check(chain).is_ok());
         let kept = trusted.find_map(|(chain, key)| Identity::new(folder, chain, key).ok());
         let identity = kept.map_or_else(|| Identity::of_folder(folder), Ok)?;
-        // A certificate from before 0.6.0 never expires, and has no issuer to renew it.
-        let expires = identity.expiry_unix_s < UnixTime::now().as_secs() + 100 * LIFETIME_SECONDS;
         self.is_unlisted = match &self.host_key {
             Some(key) => identity.subject.public_key != key.public || !folder.shares_issuer_with(&identity.chain[0]),
-            None => expires && folder.subject.name != SHARED,
+            None => identity.expires() && folder.subject.name != SHARED,
         };
         self.backoff.reset();
         self.tried.1 = Duration::ZERO;
@@ -161,23 +163,72 @@ impl Keeper {
         Ok(())
     }
 
-    async fn renew(&self) -> anyhow::Result<()> {
-        let (present, host_key) = (self.keys.identity(), self.host_key.as_ref());
-        let (folder, name) = (&present.folder, self.name.clone());
-        let request = Request { name, host_key: host_key.map(|key| key.public.clone()), on_behalf_of: None };
-        let leaf = if self.keys.role == Role::Store {
+    fn hosts_dir(&self) -> PathBuf {
+        self.host_key_dir.clone().unwrap_or_else(|| self.keys.dir.join("hosts"))
+    }
+
+    /// With the certificate in this file, a restart needs no issuer.
+    fn saved_file(&self) -> PathBuf {
+        match self.host_key {
+            Some(_) => self.hosts_dir().join(&self.name).join(CERT_FILE),
+            None => self.host_key_dir.as_ref().unwrap_or(&self.keys.dir).join(RENEWED_FILE),
+        }
+    }
+
+    fn saved_chain(&self, folder: &Folder) -> Option<Chain> {
+        let mut chain = parse_chain(&read(&self.saved_file()).ok()?).ok()?;
+        if self.host_key.is_some() {
+            return Some(chain);
+        }
+        let leaf = chain.swap_remove(0);
+        let is_renewal = Subject::of(&leaf)? == folder.subject && folder.shares_issuer_with(&leaf);
+        (is_renewal && expiry(&leaf) > expiry(&folder.chain[0])).then(|| folder.chain_for(leaf))
+    }
+
+    async fn ask(&self, present: &Identity) -> anyhow::Result<Renewed> {
+        let request = |host_key| Request { name: self.name.clone(), host_key, on_behalf_of: None };
+        if self.keys.role == Role::Store {
             // The registrar needs links to the other store nodes, and those need a certificate.
-            self.publish(Identity::of_folder(folder)?);
-            self.keys.issue(&folder.chain[0], request, None).await?
-        } else {
-            self.keys.ask(&present, &request).await?
-        };
+            self.publish(Identity::of_folder(&present.folder)?);
+            return self.keys.issue(&present.folder.chain[0], request(None), None).await;
+        }
+        let host_key = self.host_key.as_ref().map(|key| &key.public);
+        match self.keys.ask(present, &request(host_key.cloned())).await {
+            Err(refusal) if refusal.is::<Refusal>() && host_key == Some(&present.subject.public_key) => {
+                self.keys.ask(present, &request(Some(present.chain[0].to_vec()))).await.or(Err(refusal))
+            }
+            answer => answer,
+        }
+    }
+
+    async fn renew(&self) -> anyhow::Result<()> {
+        let present = self.keys.identity();
+        let (folder, Renewed { leaf, is_listed }) = (&present.folder, self.ask(&present).await?);
         let chain = folder.chain_for(leaf);
-        folder.trust.check(&chain).context("the new certificate is not valid by this node's folder and clock")?;
-        let identity = Identity::new(folder, chain, host_key.map_or(&folder.key, |key| &key.private))?;
-        let saved = host_key.map_or(Ok(()), |key| key.save_chain(&identity.chain));
+        folder
+            .trust
+            .ignoring_expiry()
+            .check(&chain)
+            .context("the new certificate is not valid by this node's folder")?;
+        let identity = Identity::new(folder, chain, self.host_key.as_ref().map_or(&folder.key, |key| &key.private))?;
+        // An earlier certificate may be a replay, which must not set the time back.
+        if identity.expiry_unix_s >= present.expiry_unix_s || present.is_from_the_future() {
+            folder.trust.clock.correct(identity.expiry_unix_s.saturating_sub(LIFETIME_SECONDS));
+        }
+        ensure!(identity.opens_links(), "the new certificate has expired: the store's time is wrong");
+        let (file, chain) = (self.saved_file(), identity.chain.clone());
+        let is_kept = self.keys.role != Role::Store;
+        let saved = if is_kept { blocking(move || write_chain(&file, &chain)).await } else { Ok(()) };
         self.publish(identity);
-        saved
+        match saved.context("--host-key-dir must be a folder that this node can write") {
+            // This node can get its certificate again from a store that has no quorum.
+            Err(error) if self.host_key.is_none() => {
+                tracing::warn!(error = format!("{error:#}"), "cannot keep the renewed certificate for a restart");
+            }
+            saved => saved?,
+        }
+        ensure!(is_listed, "the store has no quorum to list it");
+        Ok(())
     }
 
     fn publish(&self, identity: Identity) {

@@ -4,6 +4,7 @@
 //! uses the identity of its moment. A link lasts until its peer is revoked or its peer's authority is no longer trusted.
 //! journal/keys.md has the reasons.
 
+mod clock;
 mod folder;
 mod holders;
 mod host_key;
@@ -20,13 +21,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+pub use clock::AgreedTime;
+pub(crate) use clock::Clock;
 use folder::{Files, Folder};
 pub(crate) use holders::Holders;
 pub(crate) use keeper::{Gauges, Keeper};
 pub(crate) use leases::Lease;
 use leases::Leases;
 pub use renewal::{Issued, Registrar};
-use rustls::pki_types::{PrivateKeyDer, UnixTime};
+use rustls::AlertDescription::{CertificateExpired, CertificateRevoked};
+use rustls::pki_types::PrivateKeyDer;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -38,6 +42,8 @@ use crate::{Role, Stream};
 
 /// How long a dial waits for the node's certificate, so that a host links as soon as it has enrolled.
 const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
+/// In the year 3000.
+const NEVER_UNIX_S: u64 = 32_503_680_000;
 const MOST_DIALLED: usize = 64;
 /// A coordinator passes on this many requests at once, so that a fleet that enrols together does not swamp the store.
 const MOST_FORWARDED: usize = 64;
@@ -53,8 +59,8 @@ pub(crate) struct Keys {
     registrar: OnceLock<Registrar>,
     /// Handshakes that failed over a certificate, and requests that got none.
     refusals: AtomicU64,
-    /// A peer has called this node's certificate revoked. Asking for another either mends that or tells why.
-    pub was_refused: AtomicBool,
+    /// A peer has called this node's certificate revoked or expired. Asking for another either mends that or tells why.
+    was_refused: AtomicBool,
 }
 
 /// The certificate that a node shows, and the folder that says whom it trusts.
@@ -80,23 +86,37 @@ impl Identity {
         let Some(issuer) = folder.issuer_of(&folder.chain[0]).ok().filter(|_| identity.is_due()) else {
             return Ok(identity);
         };
-        let leaf = issuer.sign(&folder.subject, UnixTime::now().as_secs() + LIFETIME_SECONDS)?;
+        let leaf = issuer.sign(&folder.subject, folder.trust.clock.unix_s() + LIFETIME_SECONDS)?;
         Self::new(folder, folder.chain_for(leaf.into()), &folder.key)
     }
 
     fn opens_links(&self) -> bool {
-        self.subject.name != ENROLMENT && UnixTime::now().as_secs() <= self.expiry_unix_s
+        self.subject.name != ENROLMENT && self.folder.trust.clock.unix_s() <= self.expiry_unix_s
     }
 
     /// A certificate is renewed when it is a day old, so that a failure shows 89 days before it does harm.
     fn is_due(&self) -> bool {
-        !self.opens_links() || self.expiry_unix_s + DAY_SECONDS < UnixTime::now().as_secs() + LIFETIME_SECONDS
+        !self.opens_links() || self.age_s() > DAY_SECONDS as i64 || self.is_from_the_future()
+    }
+
+    fn age_s(&self) -> i64 {
+        (self.folder.trust.clock.unix_s() + LIFETIME_SECONDS) as i64 - self.expiry_unix_s as i64
+    }
+
+    /// Either it or this node's time is wrong, and a renewal mends both.
+    fn is_from_the_future(&self) -> bool {
+        self.expires() && self.age_s() < -(DAY_SECONDS as i64)
+    }
+
+    /// A certificate from before 0.6.0 never expires, and has no issuer to renew it.
+    fn expires(&self) -> bool {
+        self.expiry_unix_s < NEVER_UNIX_S
     }
 }
 
 impl Keys {
     pub fn open(dir: &Path, role: Role) -> anyhow::Result<Self> {
-        let folder = Arc::new(Folder::parse(Files::read(dir)?, dir, role, Holders::default())?);
+        let folder = Arc::new(Folder::parse(Files::read(dir)?, dir, role, Holders::default(), Clock::default())?);
         Ok(Self {
             dir: dir.into(),
             role,
@@ -133,6 +153,9 @@ impl Keys {
     pub fn admit(&self, mut stream: Stream, used: &Identity) -> io::Result<Stream> {
         self.leases.grant(&mut stream);
         let (identity, chain) = (self.identity(), stream.peer_chain());
+        if self.role == Role::Coordinator {
+            identity.folder.trust.holders.take_on_trust(&chain[0]);
+        }
         // A reload during the handshake did not find the lease.
         let checked = match Arc::ptr_eq(&identity.folder, &used.folder) {
             true => identity.folder.trust.check_revocation(&chain[0]),
@@ -141,13 +164,22 @@ impl Keys {
         checked.map(|()| stream).map_err(io::Error::other)
     }
 
-    pub fn set_name_holders(&self, holders: Vec<Issued>) {
-        let trust = &self.identity().folder.trust;
-        trust.holders.set(holders);
-        self.leases.end_untrusted(|chain| trust.check_revocation(&chain[0]));
+    pub fn set_name_holders(&self, holders: Vec<Issued>, is_confirmed: bool) -> bool {
+        let (trust, leases) = (self.identity().folder.trust.clone(), self.leases.clone());
+        let was_misled = trust.holders.set(holders, is_confirmed);
+        tokio::task::spawn_blocking(move || leases.end_untrusted(|chain| trust.check_revocation(&chain[0])));
+        was_misled
+    }
+
+    pub fn note_if_refused(&self, error: &io::Error) {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        if let Some(rustls::Error::AlertReceived(CertificateRevoked | CertificateExpired)) = cause {
+            self.was_refused.store(true, Relaxed);
+        }
     }
 
     pub fn note_failed_handshake(&self, error: &io::Error) {
+        self.note_if_refused(error);
         let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
         if let Some(rustls::Error::InvalidCertificate(_) | rustls::Error::AlertReceived(_)) = cause {
             self.refusals.fetch_add(1, Relaxed);

@@ -2,27 +2,33 @@
 //! coordinator passes an agent's request on to one.
 //!
 //! The caller shows its folder's certificate, which may have expired. It gets the same certificate with a later expiry,
-//! or, if it shows the one for enrolment, a certificate for its host's name and key.
+//! or, if it shows the one for enrolment, a certificate for its host's name and key. Only a claim to a name
+//! needs the store's quorum.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use backtrail_model::version::Version;
 use futures::future::BoxFuture;
 use rand::seq::SliceRandom;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{Identity, Keys};
-use crate::certificates::{ENROLMENT, LIFETIME_SECONDS, SHARED, Subject, key_id, server_name};
+use crate::certificates::{ENROLMENT, LIFETIME_SECONDS, Subject, expiry, key_id, server_name};
 use crate::dial::first_to_answer;
 use crate::read_ahead::ReadAhead;
 use crate::security::open;
 use crate::{Role, Stream, parse, throttled};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+/// A certificate that needs no quorum is handed out unlisted after this long.
+const LISTING_PATIENCE: Duration = Duration::from_secs(1);
+/// Between nodes of this version, a second message follows the answer: whether the certificate is listed.
+const TELLS_IF_LISTED: Version = Version(11);
 
 /// A certificate, as the store lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,14 +42,15 @@ pub struct Issued {
     pub is_claim: bool,
 }
 
-/// Lists a certificate before it is handed out, or says why it may not be.
-pub type Registrar = Box<dyn Fn(Issued) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
+/// Lists a certificate before it is handed out, or says why it may not be. A claim may come with the expiry of a
+/// certificate that its key has had for the name.
+pub type Registrar = Box<dyn Fn(Issued, Option<u64>) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Request {
     /// The node's `--name`.
     pub name: String,
-    /// The SubjectPublicKeyInfo of a host that enrols.
+    /// The SubjectPublicKeyInfo of a host that enrols, or its last certificate, of which a restored store may not know.
     pub host_key: Option<Vec<u8>>,
     /// From a coordinator: the certificate that an agent showed it, and that agent's address.
     pub on_behalf_of: Option<(Vec<u8>, String)>,
@@ -51,9 +58,20 @@ pub(super) struct Request {
 
 type Answer = Result<Vec<u8>, String>;
 
+pub(super) struct Renewed {
+    pub leaf: CertificateDer<'static>,
+    /// If not, its node asks again.
+    pub is_listed: bool,
+}
+
+/// The reason that a node gave for issuing nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Refusal(String);
+
 impl Keys {
     /// Asks one of the nodes that this one dials.
-    pub(super) async fn ask(&self, identity: &Identity, request: &Request) -> anyhow::Result<CertificateDer<'static>> {
+    pub(super) async fn ask(&self, identity: &Identity, request: &Request) -> anyhow::Result<Renewed> {
         let role = if self.role == Role::Agent { Role::Coordinator } else { Role::Store };
         let mut addresses = Vec::from(self.dialled.subscribe().wait_for(|it| !it.is_empty()).await?.clone());
         addresses.shuffle(&mut rand::rng());
@@ -68,33 +86,35 @@ impl Keys {
         };
         let mut stream = first_to_answer(addresses, dial).await.with_context(|| format!("cannot reach a {role}"))?;
         stream.send_greeting(request).await?;
-        let (_, answer) = stream.receive_greeting::<Answer>().await.with_context(|| format!("a {role} hung up"))?;
-        answer.map(Into::into).map_err(|refusal| anyhow!(refusal))
+        let (theirs, answer) =
+            stream.receive_greeting::<Answer>().await.with_context(|| format!("a {role} hung up"))?;
+        let is_listed = theirs.newest < TELLS_IF_LISTED || stream.receive_greeting::<bool>().await?.1;
+        Ok(Renewed { leaf: answer.map_err(Refusal)?.into(), is_listed })
     }
 
     /// Answers one request of a peer with this role.
     pub async fn serve_renewal(&self, mut stream: Stream, role: Role) -> io::Result<()> {
         let serving = async {
-            let (_, request) = stream.receive_greeting::<Request>().await?;
+            let (theirs, request) = stream.receive_greeting::<Request>().await?;
             let (address, name) = (stream.socket().peer_addr()?, request.name.clone());
             let caller = (stream.peer_chain()[0].to_vec(), address.to_string());
             let answer = self.answer(request, role, caller).await;
-            let answer: Answer = answer.map(|leaf| leaf.to_vec()).map_err(|error| format!("{error:#}"));
+            let is_listed = answer.as_ref().is_ok_and(|renewed| renewed.is_listed);
+            let answer: Answer = answer.map(|renewed| renewed.leaf.to_vec()).map_err(|error| format!("{error:#}"));
             if let Err(error) = &answer {
                 self.refusals.fetch_add(1, Relaxed);
                 throttled!(warn, %address, name, error, "gave no certificate");
             }
-            stream.send_greeting(answer).await
+            stream.send_greeting(answer).await?;
+            if theirs.newest >= TELLS_IF_LISTED {
+                stream.send_greeting(is_listed).await?;
+            }
+            Ok(())
         };
         timeout(PATIENCE, serving).await?
     }
 
-    async fn answer(
-        &self,
-        mut request: Request,
-        role: Role,
-        caller: (Vec<u8>, String),
-    ) -> anyhow::Result<CertificateDer<'static>> {
+    async fn answer(&self, mut request: Request, role: Role, caller: (Vec<u8>, String)) -> anyhow::Result<Renewed> {
         let is_agents = |shown: &[u8]| Subject::of(&shown.into()).is_some_and(|subject| subject.role == Role::Agent);
         let (shown, address) = match request.on_behalf_of.take() {
             None => caller,
@@ -117,27 +137,36 @@ impl Keys {
         shown: &CertificateDer<'static>,
         request: Request,
         address: Option<&str>,
-    ) -> anyhow::Result<CertificateDer<'static>> {
+    ) -> anyhow::Result<Renewed> {
         let folder = self.identity().folder.clone();
         folder.trust.check_revocation(shown).context("the folder's key is revoked")?;
         let issuer = folder.issuer_of(shown)?;
         let mut subject = Subject::of(shown).context("the certificate names no role")?;
-        let role = subject.role;
-        let is_claim = role == Role::Agent && [ENROLMENT, SHARED].contains(&&*subject.name);
+        let (role, is_claim, mut held_until_unix_s) = (subject.role, subject.is_claim(), None);
         // The pods of a tier share one folder, and are listed by their own names.
         let name = if role == Role::Agent && !is_claim { &subject.name } else { &request.name };
         let name = parse::name(name).map_err(|advice| anyhow!("as --name, {advice}"))?;
         if subject.name == ENROLMENT {
-            let public_key = request.host_key.context("a host that enrols must give its key")?;
+            let mut public_key = request.host_key.context("a host that enrols must give its key")?;
+            let last = CertificateDer::from(public_key.clone());
+            if let Some(held) = Subject::of(&last) {
+                let is_genuine = (held.role, &held.name) == (role, &name) && folder.issuer_of(&last).is_ok();
+                (public_key, held_until_unix_s) = (held.public_key, is_genuine.then(|| expiry(&last)));
+            }
             subject = Subject { role, name: name.clone(), hosts: Vec::new(), public_key };
         }
-        let (key, expiry_unix_s) = (key_id(&subject.public_key), UnixTime::now().as_secs() + LIFETIME_SECONDS);
+        let (key, expiry_unix_s) = (key_id(&subject.public_key), folder.trust.clock.unix_s() + LIFETIME_SECONDS);
         ensure!(!folder.trust.revoked.contains(&key), "the host's key {key} is revoked");
         let leaf = issuer.sign(&subject, expiry_unix_s)?.into();
         let issued = Issued { role, name, key, authority: issuer.id.clone(), expiry_unix_s, is_claim };
-        self.registrar.get().context("this node issues no certificates")?(issued.clone()).await?;
+        let registrar = self.registrar.get().context("this node issues no certificates")?;
+        let listing = registrar(issued.clone(), held_until_unix_s);
+        let is_listed = match is_claim {
+            true => listing.await.map(|()| true)?,
+            false => matches!(timeout(LISTING_PATIENCE, listing).await, Ok(Ok(()))),
+        };
         tracing::info!(target: "backtrail::audit", %role, name = issued.name, key = issued.key, address, "issued a certificate");
-        Ok(leaf)
+        Ok(Renewed { leaf, is_listed })
     }
 }
 

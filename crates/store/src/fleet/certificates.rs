@@ -21,14 +21,14 @@ pub struct Certificates {
 }
 
 impl Fleet {
-    /// The other key that holds the name which `issued` claims. A key holds a name while its host is in the fleet and
+    /// The certificate of the other key that holds the name which `issued` claims. A key holds a name while its host is in the fleet and
     /// has not expired, and for as long as a new host may take to join.
-    pub fn rival_key(&self, issued: &Issued) -> Option<&str> {
+    pub fn rival(&self, issued: &Issued) -> Option<&Issued> {
         let (holder, since_ms) = self.certificates.newest.get(&(issued.role, issued.name.clone()))?;
         let host = self.hosts.get(&HostId::of(&issued.name));
         let is_joining = self.clock_ms < since_ms + EXPIRE_MS && host.is_none_or(|it| it.heard_clock_ms <= *since_ms);
         let is_held = is_joining || host.is_some_and(|host| !host.has_departed());
-        (issued.is_claim && holder.key != issued.key && is_held).then_some(&holder.key)
+        (issued.is_claim && holder.key != issued.key && is_held).then_some(holder)
     }
 
     /// Lists a certificate, unless a key other than the `revoked` one holds its name.
@@ -38,7 +38,7 @@ impl Fleet {
         }
         let (place, newest) = ((issued.role, issued.name.clone()), &self.certificates.newest);
         let has_room = newest.len() < 2 * MAX_HOSTS || newest.contains_key(&place);
-        if has_room && self.rival_key(&issued).is_none_or(|rival| Some(rival) == revoked) {
+        if has_room && self.rival(&issued).is_none_or(|rival| Some(&*rival.key) == revoked) {
             let Certificates { newest, passed_on, changes_of_hands, .. } = &mut self.certificates;
             let former = newest.insert(place, (issued.clone(), self.clock_ms));
             if let Some((former, _)) = former.filter(|(it, _)| it.role == Role::Agent && it.key != issued.key) {

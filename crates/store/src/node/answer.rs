@@ -135,7 +135,8 @@ impl Context {
                 plain(replica.histories(traces).await?)
             }
             Inner::Glance(traces) => plain(self.glance_here(traces).await),
-            Inner::Certify(issued) => plain(Box::pin(self.certify(issued)).await?),
+            Inner::Certify(issued) => plain(Box::pin(self.certify(issued, 0)).await?),
+            Inner::Recertify((issued, held_until)) => plain(Box::pin(self.certify(issued, held_until)).await?),
             Inner::Certificates => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;

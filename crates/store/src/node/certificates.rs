@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use backtrail_api::Unavailable;
 use backtrail_node::certificates::{DAY_SECONDS, LIFETIME_SECONDS};
-use backtrail_node::{Issued, Registrar};
+use backtrail_node::{AgreedTime, Issued, Registrar};
 use serde_json::{Value, json};
 
 use super::Context;
@@ -21,30 +21,44 @@ use crate::raft::Note;
 const OVERDUE_SECONDS: u64 = 2 * DAY_SECONDS;
 
 impl Context {
+    pub(super) fn agreed_time(self: &Arc<Self>) -> AgreedTime {
+        let context = Arc::downgrade(self);
+        Box::new(move || Some(context.upgrade()?.now_us() / 1_000_000))
+    }
+
     pub(super) fn registrar(self: &Arc<Self>) -> Registrar {
         let context = Arc::downgrade(self);
-        Box::new(move |issued| {
+        Box::new(move |issued, held_until_unix_s| {
             let context = context.upgrade();
             Box::pin(async move {
                 let context = context.context("the store node is stopping")?;
-                let (fleet, request) = (context.layout()?.fleet_group(), Inner::Certify(issued.into()));
+                let request = match held_until_unix_s {
+                    Some(unix_s) => Inner::Recertify((issued.into(), unix_s)),
+                    None => Inner::Certify(issued.into()),
+                };
+                let fleet = context.layout()?.fleet_group();
                 context.at_leader::<Result<(), String>>(fleet, request).await?.map_err(|refusal| anyhow!(refusal))
             })
         })
     }
 
-    /// The inner error is a refusal.
-    pub(super) async fn certify(&self, issued: Box<Issued>) -> Result<Result<(), String>, Unavailable> {
+    /// The inner error is a refusal. A key whose last certificate is later than the listed one took the name in a
+    /// change that a restore has undone.
+    pub(super) async fn certify(
+        &self,
+        issued: Box<Issued>,
+        held_until_unix_s: u64,
+    ) -> Result<Result<(), String>, Unavailable> {
         let replica = self.fleet_replica()?;
         replica.barrier().await?;
-        let rival = replica.fleet.lock().fleet.rival_key(&issued).map(String::from);
-        if rival.as_ref().is_none_or(|key| self.security.is_revoked(key)) {
-            replica.propose(&Note::Certify { issued: issued.clone(), revoked: rival }).await?;
+        let rival = replica.fleet.lock().fleet.rival(&issued).cloned();
+        if rival.as_ref().is_none_or(|it| self.security.is_revoked(&it.key) || it.expiry_unix_s < held_until_unix_s) {
+            replica.propose(&Note::Certify { issued: issued.clone(), revoked: rival.map(|it| it.key) }).await?;
         }
         let (fleet, name) = (&replica.fleet.lock().fleet, &issued.name);
-        Ok(match fleet.rival_key(&issued) {
+        Ok(match fleet.rival(&issued) {
             _ if fleet.is_certified(&issued) => Ok(()),
-            Some(key) => Err(format!(
+            Some(Issued { key, .. }) => Err(format!(
                 "the name {name} belongs to the key {key}. If that machine is gone, the name is free after five \
                  minutes, or at once if you remove its host or revoke that key"
             )),

@@ -72,6 +72,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     metrics::export_lags(&node.metrics, Arc::downgrade(&context));
     metrics::export_zones(&node.metrics, Arc::downgrade(&context));
 
+    node.security.follow_time(context.agreed_time());
     let _keys = node.keep_keys(Some(context.registrar()))?;
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
