@@ -317,9 +317,8 @@ impl<'a> Cluster<'a> {
     /// A host's own folder starts with the shared folder's rules, and that one with rules that hide credentials.
     fn write_rules(&self, dir: &Path) -> anyhow::Result<()> {
         let shared = self.dir.join("agent").join(RULES_FILE);
-        let rules =
-            if shared.exists() { &std::fs::read_to_string(shared)? } else { include_str!("default-rules.toml") };
-        write_private(&dir.join(RULES_FILE), rules)
+        let rules = if shared.exists() { std::fs::read_to_string(shared)? } else { first_rules() };
+        write_private(&dir.join(RULES_FILE), &rules)
     }
 
     fn was_listed(&self, address: &String) -> bool {
@@ -381,6 +380,16 @@ impl<'a> Cluster<'a> {
         }
         Ok(())
     }
+}
+
+fn first_rules() -> String {
+    let keys = backtrail_rules::credentials::KEYS.map(|key| format!("    {key:?},\n")).concat();
+    format!(
+        "# The agent reads this file unless its settings name other `rules`. docs/triggers.md explains it.
+# The values of these attributes never leave the host. Add those that hold your own secrets or personal data.
+# The keys below are also built in: to show one, remove it and write `redact_credentials = false`.
+redact = [\n{keys}]\n"
+    )
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Table> {

@@ -86,7 +86,7 @@ fn of_last_exception<'a>(span: &'a [u8], key: &str) -> Option<Cow<'a, [u8]>> {
 /// From the status message, or else the exception's. Redaction searches only the first for hidden values.
 fn message_label(span: &[u8], redactor: &Redactor) -> Text {
     let status = Some(SpanHead::scan(span).status_message).filter(|text| is_shown(text)).map(Cow::Borrowed);
-    let message = status.or_else(|| of_last_exception(span, "exception.message").filter(|_| redactor.is_empty()));
+    let message = status.or_else(|| of_last_exception(span, "exception.message").filter(|_| !redactor.is_wary));
     failure_label(&message.unwrap_or_default())
 }
 

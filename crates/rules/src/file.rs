@@ -29,11 +29,13 @@ pub enum RulesError {
     Rule { line: usize, name: Text, problem: &'static str },
 }
 
-/// A checked rules file. The default flags requests that fail or are slow, and redacts nothing.
-#[derive(Clone, Debug, Default, Deserialize)]
+/// A checked rules file. The default flags requests that fail or are slow, and redacts credentials.
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
+    #[serde(default)]
     pub(crate) redact: Redactor,
+    redact_credentials: bool,
     /// Makes redaction strict, so that no name or message repeats a value that the agent has not seen. It is off by
     /// default, since it hides every message and most names. Set it where names may hold customers' data:
     /// journal/bugs/redacted-values-left-the-host.md.
@@ -42,6 +44,14 @@ pub struct Rules {
     pub(crate) push: Vec<crate::push::Endpoint>,
     #[serde(rename = "rule")]
     rules: Vec<Spanned<Rule>>,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        let (allow_names, ignore, push, rules) = Default::default();
+        let redact = Redactor::default().with_credentials();
+        Self { redact, redact_credentials: true, allow_names, ignore, push, rules }
+    }
 }
 
 /// Exempts operations from built-in triggers.
@@ -102,10 +112,6 @@ enum Spans {
 }
 
 impl Rules {
-    pub fn redacts(&self) -> bool {
-        !self.redact.is_empty()
-    }
-
     pub fn parse(text: &str) -> Result<Self, RulesError> {
         if text.trim().is_empty() {
             return Err(RulesError::Empty);
@@ -113,6 +119,9 @@ impl Rules {
         let mut file: Self = toml::from_str(text)?;
         if let Some(allowed) = file.allow_names.take() {
             file.redact = file.redact.strict(allowed);
+        }
+        if file.redact_credentials {
+            file.redact = file.redact.with_credentials();
         }
         for (place, spanned) in file.rules.iter().enumerate() {
             if let Some(problem) = spanned.get_ref().problem(&file.rules[..place]) {

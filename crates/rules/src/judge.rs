@@ -93,7 +93,7 @@ impl Judge {
     /// False where [`Self::span`] would do nothing with a span record that has these flags.
     #[inline]
     pub fn wants(&self, flags: u8) -> bool {
-        self.may_fire[usize::from(flags)] || flags & flag::TOP != 0 && !self.rules.redact.is_empty()
+        self.may_fire[usize::from(flags)] || flags & flag::TOP != 0 && self.rules.redact.is_wary
     }
 
     /// A visit's name as it may leave the host without its span. `redactor` is this judge's, or a trace's copy of it.
@@ -116,7 +116,7 @@ impl Judge {
         let waiting = self.labels.range((trace, 0)..=(trace, u64::MAX)).next().map(|(&key, _)| key);
         let label = waiting.filter(|_| is_spans).and_then(|key| self.labels.remove(&key));
         // Without its span, nothing tells whether a status message repeats a hidden value.
-        let is_hidden = if is_spans { !redactor.is_empty() } else { redactor.hides_messages() };
+        let is_hidden = if is_spans { redactor.is_wary } else { redactor.hides_messages() };
         let (error, operation, message) = label.unwrap_or_else(|| {
             let error = failure_label(if is_hidden { b"" } else { cause.error.as_bytes() });
             (
@@ -160,7 +160,7 @@ impl Judge {
     /// Looks at one span record, and returns the trigger of the highest class that it fires.
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         let head = LazyCell::new(|| SpanHead::scan(span));
-        if header.flags & flag::TOP != 0 && !self.rules.redact.is_empty() {
+        if header.flags & flag::TOP != 0 && self.rules.redact.is_wary {
             let redactor = self.source_redactors.get(&self.rules.redact, source);
             self.plain_names.note(head.name, *redactor.name(head.name, span) == *head.name);
         }

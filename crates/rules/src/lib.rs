@@ -5,6 +5,7 @@
 
 mod bucket;
 mod callee;
+pub mod credentials;
 mod cuts;
 mod early;
 mod escapes;

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use backtrail_model::identity::REDACTED;
@@ -12,6 +13,7 @@ use serde::Deserialize;
 
 use crate::attribute::{self, field};
 use crate::callee::{HOST_KEYS, PORT_KEYS, SERVICE_KEYS, URL_KEYS};
+use crate::credentials;
 use crate::escapes::SYNTAXES;
 use crate::failure::{failure_label, is_protocol_status, shortened};
 use crate::hidden_values::HiddenValues;
@@ -50,6 +52,9 @@ pub struct Redactor {
     endings: u128,
     /// The rules hide status messages or the paths in names, whatever attributes a span has.
     hides_without_attribute: bool,
+    /// The operator has listed keys. Then what cannot be searched is hidden: malformed bytes, and a name without its span.
+    pub(crate) is_wary: bool,
+    searches_urls: bool,
     /// Makes the aliases of hidden names.
     pub(crate) cluster_key: ClusterKey,
     pub(crate) hides_service: bool,
@@ -69,12 +74,19 @@ impl From<Vec<String>> for Redactor {
 impl Redactor {
     fn new(keys: Arc<[Pattern]>) -> Self {
         let endings = keys.iter().fold(0, |bits, key| bits | key.ending_bits());
-        let redactor = Self { keys, endings, ..Self::default() };
+        let redactor = Self { is_wary: !keys.is_empty(), keys, endings, ..Self::default() };
         let hides_without_attribute =
             redactor.hides_messages() || redactor.hides_any(&PATH_KEYS) || redactor.hides_any(&URL_KEYS);
         let [hides_service, hides_namespace] =
             [service::NAME_KEY, service::NAMESPACE_KEY].map(|key| redactor.hides_any(&[key]));
         Self { hides_service, hides_namespace, hides_without_attribute, ..redactor }
+    }
+
+    /// Also hides the built-in [`credentials`].
+    pub(crate) fn with_credentials(self) -> Self {
+        let built_in = credentials::KEYS.map(|key| Pattern::from(key.to_owned()));
+        let keys = self.keys.iter().filter(|key| !built_in.contains(key)).chain(&built_in).cloned().collect();
+        Self { is_wary: self.is_wary, searches_urls: true, allowed_names: self.allowed_names, ..Self::new(keys) }
     }
 
     /// Also hides every message, and every name that is neither its span's route nor `allowed`.
@@ -98,6 +110,7 @@ enum Message {
     Pair,
     Value,
     Array,
+    Text,
 }
 
 impl Message {
@@ -108,6 +121,7 @@ impl Message {
             (Self::Span, field::SPAN_LINKS) => Self::Attributes(field::LINK_ATTRIBUTES),
             (Self::Attributes(pairs), _) if pairs == number => Self::Pair,
             (Self::Pair, field::VALUE) | (Self::Array, field::ITEMS) => Self::Value,
+            (Self::Value, field::STRING) => Self::Text,
             (Self::Value, field::ARRAY) => Self::Array,
             (Self::Value, field::MAP) => Self::Attributes(field::ITEMS),
             _ => return None,
@@ -129,7 +143,28 @@ impl Redactor {
         self.endings & ending_bit(key) != 0 && self.keys.iter().any(|pattern| pattern.matches_any_case(key))
     }
 
-    /// Whether it leaves a span as it is unless it [hides](Self::hides) one of that span's attributes.
+    /// Whether it hides the secrets of any URL in this attribute's value.
+    pub fn searches(&self, key: &[u8]) -> bool {
+        self.searches_urls && credentials::may_hold_url(key)
+    }
+
+    fn secrets_in(&self, text: &[u8]) -> Vec<Range<usize>> {
+        let may_have_one = self.searches_urls && credentials::may_have_secret(text);
+        if may_have_one { credentials::secrets_in(text, |name| self.hides(name)) } else { Vec::new() }
+    }
+
+    /// The secrets of a URL in a name.
+    fn secrets_in_name<'a>(&self, name: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let has_url = memchr::memchr2(b'?', b'@', name).is_some() && name.contains(&b'/');
+        self.secrets_in(if has_url { name } else { &[] }).into_iter().map(|secret| &name[secret])
+    }
+
+    pub fn has_secret_in_name(&self, name: &[u8]) -> bool {
+        self.secrets_in_name(name).next().is_some()
+    }
+
+    /// Whether it leaves a span as it is unless it [hides](Self::hides) or [searches](Self::searches) one of that span's
+    /// attributes, or [its name](Self::has_secret_in_name) has a secret.
     pub fn changes_only_by_key(&self) -> bool {
         self.others.is_none() && !self.hides_without_attribute
     }
@@ -218,11 +253,12 @@ impl Redactor {
     /// its HTTP method stays.
     pub(crate) fn bare_name<'a>(&self, name: &'a [u8], is_plain: bool) -> Cow<'a, [u8]> {
         let private = names::after_method(name);
-        if !(is_plain || self.is_empty() || private.is_empty()) {
+        if self.is_wary && !is_plain && !private.is_empty() {
             let alias = self.cluster_key.conceal(private);
             return [&name[..name.len() - private.len()], alias.as_bytes()].concat().into();
         }
-        let values = self.hidden_path(name, false).into_iter().chain(self.others_in(name));
+        let values =
+            self.hidden_path(name, false).into_iter().chain(self.others_in(name)).chain(self.secrets_in_name(name));
         Secrets::new(values.map(Cow::Borrowed).collect(), None, Some(self.cluster_key)).conceal(name)
     }
 
@@ -250,8 +286,7 @@ impl Redactor {
         PATH_KEYS.iter().chain(URL_KEYS.iter()).filter(|key| self.hides(key.as_bytes())).any(|key| has(&key))
     }
 
-    /// Appends a redacted copy of whole records, whose length may differ. Malformed bytes cannot be searched, so
-    /// they are left out.
+    /// Appends a redacted copy of whole records, whose length may differ.
     pub fn records(&self, records: &[u8], out: &mut Vec<u8>) {
         if self.is_empty() {
             return out.extend_from_slice(records);
@@ -332,20 +367,26 @@ struct Search<'a> {
     redactor: &'a Redactor,
     /// The encoded `AnyValue` that replaces a hidden one, or nothing.
     mark: Vec<u8>,
+    text: &'a str,
     /// The keys that lead to the present value, each followed by a dot, and where each begins.
     path: Vec<u8>,
     starts: Vec<usize>,
     /// The encoded `AnyValue`s that were replaced.
     hidden: Vec<&'a [u8]>,
+    /// The present value's key is one that the redactor [searches](Redactor::searches).
+    may_hold_url: bool,
+    /// The secrets that were cut out of URLs.
+    cut: Vec<&'a [u8]>,
 }
 
 impl<'a> Search<'a> {
-    fn new(redactor: &'a Redactor, text: &str) -> Self {
+    fn new(redactor: &'a Redactor, text: &'a str) -> Self {
         let mut mark = Vec::new();
         if !text.is_empty() {
             write_field(&mut mark, field::STRING, Value::Bytes(text.as_bytes()));
         }
-        Self { redactor, mark, path: Vec::new(), starts: Vec::new(), hidden: Vec::new() }
+        let (path, starts, hidden, cut) = Default::default();
+        Self { redactor, mark, text, path, starts, hidden, may_hold_url: false, cut }
     }
 
     /// Whether a rule names the key by itself, or after any of the keys that lead to it.
@@ -360,6 +401,11 @@ impl<'a> Search<'a> {
         if message == Message::Value && depth > MAX_DEPTH {
             self.hidden.push(bytes);
             return Some(self.mark.clone());
+        }
+        if message == Message::Text {
+            let secrets = self.redactor.secrets_in(if self.may_hold_url { bytes } else { &[] });
+            self.cut.extend(secrets.iter().map(|secret| &bytes[secret.clone()]));
+            return (!secrets.is_empty()).then(|| credentials::replace(bytes, &secrets, self.text));
         }
         if message != Message::Pair {
             return self.rewrite_fields(bytes, message, depth);
@@ -377,7 +423,10 @@ impl<'a> Search<'a> {
         let start = self.path.len();
         self.starts.push(start);
         self.path.extend(keys().last().unwrap_or_default().iter().take(MAX_PATH_LEN).chain(b"."));
+        let outer = self.may_hold_url;
+        self.may_hold_url |= self.redactor.searches(&self.path[..self.path.len() - 1]);
         let rewritten = self.rewrite_fields(bytes, message, depth);
+        self.may_hold_url = outer;
         self.starts.pop();
         self.path.truncate(start);
         rewritten
@@ -397,12 +446,14 @@ impl<'a> Search<'a> {
             }
             start = end;
         }
-        (copied > 0 || start < bytes.len()).then(|| [&out, &bytes[copied..start]].concat())
+        let end = if self.redactor.is_wary { start } else { bytes.len() };
+        (copied > 0 || end < bytes.len()).then(|| [&out, &bytes[copied..end]].concat())
     }
 
     /// The text of each hidden value, of everything in one, and of a URL's path, unless it is short.
     fn hidden_texts(&self) -> Vec<Cow<'a, [u8]>> {
-        let (mut unread, mut texts) = (self.hidden.clone(), Vec::new());
+        let cut = self.cut.iter().filter(|text| text.len() >= SHORTEST_REPEATED).map(|&text| Cow::Borrowed(text));
+        let (mut unread, mut texts) = (self.hidden.clone(), Vec::from_iter(cut));
         while let Some(value) = unread.pop() {
             let items =
                 |number| attribute::repeated(value, number).flat_map(|all| attribute::repeated(all, field::ITEMS));
@@ -425,6 +476,7 @@ impl<'a> Search<'a> {
         texts.len().saturating_mul(message.len()) > MOST_COMPARED
             || !texts.is_empty() && is_repeated()
             || self.redactor.others_in(message).next().is_some()
+            || self.redactor.has_secret_in_name(message)
     }
 
     /// What the names in `span` must not repeat. A route that leaves anyway is no secret.
@@ -437,6 +489,7 @@ impl<'a> Search<'a> {
             let is_visible = !self.redactor.hides(ROUTE.as_bytes());
             attribute::find(span, field::SPAN_ATTRIBUTES, ROUTE).filter(|_| is_visible).map(attribute::text)
         };
+        values.extend(self.redactor.secrets_in_name(head.name).map(Cow::Borrowed));
         let has_hidden_path = !self.hidden.is_empty() && self.redactor.has_hidden_path(span);
         if head.kind <= KIND_INTERNAL || has_hidden_path {
             let is_route =

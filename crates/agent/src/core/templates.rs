@@ -12,6 +12,7 @@ use backtrail_model::Source;
 use backtrail_model::attribute::field;
 use backtrail_model::record::{Body, HEADER_LEN, Header, LOOSE_VISIT, Record, flag, kind};
 use backtrail_model::trail::began_inside;
+use backtrail_rules::credentials::may_have_secret;
 use backtrail_rules::{Judge, Redactor};
 use backtrail_span::{FIXED_LEN, Learner, Role, SlotRef, Template, tag};
 use backtrail_wire::link::Piece;
@@ -82,13 +83,18 @@ pub fn name_if_nothing_is_hidden<'a>(
     values: &'a [u8],
     redactor: &Redactor,
 ) -> Option<&'a [u8]> {
+    let may_have_secret_url = |slot: SlotRef<'_>| {
+        may_have_secret(slot.constant) || slot.has_rest && values.get(FIXED_LEN..).is_some_and(may_have_secret)
+    };
     let is_shown = |slot: SlotRef<'_>| match slot.role {
+        Role::Attribute if redactor.searches(slot.key) && may_have_secret_url(slot) => false,
         Role::Attribute => ![field::ARRAY, field::MAP].contains(&u32::from(slot.tag >> 3)) && !redactor.hides(slot.key),
         Role::Plain if slot.in_event => slot.tag != tag::EVENT_ATTRIBUTE,
         Role::Plain => ![tag::ATTRIBUTE, tag::EVENT, tag::LINK].contains(&slot.tag),
         Role::Head | Role::EventStart | Role::EventTime | Role::EventEnd => true,
     };
-    template.slots().all(is_shown).then(|| template.head(values).ok().map(|head| head.name)).flatten()
+    let head = template.slots().all(is_shown).then(|| template.head(values).ok())??;
+    (!redactor.has_secret_in_name(head.name) && !redactor.has_secret_in_name(head.status_message)).then_some(head.name)
 }
 
 /// Adds a record of the pool to a piece, as it may leave the host, and returns its [size](Piece::size). A span that

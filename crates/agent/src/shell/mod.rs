@@ -143,9 +143,6 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     Pool::check_version(&memory).with_context(in_data_dir)?;
     let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir));
     let (rules_file, rules) = rules.transpose()?.unzip();
-    if rules.as_ref().is_none_or(|rules| !rules.redacts()) {
-        tracing::warn!("no attribute is redacted, so credentials in spans leave this host: list them in --rules");
-    }
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
     let settings = Settings {
         name: node.name.as_str().into(),

@@ -510,3 +510,45 @@ fn a_span_is_spared_its_search_only_if_that_would_change_nothing() {
     }
     assert!(spared >= 10, "{spared}");
 }
+
+/// What the links carry of spans that recur, and so get a template, each with its number in place of `#`.
+fn sent_under(rules: Option<&str>, key: &str, value: &str) -> String {
+    let mut rig = Rig::new(1 << 20);
+    rules.into_iter().for_each(|rules| rig.agent.set_rules(Rules::parse(rules).unwrap()));
+    let spans = (1..100).map(|trace| {
+        let value = value.replace('#', &trace.to_string()).into_bytes();
+        let span = match key {
+            "name" => failed_span(&wrap(&[5], &value), b""),
+            "message" => failed_span(&[], &value),
+            _ => failed_span(&pair(&[9], key, &wrap(&[1], &value)), b""),
+        };
+        record(trace, 1, REQUEST, Body::Span(&span))
+    });
+    rig.record(&spans.collect::<Vec<_>>());
+    (1..100).for_each(|trace| rig.ask(0, trace, Class::Error));
+    String::from_utf8_lossy(&traffic(&mut rig)).into()
+}
+
+#[test]
+fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
+    for (key, value, kept) in [
+        ("http.request.header.Authorization", "Bearer xqzmarker", "[redacted]"),
+        ("db.password", "xqzmarker#", "[redacted]"),
+        ("url.full", "https://rates/quote?to=oslo&access_token=xqzmarker", "?to=oslo&access_token=[redacted]"),
+        ("url.full", "https://rates/#/quote?X-Amz-Signature=xqzmarker&to=oslo", "Signature=[redacted]&to=oslo"),
+        ("url.query", "api_key=xqzmarker#", "api_key=[redacted]"),
+        ("http.target", "/#?password=xqzmarker", "?password=[redacted]"),
+        ("db.url", "postgres://shop:xqzmarker@db/parcels", "postgres://shop:[redacted]@db/parcels"),
+        ("exception.message", "no answer from /quote?token=xqzmarker in time", "token=[redacted] in time"),
+        ("name", "GET /quote?token=xqzmarker", "GET /quote?token="),
+        ("message", "cannot get /quote?token=xqzmarker", "[redacted]"),
+    ] {
+        for rules in [None, Some("# Nothing"), Some("redact = []"), Some("redact = ['card']")] {
+            let sent = sent_under(rules, key, value);
+            assert!(!sent.contains("xqzmarker") && sent.contains(kept), "{key} = {value} under {rules:?}");
+        }
+        assert!(sent_under(Some("redact_credentials = false"), key, value).contains("xqzmarker"), "{key} = {value}");
+    }
+    assert!(sent_under(None, "gen_ai.usage.input_tokens", "xqzmarker").contains("xqzmarker"));
+    assert!(!sent_under(Some("redact = ['email']"), "url.query", "email=xqzmarker").contains("xqzmarker"));
+}
