@@ -9,7 +9,8 @@ otlpFrom: null
 httpFrom: [{namespaceSelector: {}}]
 
 agent:
-  poolMiB: 360
+  # It overrides `pool-size` in agent.toml, and sizes the pod's memory. With none, that memory is for 360.
+  poolMiB: null
   cpu: 100m
   nodeSelector: {kubernetes.io/os: linux}
 
@@ -24,17 +25,19 @@ store:
   resources: {requests: {cpu: "4", memory: 16Gi}}
   nodeSelector: {}
   tolerations: []
-  retentionHours: 72
-  # These two and the retention size the disks. The default triggers flag about 1.1% of the requests.
+  # It overrides `retention` in store.toml, so a shorter one deletes traces. With none, disks are sized for 72.
+  retentionHours: null
+  # These two and the retention size the disks, at the install. The default triggers flag about 1.1% of the requests.
   tracesPerSecond: 16500
   # For 40 spans of 500 bytes, on all three replicas and with the indexes.
   bytesPerTrace: 18700
-  # Each node's disk, such as 500Gi, in place of that estimate. Kubernetes lets neither change after the install.
+  # Each node's disk, such as 500Gi, in place of that estimate. Kubernetes lets neither of these two change after the install.
+  # Set it if you apply the output of `helm template`, which cannot see the installed disks' size.
   disk: ""
   storageClass: ""
 
 # Whether coordinators and store nodes must spread evenly over the zones. Turn it off only if the nodes have no zone
-# labels, since their pods would then never be placed.
+# labels, since their pods would then never be placed. A store whose disks were made without this rule is spread as far as they allow.
 zones: true
 
 # Whether to declare that the agents' nodes are the whole fleet, so that a deleted node is cleared with no person in the loop.

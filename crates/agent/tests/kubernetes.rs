@@ -9,8 +9,9 @@ const VALUES: &str = include_str!("../../../deploy/helm/values.yaml");
 fn the_memory_request_covers_the_default_pool_as_the_manual_reckons_it() {
     let flags = backtrail_agent::Config::augment_args(Command::new("agent")).get_matches_from(["agent"]);
     let pool_mib = backtrail_agent::Config::from_arg_matches(&flags).unwrap().pool_size >> 20;
-    assert!(VALUES.contains(&format!("poolMiB: {pool_mib}\n")));
-    assert!(MANIFEST.contains("memory: {{ add 200 (div (mul .Values.agent.poolMiB 5) 4) }}Mi"));
+    assert!(VALUES.contains(&format!("that memory is for {pool_mib}.\n  poolMiB: null\n")));
+    let request = format!("memory: {{{{ add 200 (div (mul (default {pool_mib} .Values.agent.poolMiB) 5) 4) }}}}Mi");
+    assert!(MANIFEST.contains(&request));
 }
 
 #[test]

@@ -44,11 +44,16 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: DoNotSchedule
+          whenUnsatisfiable: {{ ternary "DoNotSchedule" "ScheduleAnyway" .mustSpread }}
+          # A lost zone's nodes are tainted, and must not keep pods from starting in the other zones.
+          nodeTaintsPolicy: Honor
           labelSelector: {matchLabels: {{ $labels }} }
       {{- end }}
       volumes:
         - {name: settings, secret: {secretName: {{ .role }}, defaultMode: 0440}}
+        {{- range .volumes }}
+        - {{ toJson . }}
+        {{- end }}
       containers:
         - name: {{ .role }}
           image: {{ .root.Values.image | quote }}

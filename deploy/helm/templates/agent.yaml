@@ -40,7 +40,9 @@ spec:
             - --config=/etc/backtrail/agent.toml
             - --data-dir=/pool
             - --host-key-dir=/key
-            - --pool-size={{ int .Values.agent.poolMiB }}MiB
+            {{- with .Values.agent.poolMiB }}
+            - --pool-size={{ int . }}MiB
+            {{- end }}
             - --http=[::]:7410
             - --otlp-grpc=[::]:4317
             - --otlp-http=[::]:4318
@@ -68,7 +70,7 @@ spec:
           resources:
             requests:
               cpu: {{ .Values.agent.cpu | quote }}
-              memory: {{ add 200 (div (mul .Values.agent.poolMiB 5) 4) }}Mi
+              memory: {{ add 200 (div (mul (default 360 .Values.agent.poolMiB) 5) 4) }}Mi
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           env:
             - {name: BACKTRAIL_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

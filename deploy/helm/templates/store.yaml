@@ -1,16 +1,26 @@
 {{- $store := .Values.store }}
-{{- $flags := list (printf "--retention=%dh" (int $store.retentionHours)) }}
+{{- $flags := list }}
+{{- with $store.retentionHours }}{{ $flags = list (printf "--retention=%dh" (int .)) }}{{ end }}
 {{- $mounts := list (dict "name" "data" "mountPath" "/var/lib/backtrail") }}
 {{- /* The sizing formula of docs/performance.md, in GiB. */}}
-{{- $bytes := mulf $store.tracesPerSecond $store.bytesPerTrace $store.retentionHours 3600 1.6 }}
-{{- $estimate := divf $bytes $store.replicas 1073741824 | ceil | int }}
-{{ include "backtrail.tier" (dict "root" . "role" "store" "port" 7430 "flags" $flags "mounts" $mounts) }}
+{{- $bytes := mulf $store.tracesPerSecond $store.bytesPerTrace (default 72 $store.retentionHours) 3600 1.6 }}
+{{- $disk := divf $bytes $store.replicas 1073741824 | ceil | int | printf "%dGi" }}
+{{- $class := "" }}
+{{- /* A disk cannot leave its zone, so an even spread can be required only of a store that has always had that rule. */}}
+{{- $mustSpread := not (lookup "v1" "PersistentVolumeClaim" .Release.Namespace "data-store-0") }}
+{{- with (lookup "apps/v1" "StatefulSet" .Release.Namespace "store").spec }}
+{{- $claim := (first .volumeClaimTemplates).spec }}
+{{- $disk = $claim.resources.requests.storage }}
+{{- $class = $claim.storageClassName }}
+{{- $mustSpread = contains "DoNotSchedule" (toJson .template.spec.topologySpreadConstraints) }}
+{{- end }}
+{{ include "backtrail.tier" (dict "root" . "role" "store" "port" 7430 "flags" $flags "mounts" $mounts "mustSpread" $mustSpread) }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: {{ $store.disk | default (printf "%dGi" $estimate) | quote }} }}
-        {{- with $store.storageClass }}
+        resources: {requests: {storage: {{ $store.disk | default $disk | quote }} }}
+        {{- with $store.storageClass | default $class }}
         storageClassName: {{ quote . }}
         {{- end }}
 ---
