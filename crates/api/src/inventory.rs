@@ -41,8 +41,12 @@ impl Request {
     fn parse(body: &[u8]) -> Result<Self, Failure> {
         let request: Self = serde_json::from_slice(body)
             .map_err(|error| Failure::bad(format!("send {{\"hosts\": [\"…\"]}}: {error}")))?;
+        // A kernel's host name need not be one that `--name` takes, but no name has a space or an invisible letter.
+        let is_shown = |letter: char| letter.is_alphanumeric() || letter.is_ascii_graphic() && letter != '#';
         let is_bad = |name: &&Text| {
-            !(1..=LONGEST_NAME).contains(&name.len()) || name.trim() != *name || RosterEntry::stands_for_many(name)
+            !(1..=LONGEST_NAME).contains(&name.len())
+                || !name.chars().all(is_shown)
+                || RosterEntry::stands_for_many(name)
         };
         match request.hosts.iter().find(is_bad) {
             Some(name) => Err(Failure::bad(format!("no host can have the name {name:.300?}"))),

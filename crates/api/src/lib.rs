@@ -40,6 +40,7 @@ pub use fleet::SILENT_AFTER_MS;
 pub use forward::Config;
 use futures::future::OptionFuture;
 pub use inventory::Declaration;
+pub use params::time_ns;
 pub use rates::Rates;
 pub use search::SearchBytes;
 pub use store::{

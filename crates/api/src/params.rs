@@ -87,7 +87,8 @@ impl Params {
     }
 }
 
-pub(crate) fn time_ns(text: &str, now_unix_ns: u64) -> Option<u64> {
+/// A time as the API's parameters give it.
+pub fn time_ns(text: &str, now_unix_ns: u64) -> Option<u64> {
     // The plus sign of an offset arrives as a space unless the client escaped it.
     let time = text.parse::<jiff::Timestamp>().or_else(|_| text.replace(' ', "+").parse());
     let midnight = || format!("{text}T00:00Z").parse();

@@ -182,6 +182,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     }
     cluster.write_for_people()?;
     write_json(&args.dir.join("authority").join(LISTED_FILE), &cluster.listed)?;
+    remove(&[args.dir.join("authority").join(keys::UNWRITTEN_FILE)])?;
     println!("{}", args.keys.next_steps(&args.dir).unwrap_or_else(|| next_steps(args)));
     Ok(())
 }
@@ -213,7 +214,6 @@ impl<'a> Cluster<'a> {
                  run `init --new-authority` in its own folder."
             );
         }
-        let remove = |files: &[PathBuf]| files.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file);
         if is_authority_new && has_nodes {
             remove(&[API_TOKEN, READ_TOKEN, METRICS_TOKEN, CA_FILE].map(|file| authority.join(file)))?;
         }
@@ -231,7 +231,7 @@ impl<'a> Cluster<'a> {
             dir,
             listed_before: last_list.exists().then(|| read_json(&last_list)).transpose()?,
             listed: args.stores.iter().chain(&args.coordinators).map(Place::dialled).collect(),
-            has_authority_changed: is_authority_new || args.keys.rotate_authority,
+            has_authority_changed: is_authority_new || keys::is_rotation_unwritten(&authority),
             authority: Authority::open_or_create(&authority)?,
             key: secret(KEY_FILE, &format!("{:016x}", rand::random::<u64>()))?,
             api_token: secret(API_TOKEN, Token::generate().reveal())?,
@@ -380,6 +380,10 @@ impl<'a> Cluster<'a> {
         }
         Ok(())
     }
+}
+
+fn remove(files: &[PathBuf]) -> std::io::Result<()> {
+    files.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)
 }
 
 fn first_rules() -> String {

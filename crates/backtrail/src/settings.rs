@@ -109,7 +109,7 @@ impl Settings<'_> {
         let read = std::fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()));
         let Ok(text) = read.map_err(|problem| self.problems.push(problem)) else { return false };
         // A failed write leaves this, and the default pool size would discard an agent's pool.
-        if text.trim().is_empty() {
+        if text.trim_start_matches('\u{feff}').trim().is_empty() {
             self.problems.push(format!("{} is empty; for the default settings, write a comment in it", path.display()));
             return false;
         }
@@ -274,6 +274,7 @@ mod tests {
     #[test]
     fn an_empty_file_does_not_pass_for_the_defaults() {
         assert!(load("\n", &["--peers", "c:3"]).unwrap_err().starts_with("/etc/node.toml is empty"));
+        assert!(load("\u{feff}", &["--peers", "c:3"]).unwrap_err().starts_with("/etc/node.toml is empty"));
         assert_eq!(load("# Defaults", &["--peers", "c:3"]).unwrap().pool_size, 1024);
     }
 

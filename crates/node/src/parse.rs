@@ -1,32 +1,14 @@
 //! Parsers for flags, to use as clap's `value_parser`. Each error says what to write instead.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
 
 use backtrail_model::ClusterKey;
+pub use backtrail_model::duration::parse as duration;
 
 /// A number of bytes, such as `64MiB`, `1.5GB` or `4096`.
 pub fn size(text: &str) -> Result<u64, String> {
     let size = text.trim().parse::<bytesize::ByteSize>().ok().filter(|size| size.0 < u64::MAX);
     size.map(|size| size.0).ok_or_else(|| "give a size such as 64MiB or 2GB".into())
-}
-
-/// No clock or count of nanoseconds overflows by this, and it outlasts anything that is timed.
-const LONGEST_DURATION: Duration = Duration::from_secs(200 * 365 * 24 * 3600);
-
-/// A duration, such as `250ms`, `1.5s` or `7d`. A longer one than [`LONGEST_DURATION`] is cut to that, unless it overflows.
-pub fn duration(text: &str) -> Result<Duration, String> {
-    // `humantime` panics on some sums that overflow, so it gets one number and unit at a time.
-    let mut has_unit = false;
-    let starts_part = |&(_, letter): &(usize, char)| {
-        has_unit |= letter.is_alphabetic();
-        letter.is_ascii_digit() && std::mem::take(&mut has_unit)
-    };
-    let starts = text.char_indices().filter(starts_part).map(|(place, _)| place);
-    let cuts: Vec<usize> = [0].into_iter().chain(starts).chain([text.len()]).collect();
-    let mut parts = cuts.array_windows().map(|&[from, to]| humantime::parse_duration(text[from..to].trim()));
-    let sum = parts.try_fold(Duration::ZERO, |sum, part| sum.checked_add(part.ok()?));
-    Ok(sum.ok_or("give a duration with its unit, such as 250ms, 30s or 7d")?.min(LONGEST_DURATION))
 }
 
 /// An address to bind.
@@ -66,6 +48,8 @@ pub fn cluster_key(text: &str) -> Result<ClusterKey, String> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 

@@ -113,7 +113,7 @@ enum Spans {
 
 impl Rules {
     pub fn parse(text: &str) -> Result<Self, RulesError> {
-        if text.trim().is_empty() {
+        if text.trim_start_matches('\u{feff}').trim().is_empty() {
             return Err(RulesError::Empty);
         }
         let mut file: Self = toml::from_str(text)?;
@@ -223,7 +223,7 @@ impl Rule {
 fn duration_ns<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
     let advice = "write a duration in quotes and with its unit, like \"250ms\"";
     let text = String::deserialize(input).map_err(|_| D::Error::custom(advice))?;
-    let duration = humantime::parse_duration(&text).map_err(|error| D::Error::custom(format!("{error}; {advice}")))?;
+    let duration = backtrail_model::duration::parse(&text).map_err(|_| D::Error::custom(advice))?;
     Ok(Some(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
 }
 

@@ -33,7 +33,7 @@ pub struct MergerConfig {
     #[arg(long, env = "BACKTRAIL_SLOW_QUANTILE", default_value_t = Self::default().slow_quantile, value_parser = quantile)]
     pub slow_quantile: f64,
     /// How long a slowdown lasts before it becomes the usual, and is no longer flagged.
-    #[arg(long, env = "BACKTRAIL_SLOW_WINDOW", default_value = "1h", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "BACKTRAIL_SLOW_WINDOW", default_value = "1h", value_parser = backtrail_model::duration::parse)]
     pub slow_window: Duration,
 }
 

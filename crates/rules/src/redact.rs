@@ -131,7 +131,7 @@ impl Message {
 
 impl Redactor {
     /// The most bytes that [`Redactor::conceal_cause`] adds.
-    pub const MOST_CAUSE_GROWTH: usize = 128;
+    const MOST_CAUSE_GROWTH: usize = 128;
 
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()

@@ -329,3 +329,10 @@ fn a_push_endpoint_is_declared_by_its_services_name_with_its_namespace_or_withou
     };
     assert_eq!(["api", "rates/api", "rates"].map(declares), [[true, true], [true, false], [false, false]]);
 }
+
+#[test]
+fn a_lone_byte_order_mark_or_an_overflowing_duration_is_a_mistake() {
+    assert!(Rules::parse("\u{feff}\r\n").unwrap_err().to_string().contains("is empty"));
+    let overflowing = "[[rule]]\nname = 'never'\nmin_duration = '18446744073709551615s 1000ms'";
+    assert!(Rules::parse(overflowing).unwrap_err().to_string().contains("line 3"));
+}

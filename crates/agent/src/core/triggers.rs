@@ -3,7 +3,6 @@
 //! A baseline's trigger flags a healthy request, so it is in no class of the ledger. Only the metrics count it.
 
 use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, RefusedTriggers, TraceId, TriggerId};
-use backtrail_rules::Redactor;
 use backtrail_wire::link::ToCoordinator;
 
 use super::Agent;
@@ -63,8 +62,8 @@ impl Agent {
             return;
         }
         let may_repeat_a_secret = !self.judge.redactor().is_empty() && cause.related_to.is_none();
-        let growth = if may_repeat_a_secret { Redactor::MOST_CAUSE_GROWTH } else { 0 };
-        if !self.pin(trace, hash, rank, Pin::trigger_charge(&cause) + growth) {
+        let charge = Pin::trigger_charge(&cause);
+        if !self.pin(trace, hash, rank, charge) {
             if !self.repeat(trace, hash, rank) {
                 self.refuse_fired(trace, class, &cause, RefusalReason::PinSpace, 1);
                 self.keep_unpinned(trace, class, unix_us, &cause);
@@ -76,6 +75,12 @@ impl Agent {
             pin.learn_hidden_values(&self.judge, &self.templates, &self.sources, &mut self.pool);
             pin.redactor.iter().for_each(|own| own.redactor.conceal_cause(&mut cause, message));
         }
+        // An alias can be longer than the value that it hides. No trigger is refused for that.
+        let grown = Pin::trigger_charge(&cause);
+        if grown > charge && !self.pin(trace, hash, rank, grown) {
+            cause.operation = Default::default();
+        }
+        let pin = self.pins.get_mut(hash).expect("making room spares it");
         let pending = Pending {
             sequence,
             class,

@@ -141,7 +141,8 @@ async fn open(config: &Config, node: &Node) -> anyhow::Result<Host> {
     let in_data_dir = || format!("--data-dir {}", config.data_dir.display());
     let memory = pool_file::open(&config.data_dir, config.pool_size).await.with_context(in_data_dir)?;
     Pool::check_version(&memory).with_context(in_data_dir)?;
-    let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir));
+    let state_dir = config.node.host_key_dir.as_deref();
+    let rules = config.rules.clone().map(|path| RulesFile::open(path, &config.data_dir, state_dir));
     let (rules_file, rules) = rules.transpose()?.unzip();
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the kernel's boot ID")?;
     let settings = Settings {

@@ -1,18 +1,20 @@
 //! The rules file, read again whenever its text changes.
 //!
-//! A copy of the last good text is kept beside the pool. An agent that restarts after a bad edit goes on with that, as
+//! A copy of the last good text is kept. An agent that restarts after a bad edit goes on with that, as
 //! the one before it did. With no such copy it does not start, so it never runs without its redaction.
 
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use backtrail_node::certificates::write_private;
 use backtrail_rules::Rules;
+
+const COPY: &str = "last-good-rules";
 
 pub struct RulesFile {
     path: PathBuf,
-    copy: PathBuf,
+    /// The first is beside the pool, where the agent can always write. The second outlasts a reboot.
+    copies: [PathBuf; 2],
     /// The last text, or the reason why there was none.
     seen: Option<Result<String, String>>,
     /// The file has a mistake, and earlier rules are in force.
@@ -21,10 +23,11 @@ pub struct RulesFile {
 
 impl RulesFile {
     /// Returns the rules to start with.
-    pub fn open(path: PathBuf, data_dir: &Path) -> anyhow::Result<(Self, Rules)> {
-        let mut file = Self { path, copy: data_dir.join("last-good-rules"), seen: None, is_rejected: false };
+    pub fn open(path: PathBuf, data_dir: &Path, state_dir: Option<&Path>) -> anyhow::Result<(Self, Rules)> {
+        let lasting = state_dir.map_or_else(|| path.with_added_extension("last-good"), |dir| dir.join(COPY));
+        let mut file = Self { path, copies: [data_dir.join(COPY), lasting], seen: None, is_rejected: false };
         let rules = file.reload().expect("it has not been read before").or_else(|error| {
-            let copy = std::fs::read_to_string(&file.copy).unwrap_or_default();
+            let copy = file.copies.iter().find_map(|copy| std::fs::read_to_string(copy).ok()).unwrap_or_default();
             let Some(Ok(rules)) = copy.strip_prefix(&file.heading()).map(Rules::parse) else { return Err(error) };
             tracing::error!("the last good rules stay in force: {error:#}");
             Ok(rules)
@@ -41,9 +44,7 @@ impl RulesFile {
         self.seen = Some(text.clone());
         let rules = text.map_err(anyhow::Error::msg).and_then(|text| {
             let rules = Rules::parse(&text)?;
-            if let Err(error) = self.save(&text) {
-                tracing::warn!(path = %self.copy.display(), %error, "cannot keep a copy of the rules");
-            }
+            self.save(&text);
             Ok(rules)
         });
         self.is_rejected = rules.is_err();
@@ -56,12 +57,26 @@ impl RulesFile {
     }
 
     /// The old copy goes first: it may redact less, and must not outlive a failure to write the new one.
-    fn save(&self, text: &str) -> std::io::Result<()> {
-        let draft = self.copy.with_extension("new");
-        std::fs::remove_file(&self.copy).ok();
-        let mut file = std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all((self.heading() + text).as_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(&draft, &self.copy)
+    fn save(&self, text: &str) {
+        for copy in &self.copies {
+            std::fs::remove_file(copy).ok();
+            if let Err(error) = write_private(copy, &(self.heading() + text)) {
+                tracing::warn!(error = format!("{error:#}"), "cannot keep a copy of the rules");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_last_good_rules_outlast_a_reboot() {
+    for has_state_dir in [false, true] {
+        let [settings, state, first_boot, second_boot] = [(); 4].map(|()| tempfile::tempdir().unwrap());
+        let (path, state_dir) = (settings.path().join("rules.toml"), has_state_dir.then(|| state.path()));
+        std::fs::write(&path, "redact = ['card']").unwrap();
+        let (_, good) = RulesFile::open(path.clone(), first_boot.path(), state_dir).unwrap();
+        std::fs::write(&path, "redact = ['card'").unwrap();
+        let (file, kept) = RulesFile::open(path, second_boot.path(), state_dir).unwrap();
+        assert!(file.is_rejected);
+        assert_eq!(format!("{kept:?}"), format!("{good:?}"));
     }
 }

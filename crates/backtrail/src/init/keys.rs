@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use anyhow::ensure;
-use backtrail_node::certificates::{Authority, CA_FILE, ISSUER_FILE, is_key_id, key_id_in};
+use backtrail_node::certificates::{Authority, CA_FILE, ISSUER_FILE, is_key_id, key_id_in, write_private};
 
 use crate::up::manifest::read_json;
 
 /// The list in `authority/` of every key that a folder has had.
 pub const LIST: &str = "keys";
+/// In `authority/`, from the start of a rotation until every folder has been written.
+pub const UNWRITTEN_FILE: &str = "rotation-unwritten";
 
 #[derive(clap::Args)]
 pub struct Changes {
@@ -19,7 +21,7 @@ pub struct Changes {
 
     /// Begin to replace the authority while the cluster runs. The folders trust both, and can be copied in any order
     #[arg(long, conflicts_with_all = ["retire_authority", "new_authority"])]
-    pub rotate_authority: bool,
+    rotate_authority: bool,
 
     /// End that change, once `backtrail status` says that every node has moved: the folders trust only the new authority
     #[arg(long)]
@@ -34,6 +36,10 @@ pub struct Changes {
 /// What [`LIST`] holds for the key that a folder has now.
 pub fn entry(dir: &Path, folder: &str) -> Option<String> {
     key_id_in(&dir.join(folder)).map(|key| format!("{folder} {key}"))
+}
+
+pub fn is_rotation_unwritten(authority: &Path) -> bool {
+    authority.join(UNWRITTEN_FILE).exists()
 }
 
 fn entries(dir: &Path) -> anyhow::Result<Vec<String>> {
@@ -80,9 +86,15 @@ impl Changes {
                  then the store nodes their new folders, before you use any other new folder."
             );
         }
-        if self.rotate_authority {
+        if is_rotation_unwritten(authority) && Authority::is_rotating(authority) && !self.new_authority {
+            ensure!(
+                !self.retire_authority,
+                "the last rotation failed before it had written every folder: run `init --rotate-authority` again"
+            );
+        } else if self.rotate_authority {
             ensure!(exists, "{} holds no authority to rotate", authority.display());
             Authority::rotate(authority)?;
+            write_private(&authority.join(UNWRITTEN_FILE), "")?;
         } else if self.retire_authority || self.new_authority {
             Authority::retire_former(authority)?;
         }

@@ -3,7 +3,8 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use backtrail_node::parse;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -15,7 +16,7 @@ pub const UNCONFIRMED: &str = "The roster may lack hosts since a restore, so tra
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Declare that exactly the hosts in this file exist, one name a line; - is standard input
+    /// Declare that exactly the hosts in this file exist, one name a line, with # before a comment; - is standard input
     #[arg(long, value_name = "FILE")]
     set: Option<PathBuf>,
 
@@ -75,11 +76,21 @@ pub async fn run(Args { set, kubernetes, confirm, confirm_roster, client: args }
 
 fn read_names(file: &Path, is_node_list: bool) -> anyhow::Result<Vec<String>> {
     let text = if file == "-" { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
-    let text = text.with_context(|| format!("cannot read {}", file.display()))?;
+    let text = text.with_context(|| format!("cannot read {} as UTF-8 text", file.display()))?;
+    let text = text.trim_start_matches('\u{feff}');
     match is_node_list {
-        true => node_names(&text).context("this is not a whole list of Kubernetes nodes"),
-        false => Ok(text.lines().map(str::trim).filter(|name| !name.is_empty()).map(String::from).collect()),
+        true => node_names(text).context("this is not a whole list of Kubernetes nodes"),
+        false => listed_names(text).with_context(|| file.display().to_string()),
     }
+}
+
+fn listed_names(text: &str) -> anyhow::Result<Vec<String>> {
+    let text = text.replace("\r\n", "\n");
+    let lines = text.split(['\n', '\r']).map(|line| line.split_once('#').map_or(line, |(name, _)| name).trim());
+    let parse = |(name, line): (&str, usize)| {
+        parse::name(name).map_err(|advice| anyhow!("line {line}: {name:.300?} is no host's name: {advice}"))
+    };
+    lines.zip(1..).filter(|(name, _)| !name.is_empty()).map(parse).collect()
 }
 
 fn node_names(text: &str) -> anyhow::Result<Vec<String>> {
@@ -101,4 +112,14 @@ fn only_a_whole_list_of_nodes_is_an_inventory() {
     for text in ["", r#"{"kind": "Status", "code": 403}"#, r#"{"items": [{}]}"#, &page, &page[..60], pods] {
         assert!(node_names(text).is_err(), "{text}");
     }
+}
+
+#[test]
+fn a_list_of_hosts_reads_the_same_however_it_was_saved() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read = |text: &str| std::fs::write(&file, text).map(|()| read_names(file.path(), false)).unwrap();
+    for text in ["a\nb", "\u{feff}a\r\nb\r\n", "a\rb\r", "# Web\n a # rates\n\nb\u{a0}\n"] {
+        assert_eq!(read(text).unwrap(), ["a", "b"], "{text:?}");
+    }
+    assert!(format!("{:#}", read("a\r\nb,c").unwrap_err()).contains("line 2: \"b,c\" is no host's name"));
 }

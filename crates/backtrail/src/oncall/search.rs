@@ -338,8 +338,8 @@ pub fn api_times(start: Option<String>, end: Option<String>, now: SystemTime) ->
         Some(UNIX_EPOCH + Duration::from_secs(limit.checked_sub((limit + DAY.as_secs() - second) % DAY.as_secs())?))
     };
     let since = start.as_deref().and_then(|text| {
-        let ago = || now.checked_sub(backtrail_node::parse::duration(text).ok()?);
-        last_by(text, now).or_else(ago).or_else(|| Some(text.parse::<jiff::Timestamp>().ok()?.into()))
+        let now_ns = now.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64;
+        last_by(text, now).or_else(|| Some(UNIX_EPOCH + Duration::from_nanos(backtrail_api::time_ns(text, now_ns)?)))
     });
     let dated = |text: String, limit| {
         last_by(&text, limit)
@@ -386,6 +386,11 @@ mod tests {
             read,
             ["2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-05T03:05:00Z", "2027-01-02T03:05:00Z"]
         );
+    }
+
+    #[test]
+    fn an_end_after_a_bare_date_is_on_that_day() {
+        assert_eq!(at_three(Some("2027-01-02"), Some("09:00")).1.unwrap(), "2027-01-02T09:00:00Z");
     }
 
     #[test]

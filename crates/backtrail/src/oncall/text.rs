@@ -77,14 +77,16 @@ pub fn bars(counts: &[u64]) -> String {
     counts.iter().map(|&count| HEIGHTS[(u128::from(count) * 8).div_ceil(largest.into()) as usize]).collect()
 }
 
-/// Aligned columns. It makes every cell harmless.
+/// Aligned columns. It makes every cell harmless, and cuts a long one unless it names a node.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     const WIDEST: usize = 48;
+    const NAMES: [&str; 6] = ["HOST", "NAME", "STORE", "ADDRESS", "ZONE", "UNKNOWN"];
+    let is_whole = |column: usize| column + 1 == N || NAMES.contains(&headings[column]);
     let rows = rows.into_iter().map(|row| row.map(|cell| harmless(&cell)));
     let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].width()).max().unwrap_or(0);
     let widths: [_; N] =
-        std::array::from_fn(|column| if column + 1 == N { width(column) } else { width(column).min(WIDEST) });
+        std::array::from_fn(|column| if is_whole(column) { width(column) } else { width(column).min(WIDEST) });
     let line =
         |row: &[String; N]| row.iter().zip(widths).map(|(cell, width)| fit(cell, width)).collect::<Vec<_>>().join("  ");
     rows.iter().map(|row| line(row).trim_end().to_owned() + "\n").collect()
@@ -107,6 +109,12 @@ mod tests {
             let passed = [escaper.pass(&json[..cut]), escaper.pass(&json[cut..])].concat();
             assert_eq!(String::from_utf8(passed).unwrap(), r#""a\u009b©\u0085""#);
         }
+    }
+
+    #[test]
+    fn a_hosts_name_is_never_cut() {
+        let name = "gke-parcels-europe-west4-default-pool-5f0c41d2a9b3-x7k2";
+        assert!(table(["HOST", "STATE"], [[name.into(), "silent".into()]]).contains(name));
     }
 
     #[test]

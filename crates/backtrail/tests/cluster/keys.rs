@@ -246,3 +246,18 @@ fn the_authority_changes_with_no_restart_and_then_refuses_its_former_folders() {
     });
     kill(nodes.into_iter().chain([thief]));
 }
+
+#[test]
+fn a_rotation_that_failed_goes_on_when_it_is_run_again_and_cannot_be_retired() {
+    let site = Site { dir: tempfile::tempdir().unwrap(), host: "127.0.0.1".into() };
+    site.init("").unwrap();
+    let (former, settings) = (site.read("agent/ca.pem"), site.read("store-0/store.toml"));
+    let set = |text: &str| std::fs::write(site.dir.path().join("store-0/store.toml"), text).unwrap();
+    set("retention = 96h");
+    site.init("--rotate-authority").unwrap_err();
+    set(&settings);
+    assert!(site.init("--retire-authority").unwrap_err().contains("run `init --rotate-authority` again"));
+    site.init("--rotate-authority").unwrap();
+    assert!(site.read("agent/ca.pem").strip_suffix(&former).is_some_and(|new| !new.is_empty()));
+    assert!(site.init("--rotate-authority").unwrap_err().contains("has not ended"));
+}

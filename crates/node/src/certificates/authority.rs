@@ -48,7 +48,11 @@ impl Authority {
     /// Sets the authority in `dir` aside, so that the next to be opened is a new one. Folders trust both until
     /// [`Self::retire_former`].
     pub fn rotate(dir: &Path) -> anyhow::Result<()> {
-        ensure!(!Self::is_rotating(dir), "the last rotation has not ended: run `init --retire-authority` first");
+        ensure!(
+            !Self::is_rotating(dir),
+            "the last rotation has not ended: copy its folders to the nodes, and once `backtrail status` says that every \
+             node has moved, run `init --retire-authority`"
+        );
         Self::open_or_create(dir)?;
         for file in [ROOT_KEY_FILE, ISSUER_FILE, CA_FILE] {
             write_private(&dir.join(FORMER).join(file), &read(&dir.join(file))?)?;

@@ -105,6 +105,8 @@ fn a_stream_stops_at_its_allowance_and_others_pass_it() {
     rig.record(&(0..2000).map(|number| span(1, number, 468)).chain([span(2, 0, 50)]).collect::<Vec<_>>());
     rig.ask(0, 1, Class::Error);
     let sent = |rig: &mut Rig| rig.pieces().iter().map(|piece| piece.records.len() as u64).sum::<u64>();
+    // The first turn goes to searching the trace for credentials.
+    rig.wait(0);
     let first = sent(&mut rig);
     assert!((ALLOWANCE..ALLOWANCE + MAX_PIECE_BYTES as u64).contains(&first));
     rig.ask(0, 2, Class::Slow);
