@@ -13,5 +13,8 @@ the cursor. Leadership also moves when a node comes back, so the handover is tie
 
 **Cost.** Forwarding begins 2 s later after each change of leader, and a node can take 1.6 s longer to stop. A crash still repeats up to a second.
 
-**What is left.** A tester of forwarding showed that a backend which takes 2 s outlasts the handover: 238 to 419 of 3,000 traces came twice over three restarts.
-Waiting out a request's 30 s would hold up every stop and every change of leader, for a delivery that is at least once anyway. So it stays.
+**A slow backend.** A tester of forwarding showed that a backend which takes 2 s outlasts the handover: 238 to 419 of 3,000 traces came twice over three restarts.
+The old leader now has 5 s to finish. The new one waits for up to 6.2 s, but past the 2 s only while a commit from before its lead is unsent. `an_orderly_restart_waits_for_a_slow_backend` failed without that.
+So with a backlog, forwarding resumes about 4 s later than before, and a node whose backend is down takes about 4 s longer to stop.
+
+**What is left.** Waiting out a request's 30 s would hold up every stop and every change of leader, for a delivery that is at least once anyway: `known_issue_an_orderly_restart_sends_nothing_twice_however_slow_the_backend`.

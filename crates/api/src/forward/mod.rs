@@ -31,10 +31,11 @@ use crate::{Api, Replica};
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The cursor goes through consensus, so it is not saved for every batch.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// A leader that steps down has this long to finish its commit, and as long again to save its cursor.
-const HANDOVER_STEP: Duration = Duration::from_millis(800);
-/// A new leader waits for that cursor: the time to notice, and both steps.
-const HANDOVER: Duration = Duration::from_secs(2);
+/// A leader that steps down has this long to finish its commit, and then this long to save its cursor.
+const FINISH_LIMIT: Duration = Duration::from_secs(5);
+const SAVE_LIMIT: Duration = Duration::from_millis(800);
+/// A new leader waits at least this long for that cursor.
+const SHORTEST_HANDOVER: Duration = Duration::from_secs(2);
 
 pub(crate) struct Forwarder {
     backend: Backend,
@@ -83,10 +84,23 @@ async fn take_over(api: &Api, shard: u32) -> Replica {
         while led(api, shard).is_none() {
             sleep(IDLE_INTERVAL).await;
         }
-        sleep(HANDOVER).await;
+        let longest = 2 * IDLE_INTERVAL + FINISH_LIMIT + SAVE_LIMIT;
+        let _ = tokio::join!(sleep(SHORTEST_HANDOVER), timeout(longest, earlier_commits_sent(api, shard)));
         if let Some(replica) = led(api, shard) {
             return replica;
         }
+    }
+}
+
+/// Waits until the cursor has passed every commit from before now, since the last leader may still be sending those.
+async fn earlier_commits_sent(api: &Api, shard: u32) {
+    let now_unix_us = api.store.now_unix_us();
+    while let Some(Replica { forwarded, .. }) = led(api, shard) {
+        let next = api.store.commits(shard, forwarded, 1).await;
+        if next.is_ok_and(|next| next.iter().all(|commit| commit.committed_unix_us > now_unix_us)) {
+            return;
+        }
+        sleep(IDLE_INTERVAL).await;
     }
 }
 
@@ -98,7 +112,7 @@ impl Shard<'_> {
             {
             }
             stop.cancel();
-            sleep(HANDOVER_STEP).await;
+            sleep(FINISH_LIMIT).await;
         };
         let saving = async {
             loop {
@@ -111,7 +125,7 @@ impl Shard<'_> {
             () = stepping_down => {}
             () = saving => {}
         }
-        timeout(HANDOVER_STEP, self.save(&mut saved)).await.ok();
+        timeout(SAVE_LIMIT, self.save(&mut saved)).await.ok();
     }
 
     fn expired_through(&self) -> u64 {

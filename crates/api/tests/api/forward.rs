@@ -45,6 +45,13 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
             tokio::time::sleep(Duration::from_secs(1)).await;
             return StatusCode::GATEWAY_TIMEOUT.into_response();
         }
+        for (name, seconds) in [("slow", 2), ("endless", 3600)] {
+            if first_name(&body) == name {
+                shared.lock().unwrap().arrived.push(name.into());
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                return StatusCode::OK.into_response();
+            }
+        }
         let (mut backend, mut spans) = (shared.lock().unwrap(), Vec::new());
         for resource in TracesData::decode(body).unwrap().resource_spans {
             let attributes = resource.resource.unwrap_or_default().attributes;
@@ -83,6 +90,11 @@ async fn start() -> (Node, Config, Arc<Mutex<Backend>>) {
     let forward_header = vec![("x-token".parse().unwrap(), "secret".parse().unwrap())];
     let config = Config { forward_to: Some(url.parse().unwrap()), forward_header };
     (Node::start().await.restart(config.clone()).await, config, backend)
+}
+
+fn first_name(body: &[u8]) -> String {
+    let scopes = TracesData::decode(body).unwrap().resource_spans.into_iter().flat_map(|resource| resource.scope_spans);
+    scopes.flat_map(|scope| scope.spans).next().unwrap_or_default().name
 }
 
 fn one(trace: u64, base: u32, name: &str) -> Seal {
@@ -359,6 +371,28 @@ async fn an_orderly_restart_sends_nothing_twice() {
     let node = node.restart(config).await;
     node.put(&[one(1, 1, "b")]);
     assert_eq!(taken(&backend, 2).await, ["a", "b"]);
+}
+
+/// The span that arrives next, if the node restarts while the backend has yet to answer for the span `first`.
+async fn next_after_a_restart_during(first: &str) -> String {
+    let (node, config, backend) = start().await;
+    node.put(&[one(1, 0, first)]);
+    until(async || !backend.lock().unwrap().arrived.is_empty()).await;
+    let node = node.restart(config).await;
+    node.put(&[one(1, 1, "next")]);
+    until(async || backend.lock().unwrap().arrived.len() >= 2).await;
+    backend.lock().unwrap().arrived[1].clone()
+}
+
+#[tokio::test]
+async fn an_orderly_restart_waits_for_a_slow_backend() {
+    assert_eq!(next_after_a_restart_during("slow").await, "next");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the request outlasts")]
+async fn known_issue_an_orderly_restart_sends_nothing_twice_however_slow_the_backend() {
+    assert_eq!(next_after_a_restart_during("endless").await, "next", "KNOWN ISSUE: the request outlasts the handover");
 }
 
 #[tokio::test]
