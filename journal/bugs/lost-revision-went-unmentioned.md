@@ -25,4 +25,4 @@ sector. But it takes the loss of an entry on every replica and in the index, and
 | Mark by the date of the log's segment, as searches do | It marks up to an hour of new requests for nothing. |
 | **Mark a request that began before the first entry after the loss** | Chosen. That date is one read of a header for each loss. Requests that only waited through the outage are marked too, since they look the same. |
 
-The bulk status opens no seal and so does not know when a request began. It marks only traces with a seal from before the loss, and gives each revision's `stored_at`, which tells two of one number apart.
+The bulk status at first opened no seal, and so did not mark a trace that was lost whole and stored again. In JSON it now opens the seal of each trace that was stored after its shard's loss, and marks what a read marks. The same test checks that.

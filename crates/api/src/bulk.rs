@@ -21,7 +21,7 @@ use crate::reader::{Opened, Reader, ahead};
 use crate::send::{self, Client};
 use crate::spans::{Pieces, Window};
 use crate::traces::{JSON, wanted};
-use crate::{Api, Glance, Revision, Unavailable};
+use crate::{Api, Glance, Revision};
 
 /// The binary status of a trace that no replica has shown, and no leader has denied.
 const CANNOT_KNOW: [u8; 2] = [0, 2];
@@ -69,7 +69,8 @@ async fn statuses_in_json(reader: &Reader, traces: &[TraceId]) -> Vec<Value> {
     let found: Vec<_> = traces.iter().copied().zip(reader.revisions(traces).await).collect();
     let absent = found.iter().filter(|(_, all)| all.as_ref().is_ok_and(Vec::is_empty)).map(|(trace, _)| *trace);
     let mut losses = reader.may_have_lost(&Vec::from_iter(absent)).await.into_iter();
-    let status = |(trace, found): (TraceId, Result<Vec<Revision>, Unavailable>)| {
+    let mut statuses = Vec::with_capacity(found.len());
+    for (trace, found) in found {
         let state = match &found {
             Ok(all) if !all.is_empty() => "stored",
             Ok(_) if let Some(Ok(is_lost)) = losses.next() => {
@@ -81,23 +82,31 @@ async fn statuses_in_json(reader: &Reader, traces: &[TraceId]) -> Vec<Value> {
             }
             _ => "unavailable",
         };
-        status_in_json(trace, state, &found.unwrap_or_default())
-    };
-    found.into_iter().map(status).collect()
+        statuses.push(status_in_json(reader, trace, state, found.unwrap_or_default()).await);
+    }
+    statuses
 }
 
-fn status_in_json(trace: TraceId, state: &str, revisions: &[Revision]) -> Value {
+async fn status_in_json(reader: &Reader, trace: TraceId, state: &str, revisions: Vec<Revision>) -> Value {
     let show = |(unix_us, complete): (u64, bool)| json!({"complete": complete, "stored_at": time_us(unix_us)});
     let shown: Vec<Value> = revisions.iter().flat_map(Revision::verdicts).map(show).collect();
     let mut status = json!({"trace_id": trace.to_string(), "state": state, "revisions": shown});
-    let was_stored_by = |loss_unix_us: u64| revisions[0].committed_unix_us <= loss_unix_us;
-    if revisions
-        .last()
-        .is_some_and(|last| last.may_have_lost_next || last.earlier_loss_unix_us.is_some_and(was_stored_by))
-    {
+    if may_have_lost_revisions(reader, trace, revisions).await {
         status["maybe_lost_revisions"] = true.into();
     }
     status
+}
+
+/// A trace that was stored after a loss may have been lost whole before. Only its seal says when its request began.
+async fn may_have_lost_revisions(reader: &Reader, trace: TraceId, revisions: Vec<Revision>) -> bool {
+    match revisions.last() {
+        Some(last) if last.may_have_lost_next => true,
+        Some(last) if last.earlier_loss_unix_us.is_some() => {
+            let latest = Revision::count(&revisions);
+            reader.open(trace, revisions, latest).await.ok().is_none_or(|opened| opened.may_have_reused_number)
+        }
+        _ => false,
+    }
 }
 
 pub(crate) async fn traces(

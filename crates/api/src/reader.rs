@@ -480,10 +480,11 @@ impl Entries {
 }
 
 impl Stored {
-    /// The entry's filter, or [`MATCH_ALL`] if it cannot be read.
+    /// The entry's filter, or [`MATCH_ALL`] if it cannot be read or has an earlier release's terms.
     pub(crate) async fn filter(self, store: &dyn Store, shard: u32) -> Bytes {
         let note = store.read(shard, self.position, self.location.note).await.ok();
-        note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok()?.filter))).unwrap_or(MATCH_ALL)
+        note.and_then(|note| Some(note.slice_ref(Note::parse(&note).ok().filter(|it| !it.is_outdated)?.filter)))
+            .unwrap_or(MATCH_ALL)
     }
 }
 

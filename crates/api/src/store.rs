@@ -256,6 +256,11 @@ pub trait Store: Send + Sync + 'static {
     /// A note or block that passes [`backtrail_pack::is_intact`], from another replica if this one's does not.
     async fn read(&self, shard: u32, position: u64, extent: Extent) -> Result<Bytes, Unavailable>;
 
+    /// Whether a part that could not be [read](Self::read) is known to be damaged on every replica.
+    async fn is_lost(&self, _shard: u32, _position: u64, _extent: Extent) -> bool {
+        false
+    }
+
     /// As [`Self::read`], for many parts that are not worth caching. They are quickest in order.
     async fn read_once(&self, shard: u32, parts: &[(u64, Extent)]) -> Vec<Result<Bytes, Unavailable>> {
         join_all(parts.iter().map(|&(position, extent)| self.read(shard, position, extent))).await

@@ -72,6 +72,11 @@ impl Entries {
         self.evidence_by(slot, Listing::evidence)
     }
 
+    /// Whether an earlier release gave some service another name, so that the entries' notes lack today's terms.
+    pub fn has_renamed_services(&self) -> bool {
+        matches!(&self.0, AnyListing::Former(former) if former.has_renamed_services)
+    }
+
     fn evidence_by(
         &self,
         slot: u32,

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::outdated::Restated;
+use super::outdated::{self, Restated};
 use super::run::{self, Run};
 use super::segment::{Draft, EXTENSION, ROW_LEN, Row, Segment};
 use crate::reader::{MATCH_ALL, NOTES_AT_ONCE, blocking};
@@ -28,6 +28,8 @@ const MOST_SEGMENT_BYTES: usize = 8 << 20;
 /// See [`copies_earlier_filters`].
 const MOST_COPIED_BYTES: u64 = 2 << 10;
 pub(super) const COMMITS_AT_ONCE: usize = 64;
+/// An empty file in a shard's folder, which says that [`drop_misstated`] has run.
+const RESTATED_FILE: &str = "restated.mark";
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) fn failed(error: io::Error) -> Unavailable {
@@ -172,6 +174,7 @@ impl ShardIndex {
         let mut segments = match self.segments.take() {
             Some(segments) => segments,
             None => {
+                drop_misstated(store, self.shard, &self.dir).await?;
                 let dir = self.dir.clone();
                 let (mut segments, runs) =
                     blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await.map_err(failed)?;
@@ -239,6 +242,30 @@ impl ShardIndex {
         self.bytes.written.fetch_add(size, Relaxed);
         Ok(segment.into())
     }
+}
+
+/// Removes, once, what release 0.6.0 has indexed of earlier releases' traces. Some of it has their old classes and names.
+async fn drop_misstated(store: &dyn Store, shard: u32, dir: &Path) -> Result<(), Unavailable> {
+    let (mark, dir) = (dir.join(RESTATED_FILE), dir.to_owned());
+    if tokio::fs::try_exists(&mark).await.map_err(failed)? {
+        return Ok(());
+    }
+    let (segments, runs) = blocking(move || io::Result::Ok((load(&dir)?, load_runs(&dir)?))).await.map_err(failed)?;
+    let mut end = 0;
+    for segment in segments.values() {
+        if !outdated::follows(store, shard, segment.table.after).await? {
+            break;
+        }
+        end = segment.table.through;
+    }
+    // The runs go first, since they would pass for those of the new segments.
+    runs.into_iter().filter(|run| run.segments().iter().any(|&(after, _)| after < end)).for_each(|run| run.retire());
+    for (_, segment) in segments.range(..end) {
+        tokio::fs::remove_file(&segment.path).await.map_err(failed)?;
+    }
+    // Without the mark, as on a full disk, the next start does this again.
+    tokio::fs::write(mark, []).await.ok();
+    Ok(())
 }
 
 /// Whether the segment was made from this replica's log, and not from a longer one that a restore has replaced.

@@ -17,7 +17,7 @@ use foldhash::{HashMap, HashSet};
 
 use super::distinct::Distinct;
 use super::index::{COMMITS_AT_ONCE, View, failed};
-use super::outdated::Restated;
+use super::outdated::{self, Restated};
 use super::run::Run;
 use super::segment::Commits;
 use super::share::{LONGEST_WAIT, OFFERED_FOR, Offer};
@@ -159,7 +159,8 @@ impl Indexer {
 
     /// What another replica offers of the segment's terms, as long as that is worth waiting for.
     async fn offer(&mut self, shard: u32, commits: Commits) -> Offer {
-        if self.api.index.leads(shard) {
+        // A leader of 0.6.0 has other terms for outdated seals.
+        if self.api.index.leads(shard) || outdated::follows(&*self.api.store, shard, commits.0).await != Ok(false) {
             return Offer::Never;
         }
         let wait = self.waits.entry(shard).or_insert((commits, Instant::now()));

@@ -4,7 +4,7 @@
 //! from its evidence, so that a search means the same for old traces as for new ones.
 
 use backtrail_node::throttled;
-use backtrail_pack::{Entries, Entry, Evidence, Extent, Note, Outline, filter_of, term};
+use backtrail_pack::{Block, Entries, Entry, Evidence, Extent, Note, Outline, filter_of, term};
 use bytes::Bytes;
 
 use crate::reader::{MATCH_ALL, offload};
@@ -34,12 +34,10 @@ impl<'a> Restated<'a> {
                 continue;
             }
             if block.replace(location.block) != Some(location.block) {
-                let read = entries_in(store, shard, commit.position, location.block).await;
-                let warn = |error: &Unavailable| throttled!(warn, shard, %error, "old traces keep their old class");
-                entries = read.inspect_err(warn).ok();
+                entries = entries_in(store, shard, commit.position, location.block).await?;
             }
-            // A block that no replica can give must not stop the index. Its traces are then read for every term.
-            let evidence = entries.as_ref().and_then(|entries| entries.evidence(location.slot).ok()?);
+            // A block that is lost for good must not stop the index. Its traces are then read for every term.
+            let evidence = entries.as_ref().and_then(|(entries, _)| entries.evidence(location.slot).ok()?);
             let Some(Evidence { headline, triggers, gaps, .. }) = &evidence else {
                 all.push(Self { outline, filter, seal_filter: Some(MATCH_ALL) });
                 continue;
@@ -47,6 +45,11 @@ impl<'a> Restated<'a> {
             // More spans count as failed today than did then, so only reading the trace can tell.
             let mut hashes = vec![term::Term::Attribute(b"error", b"true").hash()];
             term::of_seal(headline, triggers, gaps, &mut |term| hashes.push(term.hash()));
+            if let Some((_, Some(renamed))) = &entries {
+                renamed.terms([location.slot], &mut |hash| hashes.push(hash))?;
+                hashes.sort_unstable();
+                hashes.dedup();
+            }
             let seal_filter = Some(Bytes::copy_from_slice(filter_of(*trace, &hashes, hashes.len()).as_bytes()));
             let outline = Outline::of(headline, triggers, gaps).on_stores_clock(headline);
             all.push(Self { outline, filter, seal_filter });
@@ -55,7 +58,37 @@ impl<'a> Restated<'a> {
     }
 }
 
-async fn entries_in(store: &dyn Store, shard: u32, position: u64, block: Extent) -> Result<Entries, Unavailable> {
-    let bytes = store.read(shard, position, block).await?;
-    Ok(offload(bytes.len(), move || Entries::open(&bytes)).await?)
+/// A block's entries, with its spans too if their terms have changed. `None` if it is lost for good.
+///
+/// Any other failure is an error, since no row is made a second time.
+async fn entries_in(
+    store: &dyn Store,
+    shard: u32,
+    position: u64,
+    block: Extent,
+) -> Result<Option<(Entries, Option<Block>)>, Unavailable> {
+    let bytes = match store.read(shard, position, block).await {
+        Err(error) if store.is_lost(shard, position, block).await => {
+            throttled!(warn, shard, %error, "old traces that are damaged keep their old class");
+            return Ok(None);
+        }
+        bytes => bytes?,
+    };
+    let (len, open) = (bytes.len(), move || {
+        let entries = Entries::open(&bytes).ok()?;
+        let spans = entries.has_renamed_services().then(|| Block::open(&bytes)).transpose().ok()?;
+        Some((entries, spans))
+    });
+    Ok(offload(len, open).await)
+}
+
+/// Whether an earlier release wrote the first seal after this position. No such seal follows one of a later release.
+pub(super) async fn follows(store: &dyn Store, shard: u32, mut after: u64) -> Result<bool, Unavailable> {
+    while let Some(commit) = store.commits(shard, after, 1).await?.pop() {
+        if let Some((entry, _)) = commit.seals()?.first() {
+            return Ok(Note::parse(entry.location.note.of(&commit.head)?)?.is_outdated);
+        }
+        after = commit.position;
+    }
+    Ok(false)
 }

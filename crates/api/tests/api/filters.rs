@@ -112,6 +112,51 @@ async fn so_is_a_trace_that_0_5_0_stored() {
     check_reasons(&node).await;
 }
 
+#[tokio::test]
+async fn a_pack_of_0_5_0_that_cannot_be_read_for_a_while_is_indexed_once_it_can() {
+    let node = Node::start().await;
+    node.store.state().lost.insert(1);
+    node.store.state().apply(0, include_bytes!("stored-0.5.0.pack")[..].into());
+    let (_, kinds) = node.get("/api/v1/kinds?class=error").await;
+    node.store.state().lost.clear();
+    check_reasons(&node).await;
+    assert!(kinds["unreachable_shards"].as_array().is_some_and(|shards| shards.len() == 1), "{kinds}");
+}
+
+#[tokio::test]
+async fn segments_that_0_6_0_made_of_older_packs_are_made_again_once() {
+    let node = Node::start().await;
+    node.store.state().apply(0, include_bytes!("stored-0.5.0.pack")[..].into());
+    let later = (1000..).filter(|&trace| TraceId::from(u128::from(trace)).shard(SHARDS) == 0).take(30_000);
+    node.put(&later.map(|trace| seal(trace, 0, Vec::new())).collect::<Vec<_>>());
+    let segment = node.dir.path().join(format!("0/{:020}.segment", 0));
+    let is_indexed = async |node: &Node| node.ok("/api/v1/kinds?kind=1").await["unreachable_shards"] == json!([]);
+    until(async || is_indexed(&node).await).await;
+    // That release leaves no such mark.
+    std::fs::remove_file(node.dir.path().join("0/restated.mark")).ok();
+    let mut node = node;
+    for is_made_again in [true, false] {
+        let former = std::fs::File::open(&segment).unwrap();
+        node = node.restart(<_>::default()).await;
+        until(async || is_indexed(&node).await).await;
+        assert_eq!(std::os::unix::fs::MetadataExt::nlink(&former.metadata().unwrap()) == 0, is_made_again);
+    }
+}
+
+/// In the pack, `checkout` has failed in the service `cart` of the namespace `shop`.
+#[tokio::test]
+async fn a_service_that_0_5_0_stored_has_its_full_name() {
+    let (node, pack) = (Node::start().await, include_bytes!("stored-0.5.0-namespace.pack"));
+    node.store.state().apply(TraceId::from(0x4d).shard(SHARDS), pack[..].into());
+    for (service, count) in [("shop/cart", 1), ("cart", 1), ("shop/cart&operation=checkout", 1), ("other/cart", 0)] {
+        assert_eq!(all_pages(&node, &format!("service={service}")).await.len(), count, "{service}");
+        assert_eq!(node.ok(&format!("/api/v1/kinds?service={service}")).await["total"], count, "{service}");
+    }
+    let trace = node.ok("/api/v1/traces/4d").await;
+    assert_eq!(trace["cause"]["service"], "shop/cart");
+    assert_eq!(all_pages(&node, &format!("kind={}", trace["kind"].as_str().unwrap())).await, [0x4d]);
+}
+
 fn visit(host: &str, service: &str, version: &str, attributes: Vec<KeyValue>, has_failed: bool) -> SpanGroup {
     let mut source = source(host, service);
     let resource = Resource { attributes: vec![text("service.version", version)], ..Resource::default() };

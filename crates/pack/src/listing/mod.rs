@@ -12,6 +12,7 @@
 //! Codes are varints. See [`sources`], [`heads`] and [`echoes`]. Earlier formats have a [`Former`] listing.
 
 mod echoes;
+mod full_names;
 mod heads;
 mod read;
 mod sources;
@@ -34,6 +35,9 @@ use crate::{Evidence, format_3, format_4, format_5, format_6};
 pub struct Former<E = Evidence> {
     pub sources: Vec<Arc<Source>>,
     pub entries: Vec<(Option<E>, Groups)>,
+    /// Some service has another name than the pack's notes know.
+    #[serde(skip)]
+    pub has_renamed_services: bool,
 }
 
 /// Each group's source, count of spans and length as OTLP.
@@ -51,8 +55,8 @@ impl Former {
     }
 
     fn take_as<E: DeserializeOwned + Into<Evidence>>(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (Former { sources, entries }, rest) = postcard::take_from_bytes::<Former<E>>(bytes).ok()?;
+        let (Former { sources, entries, .. }, rest) = postcard::take_from_bytes::<Former<E>>(bytes).ok()?;
         let entries = entries.into_iter().map(|(evidence, groups)| (evidence.map(E::into), groups)).collect();
-        Some((Self { sources, entries }, rest))
+        Some((Self { sources, entries, has_renamed_services: false }.with_full_names(), rest))
     }
 }

@@ -149,10 +149,11 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     assert_eq!(doubt(get(&cluster, "/api/v1/traces/ID?revision=latest").await), json!([1, null, true]));
     assert_eq!(cluster.read(0, trace, "2").await, state("maybe_lost"));
     let ids = json!({"trace_ids": [trace.to_string(), TraceId::from(1).to_string()]});
-    let statuses = async || {
+    let statuses_of = async |ids: &Value| {
         let answer = reqwest::Client::builder().no_proxy().build().unwrap().post(cluster.url(0, "/api/v1/bulk/status"));
-        answer.json(&ids).send().await.unwrap().json::<Value>().await.unwrap()["traces"].take()
+        answer.json(ids).send().await.unwrap().json::<Value>().await.unwrap()["traces"].take()
     };
+    let statuses = async || statuses_of(&ids).await;
     until("the status in JSON is certain", async || {
         let found = statuses().await;
         assert_ne!(found[1]["state"], "absent");
@@ -187,8 +188,15 @@ async fn after_an_abandon_no_read_or_search_hides_that_a_revision_may_be_lost() 
     later_request.headline.start_unix_ns = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
     for (seal, is_told) in [(lost_whole, json!(true)), (later_request, Value::Null)] {
         let path = format!("/api/v1/traces/{}?revision=latest", seal.trace);
+        let id = json!({"trace_ids": [seal.trace.to_string()]});
         assert_eq!(writer.commit(seal).await, SealResult::Committed);
         assert_eq!(doubt(get(&cluster, &path).await), json!([1, 1, is_told]));
+        until("the status has it", async || {
+            let status = statuses_of(&id).await[0].take();
+            assert!(status["state"] != "stored" || status["maybe_lost_revisions"] == is_told, "{status}");
+            status["state"] == "stored"
+        })
+        .await;
     }
 }
 
