@@ -11,5 +11,4 @@
 These were read and left:
 
 - If a trace's second revision lost its body and its third did not, `kinds` counts the trace once, by the third, while a read gives the first. Both answers say that the shard may have lost revisions.
-- A coordinator sends a pack that the store calls corrupt again for ever. The check is only of checksums and layout, and builds of other formats refuse each other, so this takes a fault of the coordinator's memory. A second reading agreed: the packer writes its sections in just the order that the check wants, whatever the spans hold, and a pack that was damaged on its way is sent again from the good copy.
 - A node that is killed beside a silent one could be trusted if the leader had seen it die within its lease. That rests on clocks, and says nothing of the shards that the killed node led, so writes would still stall.

@@ -279,12 +279,25 @@ impl Shared {
         let apart = OptionFuture::from(may_go_apart.then(|| self.write_apart(shard, &pack)));
         let results = match apart.await.flatten() {
             Some(results) => results,
-            None => self.insist(shard, Request::Write(shard), Some(pack)).await,
+            None => self.write_home(shard, pack, receipts.len()).await,
         };
         self.packs_in_flight.dec();
         self.replies
             .send(receipts.into_iter().zip(results).map(|(receipt, result)| reply(receipt, result)).collect())
             .ok();
+    }
+
+    /// Tries until the shard answers, unless the pack has been damaged in this process's memory, and no leader would take it.
+    async fn write_home(&self, shard: Group, pack: Bytes, entries: usize) -> Vec<SealResult> {
+        loop {
+            if let Some(results) = self.ask(shard, &Request::Write(shard), Some(pack.clone())).await {
+                return results;
+            }
+            if Directory::verify(&pack).is_err() {
+                tracing::error!(shard, "a pack was damaged before it was stored: check this machine's memory");
+                return vec![SealResult::Refused(RefusalReason::Overload); entries];
+            }
+        }
     }
 
     /// Writes the pack to another shard and its head to `home`, for as long as that is the better way and works.
@@ -294,9 +307,8 @@ impl Shared {
             let (request, whole) = (Request::WriteBody(shard), Some(pack.clone()));
             let body = self.view.call_leader(shard, &request, whole, BODY_PATIENCE).await.ok()?;
             let head = pack.slice(..Directory::parse(pack).ok()?.head_len());
-            match self.view.call_leader(home, &Request::WriteHead(home, body), Some(head), PATIENCE).await {
-                Ok(results) => return Some(results),
-                Err(error) => throttled!(warn, %error, "the store does not answer; still trying"),
+            if let Some(results) = self.ask(home, &Request::WriteHead(home, body), Some(head)).await {
+                return Some(results);
             }
         }
     }
@@ -369,11 +381,15 @@ impl Shared {
 
     async fn insist<T: DeserializeOwned>(&self, group: Group, request: Request, pack: Option<Bytes>) -> T {
         loop {
-            match self.view.call_leader(group, &request, pack.clone(), PATIENCE).await {
-                Ok(answer) => return answer,
-                Err(error) => throttled!(warn, %error, "the store does not answer; still trying"),
+            if let Some(answer) = self.ask(group, &request, pack.clone()).await {
+                return answer;
             }
         }
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, group: Group, request: &Request, pack: Option<Bytes>) -> Option<T> {
+        let answer = self.view.call_leader(group, request, pack, PATIENCE).await;
+        answer.inspect_err(|error| throttled!(warn, %error, "the store does not answer; still trying")).ok()
     }
 
     fn tell(&self, peer: Arc<Peer>, message: Message) {
@@ -439,4 +455,12 @@ impl Shared {
             self.replies.send(queries.collect()).ok();
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_no_leader_would_take_is_refused_and_not_sent_for_ever() {
+    let node = Node::new(&<_>::default(), backtrail_node::Role::Coordinator).unwrap();
+    let (client, _replies) = StoreClient::start(&[], &node);
+    let results = tokio::time::timeout(3 * PATIENCE, client.shared.write_home(0, "damaged".into(), 1)).await;
+    assert_eq!(results, Ok(vec![SealResult::Refused(RefusalReason::Overload)]));
 }

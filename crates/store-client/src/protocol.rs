@@ -5,7 +5,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use backtrail_model::ruling::Decree;
-use backtrail_model::version::{Build, Version};
+use backtrail_model::version::{Build, Since, Version};
 use backtrail_model::{Class, PendingTrigger, Refusal, RefusedTriggers, Text, TraceId, Unavailable};
 use backtrail_wire::positional;
 use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
@@ -19,7 +19,7 @@ use crate::layout::Layout;
 use crate::past::Past;
 use crate::placement::Body;
 use crate::space::Disk;
-use crate::view::Sightings;
+use crate::view::{Commit, Sightings};
 use crate::zones::Exposure;
 
 /// A coordinator's request.
@@ -111,6 +111,9 @@ pub struct Hearsay {
     pub has_seen_leader: bool,
     /// The called node's last processes that have answered this coordinator, oldest first.
     pub lineage: Vec<u64>,
+    /// What this coordinator has seen each group of its cluster commit.
+    #[serde(default, with = "Since::<11>")]
+    pub commits: Option<(ClusterId, Vec<(Group, Commit)>)>,
 }
 
 /// What has expired: whatever was written at this position or a lower one.
@@ -177,6 +180,9 @@ pub struct Status {
     /// For each group; `None` while its log is being opened.
     #[serde(with = "backtrail_wire::positional")]
     pub replicas: Vec<Option<ReplicaStatus>>,
+    /// For each group that this node leads, the last entry that it has applied.
+    #[serde(default, with = "Since::<11>")]
+    pub commits: Vec<(Group, Commit)>,
     /// For each group, whether this node reaches its leader.
     pub sees_leaders: Vec<bool>,
     /// The nodes that an operator has declared gone and the layout does not show so yet, each with its version then.

@@ -122,6 +122,8 @@ fn a_hosts_name_is_refused_to_another_machine_until_its_key_is_revoked() {
     removal.basic_auth("grace", Some(token)).body("{\"host\":\n\"web-17\"}").send().unwrap();
     site.until_logged("store", &["backtrail::audit", "grace", "removals", "web-17"]);
     site.until_logged("store", &["backtrail::audit", "store-0", "stores bootstrap"]);
+    output(&mut site.command("stores backup saved --config store-0/store.toml")).unwrap();
+    site.until_logged("store", &["backtrail::audit", "store-0", "stores backup"]);
     kill(nodes.into_iter().chain([second]));
 }
 

@@ -124,6 +124,8 @@ impl View {
 
     /// Turns to the layout's cluster, unless this process no longer has the layout `own`.
     fn adopt(&self, layout: &Layout, own: Option<&Layout>) {
+        let mut commits = self.commits.lock();
+        *commits = <_>::default();
         self.take_layout(layout, |known| known == own);
         if let Some(own) = own {
             self.left.lock().extend(layout.cluster.is_restored().then_some(own.cluster));

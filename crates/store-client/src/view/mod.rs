@@ -3,6 +3,7 @@
 
 mod adoption;
 mod allegiance;
+mod commits;
 mod detour;
 mod peer;
 mod restore;
@@ -18,6 +19,7 @@ use backtrail_model::Unavailable;
 use backtrail_model::version::{TooNew, Version};
 use backtrail_node::{Metrics, throttled};
 use bytes::Bytes;
+pub use commits::{Commit, SeenCommits};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 pub use peer::{Contact, Peer, Seen};
@@ -79,6 +81,7 @@ pub struct View {
     too_new: watch::Sender<Option<TooNew>>,
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
+    pub commits: Mutex<SeenCommits>,
     /// The latest in which the fleet's group has been seen to have a leader.
     led_generation: Mutex<Option<Generation>>,
     /// Since when that group has been seen without one.
@@ -115,6 +118,7 @@ impl View {
             too_new: watch::Sender::default(),
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
+            commits: Mutex::default(),
             led_generation: Mutex::default(),
             leaderless_since: Mutex::default(),
             left: Mutex::default(),
@@ -294,15 +298,24 @@ impl View {
     }
 
     fn find_leaders(&self) {
-        let live = self.live();
-        let leaders = (0..self.layout().map_or(0, |layout| layout.places.len() as Group)).map(|group| {
+        // The lock comes first, so that no commit of a cluster that has just been left is noted.
+        let (mut commits, now) = (self.commits.lock(), Instant::now());
+        let (live, layout) = (self.live(), self.layout());
+        let is_own =
+            |status: &Status| layout.as_ref().zip(status.cluster).is_some_and(|(own, its)| own.cluster.matches(its));
+        let leaders = (0..layout.as_ref().map_or(0, |layout| layout.places.len() as Group)).map(|group| {
             let claims = live.iter().filter_map(|(peer, status)| {
                 let replica = status.replica(group).filter(|replica| replica.lead.is_some())?;
-                Some((replica.vote?, &peer.address))
+                let applied =
+                    status.commits.iter().find(|(led, _)| *led == group && is_own(status)).map(|(_, applied)| *applied);
+                Some((replica.vote?, &peer.address, applied))
             });
-            claims.max()
+            let claim = claims.max();
+            commits.observe(group, claim.and_then(|(.., applied)| applied), now);
+            claim.map(|(vote, address, _)| (vote, address))
         });
         let leaders: Vec<_> = leaders.collect();
+        drop(commits);
         if let Some(Some(((term, _), _))) = leaders.last() {
             let mut led = self.led_generation.lock();
             *led = Some(Generation::of(*term)).max(*led);
@@ -409,6 +422,7 @@ impl View {
     fn hearsay(&self, peer: &Peer) -> Hearsay {
         let layout = self.layout().filter(|_| self.layout_to_replace().is_none());
         let layout_version = layout.as_ref().map_or(0, |layout| layout.version);
+        let cluster = layout.as_ref().map(|layout| layout.cluster);
         let may_be_behind = peer.fresh().is_none_or(|status| status.layout_version < layout_version);
         let members = layout.iter().filter(|_| may_be_behind).flat_map(|layout| layout.active().cloned()).collect();
         let may_be_alone = self.own.is_none() && layout.is_none_or(|layout| layout.was_always_alone());
@@ -424,7 +438,8 @@ impl View {
         }
         let (is_coordinator, has_seen_leader) = (self.is_coordinator, self.led_generation.lock().is_some());
         let lineage = self.lineages.lock().of(node_id(&peer.advertised())).into();
-        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader, lineage }
+        let commits = cluster.filter(|_| is_coordinator).map(|cluster| (cluster, self.commits.lock().all().collect()));
+        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader, lineage, commits }
     }
 
     /// Asks for one status, and says whether to go on.

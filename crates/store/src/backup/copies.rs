@@ -45,6 +45,10 @@ impl Copies {
         self.all.first().map_or_else(|| self.base().last, |longest| longest.log.last())
     }
 
+    pub fn newest_unix_us(&self) -> Option<u64> {
+        self.all.first()?.log.newest_unix_us()
+    }
+
     /// What the log lacks at its ends. Anything between them shows when it is read.
     pub fn flaw(&self) -> Option<&'static str> {
         if self.all.is_empty() {

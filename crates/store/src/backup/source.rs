@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use openraft::LogIdOptionExt;
@@ -35,7 +36,7 @@ impl Source {
         if let Some(other) = manifests.iter().position(|it| !it.cluster.matches(manifests[newest].cluster)) {
             bail!("{} and {} are of different clusters", dirs[newest].display(), dirs[other].display());
         }
-        let manifest = manifests.swap_remove(newest);
+        let mut manifest = manifests.swap_remove(newest);
         let mut groups = Vec::new();
         for (group, &end) in (0..).zip(&manifest.ends) {
             let copies = Copies::open(dirs.iter().map(|dir| group_dir(dir, group)), end)?;
@@ -43,6 +44,13 @@ impl Source {
                 bail!("group-{group} {flaw}: {DAMAGE_ADVICE}");
             }
             groups.push(copies);
+        }
+        // With no record of the agreed time, all the time since the copy would count towards the retention.
+        let recorded = [&manifest].into_iter().chain(&manifests).find(|it| !it.past.stretches().is_empty());
+        if let Some(recorded) = recorded {
+            manifest.past = recorded.past.clone();
+        } else if let Some(unix_us) = groups.iter().filter_map(Copies::newest_unix_us).max() {
+            manifest.past.observe(0, unix_us, Duration::MAX);
         }
         Ok(Self { manifest, groups, despite_damage })
     }

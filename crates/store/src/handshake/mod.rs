@@ -54,12 +54,14 @@ pub enum Finding {
 }
 
 /// `heard` has this replica's testimony, and what others gave after it started. `known` are the addresses of all the nodes
-/// that it knows of. `abandoned` are the nodes that an operator has declared gone for good.
+/// that it knows of. `abandoned` are the nodes that an operator has declared gone for good. `committed` is an entry that the group
+/// was seen to commit before they testified.
 pub fn judge(
     me: u64,
     heard: &BTreeMap<u64, Testimony>,
     known: &BTreeMap<u64, String>,
     abandoned: &BTreeSet<u64>,
+    committed: Option<LogId>,
 ) -> Finding {
     // A log that has reached a later generation without a membership shows that it belongs to a history that was given up.
     let is_given_up = |id: Option<LogId>| {
@@ -78,8 +80,9 @@ pub fn judge(
     let is_lost = |id: &&u64| heard.get(id).map_or(abandoned.contains(id), |one| one.last.is_none());
     let has_lost_quorum = |voters: &BTreeSet<u64>| 2 * voters.iter().filter(is_lost).count() > voters.len();
     let configs = membership.get_joint_config();
-    // Copies from different times can know of a membership that none of its voters' logs has reached.
-    let has_reached = |one: &Testimony| one.last.is_some() && one.last >= *membership.log_id();
+    // Copies from different times can know of a membership that none of its voters' logs has reached. Disks that were
+    // rolled back together can lack a commit.
+    let has_reached = |one: &Testimony| one.last.is_some() && one.last >= committed.max(*membership.log_id());
     let is_vouched_for = membership.voter_ids().filter_map(|id| heard.get(&id)).any(has_reached);
     let is_viable = is_vouched_for && configs.iter().all(|voters| has_quorum(voters) && !has_lost_quorum(voters));
     let is_awaited = |id: &u64| !is_viable || membership.voter_ids().any(|voter| voter == *id);
@@ -129,7 +132,7 @@ mod tests {
     fn a_finds(heard: &[(&str, Testimony)], abandoned: &str) -> Finding {
         let heard = heard.iter().map(|(name, testimony)| (node_id(name), testimony.clone())).collect();
         let known = ["a", "b", "c"].map(|name| (node_id(name), name.into())).into();
-        judge(node_id("a"), &heard, &known, &abandoned.chars().map(|name| node_id(&name.to_string())).collect())
+        judge(node_id("a"), &heard, &known, &abandoned.chars().map(|name| node_id(&name.to_string())).collect(), None)
     }
 
     #[test]

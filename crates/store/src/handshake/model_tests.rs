@@ -6,8 +6,8 @@ use super::model::{Budget, Group, RECOVERS, Rule, SAFE};
 use super::*;
 
 /// Node 0 may found a group alone, and its settings name node 1.
-const REAL: Rule = |me, heard| judge(me, heard, &[(1, String::new())].into(), &BTreeSet::new());
-const WITHOUT_PEERS: Rule = |me, heard| judge(me, heard, &BTreeMap::new(), &BTreeSet::new());
+const REAL: Rule = |me, heard| judge(me, heard, &[(1, String::new())].into(), &BTreeSet::new(), None);
+const WITHOUT_PEERS: Rule = |me, heard| judge(me, heard, &BTreeMap::new(), &BTreeSet::new(), None);
 
 fn three_voters(rule: Rule) -> Group {
     let budget = Budget { elections: 2, restarts: 1, ..Budget::default() };
@@ -70,7 +70,7 @@ fn keeping_ones_own_vote_loses_an_entry() {
 #[test]
 fn hearing_from_only_a_majority_loses_an_entry() {
     let hasty: Rule = |me, heard| {
-        judge(me, heard, &BTreeMap::new(), &if heard.len() > 1 { [0, 1, 2].into() } else { BTreeSet::new() })
+        judge(me, heard, &BTreeMap::new(), &if heard.len() > 1 { [0, 1, 2].into() } else { BTreeSet::new() }, None)
     };
     check(three_voters(hasty)).assert_any_discovery(SAFE);
 }

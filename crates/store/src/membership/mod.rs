@@ -25,7 +25,7 @@ pub use backtrail_store_client::view::Contact;
 use crate::generation::Generation;
 use crate::handshake::{Finding, Testimony, judge};
 use crate::layout::Layout;
-use crate::raft::{Group, node_id};
+use crate::raft::{Group, LogId, node_id};
 
 pub trait Peers {
     /// The advertised address of each node in this node's settings.
@@ -128,6 +128,10 @@ impl Member {
 
     pub fn is_copy(&self) -> bool {
         self.is_copy
+    }
+
+    pub fn was_called(&self) -> bool {
+        self.was_called
     }
 
     pub fn has_voucher(&self) -> bool {
@@ -276,7 +280,7 @@ impl Member {
 
     /// The rejoin handshake's finding for one of this node's replicas.
     pub fn finding(&self, layout: &Layout, peers: &impl Peers, handshake: Handshake) -> Finding {
-        let Handshake { heard, polled, is_given_up } = handshake;
+        let Handshake { heard, polled, is_given_up, committed } = handshake;
         let me = node_id(&self.address);
         // A sole voter's layout may be from before a removed node joined again, and no other voter can tell it so.
         let is_sole_voter = heard[&me].membership.voter_ids().eq([me]);
@@ -285,7 +289,7 @@ impl Member {
         let known = known.chain(self.rumoured(layout, peers)).map(|address| (node_id(&address), address)).collect();
         // An abandon from before the group's logs went missing does not give them up.
         let counts = is_given_up || heard.values().any(|one| one.last.is_some());
-        judge(me, heard, &known, &if counts { self.abandoned(layout, peers) } else { BTreeSet::new() })
+        judge(me, heard, &known, &if counts { self.abandoned(layout, peers) } else { BTreeSet::new() }, committed)
     }
 
     /// The active members that a copy still waits for before it begins a generation. Copies are of different times, so a
@@ -325,4 +329,6 @@ pub struct Handshake<'a> {
     pub polled: Vec<String>,
     /// An operator has given up the group, of which no live node has a log.
     pub is_given_up: bool,
+    /// An entry that the group was seen to commit before all of them testified.
+    pub committed: Option<LogId>,
 }

@@ -2,6 +2,7 @@
 
 use backtrail_node::Peer;
 
+use crate::backup::Step;
 use crate::protocol::{Inner, Request};
 
 /// A node that passes a request on is logged as its caller too, by the node that gets it.
@@ -11,6 +12,8 @@ pub(super) fn log(request: &Request, peer: &Peer) {
         Request::Inner(Inner::Remove(address)) => format!("stores remove {address}"),
         Request::Inner(Inner::Abandon { address, .. }) => format!("stores abandon {address}"),
         Request::Inner(Inner::RequireVersion(version)) => format!("stores raise-version {}", version.0),
+        Request::Inner(Inner::Page { group: 0, after: None, .. }) => "stores backup".into(),
+        Request::Inner(Inner::Restore(_, step)) if matches!(**step, Step::Begin { .. }) => "stores restore".into(),
         _ => return,
     };
     tracing::info!(target: "backtrail::audit", certificate = peer.name, address = %peer.address, action, "a change was asked for");

@@ -111,13 +111,13 @@ impl Poll {
     }
 }
 
-fn opinion(seen: &Seen) -> Option<Opinion> {
+fn opinion(seen: &Seen, inherited_retention: Duration) -> Option<Opinion> {
     let status = seen.status.as_ref()?;
     let (least, most) = (seen.answered.elapsed(), seen.asked.elapsed());
     (least < READING_LIFE).then(|| Opinion {
         earliest_us: status.unix_us.saturating_add(micros(least)),
         latest_us: status.unix_us.saturating_add(micros(most.max(least))),
-        retention: status.retention,
+        retention: status.given_retention.unwrap_or(status.retention.max(inherited_retention)),
     })
 }
 
@@ -125,10 +125,12 @@ impl Context {
     pub fn poll_clocks(&self) -> Poll {
         let layout = self.view.layout();
         let others = layout.iter().flat_map(|layout| layout.members.keys()).filter(|other| **other != self.address);
-        let heard = |address: &String| Some((address.clone(), opinion(&self.view.peer(address).seen())?));
+        let inherited = self.inherited_retention();
+        let heard = |address: &String| Some((address.clone(), opinion(&self.view.peer(address).seen(), inherited)?));
         let mut opinions: BTreeMap<String, Opinion> = others.filter_map(heard).collect();
         let (own_us, steady_us) = (self.wall_clock.unix_us(), self.wall_clock.steady_us());
-        let own = Opinion { earliest_us: own_us, latest_us: own_us, retention: self.retention() };
+        let own =
+            Opinion { earliest_us: own_us, latest_us: own_us, retention: self.given_retention.unwrap_or(inherited) };
         let staying = opinions.iter().filter(|(node, _)| layout.as_ref().is_some_and(|it| !it.is_leaving(node)));
         let all: Vec<Opinion> = [own].into_iter().chain(staying.map(|(_, opinion)| *opinion)).collect();
         opinions.insert(self.address.clone(), own);

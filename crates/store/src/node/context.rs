@@ -39,6 +39,8 @@ use crate::{Config, unavailable};
 const INDEX_CACHE_BYTES: u64 = 64 << 20;
 /// Left free on the file system, for votes, index merges and writes that are under way.
 const RESERVE_BYTES: u64 = 64 << 20;
+/// A disk that had no room for some packs counts as full until it has, or for this long. They may have expired by then.
+const UNFITTING_FOR: Duration = Duration::from_secs(30);
 
 pub struct Context {
     pub name: String,
@@ -71,6 +73,8 @@ pub struct Context {
     pub search_bytes: OnceLock<Arc<SearchBytes>>,
     /// The groups whose folders take no writes.
     unwritable: Mutex<BTreeSet<Group>>,
+    /// The bytes of the last packs that did not fit, and when they came.
+    unfitting: Mutex<Option<(u64, Instant)>>,
     pub(super) members: Members,
     /// A group that went on without entries that this node's replica has committed.
     pub(super) fork: tokio::sync::watch::Sender<Option<String>>,
@@ -122,6 +126,7 @@ impl Context {
             other_bytes: <_>::default(),
             search_bytes: <_>::default(),
             unwritable: <_>::default(),
+            unfitting: <_>::default(),
             members: <_>::default(),
             fork: <_>::default(),
             changing_layout: <_>::default(),
@@ -210,7 +215,19 @@ impl Context {
         let used = written + unwritten + drafted;
         let free = rustix::fs::fstatvfs(&*self.lock).map_or(0, |stat| stat.f_bavail.saturating_mul(stat.f_frsize));
         let capacity = written.saturating_add(free).saturating_sub(RESERVE_BYTES).min(self.max_disk);
+        let is_short = |(bytes, came): (u64, Instant)| used + bytes > capacity && came.elapsed() < UNFITTING_FOR;
+        let capacity = if self.unfitting.lock().is_some_and(is_short) { capacity.min(used) } else { capacity };
         Disk { used, capacity: if self.unwritable.lock().is_empty() { capacity } else { 0 } }
+    }
+
+    /// Notes that packs of so many bytes are to be written. If they do not fit, the disk counts as full.
+    pub fn expect_packs(&self, bytes: u64) -> Disk {
+        let disk = self.disk();
+        if disk.is_full() || disk.admits_packs(bytes).is_some() {
+            return disk;
+        }
+        *self.unfitting.lock() = Some((bytes, Instant::now()));
+        self.disk()
     }
 
     /// While any group's folder takes no writes, the node reports a capacity of zero.
@@ -253,6 +270,11 @@ impl Context {
             rumoured: self.with_member(|member, layout| member.awaited_strangers(layout, self)).unwrap_or_default(),
             sightings,
             callers_lineage: Vec::new(),
+            commits: self
+                .replicas()
+                .iter()
+                .filter_map(|replica| Some((replica.group, replica.led_commit()?)))
+                .collect(),
             sees_leaders: groups.clone().map(|group| self.view.leader(group).is_some()).collect(),
             replicas: groups.map(|group| Some(self.replica(group).ok()?.status())).collect(),
         }

@@ -14,6 +14,7 @@ use super::Context;
 use super::folder::{self, Owner};
 use super::restoring::Restoring;
 use crate::beat::{self, BEAT};
+use crate::cluster_id::ClusterId;
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::membership::{Contact, Hearsay, Member, Peers, Saved};
@@ -88,6 +89,10 @@ impl Context {
     }
 
     pub(super) fn take_hearsay(&self, hearsay: Hearsay) {
+        let is_own = |(cluster, _): &&(ClusterId, _)| self.view.layout().is_some_and(|it| it.cluster.matches(*cluster));
+        for &(group, commit) in hearsay.commits.iter().filter(is_own).flat_map(|(_, commits)| commits) {
+            self.view.commits.lock().learn(group, commit, Instant::now());
+        }
         self.with_member(|member, layout| member.take_hearsay(layout, hearsay));
         self.rumoured().iter().for_each(|address| self.view.meet(address));
     }

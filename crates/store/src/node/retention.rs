@@ -14,11 +14,14 @@ pub(super) const DEFAULT: Duration = Duration::from_secs(72 * 3600);
 impl Context {
     /// This node's opinion: its own setting, or else the longest of the cluster's and of the other members' settings.
     pub fn retention(&self) -> Duration {
-        self.given_retention.unwrap_or_else(|| {
-            let layout = self.view.layout();
-            let recorded = layout.as_ref().and_then(|layout| layout.retention).unwrap_or(DEFAULT);
-            layout.iter().flat_map(|layout| self.given_retentions(layout)).fold(recorded, Duration::max)
-        })
+        self.given_retention.unwrap_or_else(|| self.inherited_retention())
+    }
+
+    /// The opinion of a node that was given none. Its own word does not count, since its layout may be old or missing.
+    pub(super) fn inherited_retention(&self) -> Duration {
+        let layout = self.view.layout();
+        let recorded = layout.as_ref().and_then(|layout| layout.retention).unwrap_or(DEFAULT);
+        layout.iter().flat_map(|layout| self.given_retentions(layout)).fold(recorded, Duration::max)
     }
 
     /// Of the members that answer and were given one.

@@ -229,6 +229,11 @@ impl Store for Context {
         self.part_elsewhere(shard, request, problem).await
     }
 
+    async fn is_lost(&self, shard: u32, position: u64, extent: Extent) -> bool {
+        let Ok(replica) = self.replica(shard) else { return false };
+        replica.has_lost(position, extent).await
+    }
+
     async fn read_once(&self, shard: u32, parts: &[(u64, Extent)]) -> Vec<Result<Bytes, Unavailable>> {
         let mut here = async { self.replica(shard)?.extents_once(parts.into()).await }.await.unwrap_or_default();
         here.resize(parts.len(), None);
@@ -344,6 +349,8 @@ impl Store for Context {
             let seen = self.view.peer(address).seen();
             let (fresh, places) = (seen.fresh(), layout.places.iter().filter(|nodes| nodes.contains(address)));
             let replicas = fresh.iter().flat_map(|status| status.replicas.iter().flatten());
+            // A node loses its places as soon as it is told to leave, long before the others have its replicas.
+            let still_held = if layout.is_leaving(address) { self.view.groups_with(address).len() } else { 0 };
             let dissent = poll.dissent(address).filter(|_| fresh.is_some());
             let subjects = dissent.iter().flat_map(|dissent| dissent.subjects());
             json!({
@@ -355,7 +362,7 @@ impl Store for Context {
                 "standing": standing,
                 "abandoned": layout.is_abandoned(address),
                 "slow": fresh.is_some() && self.view.peer(address).is_slow(),
-                "replicas": places.count(),
+                "replicas": places.count().max(still_held),
                 "leads": replicas.clone().filter(|replica| replica.lead.is_some()).count(),
                 "waiting": replicas.filter(|replica| !replica.is_running).count(),
                 "disk_used_bytes": fresh.map(|status| status.disk.used),

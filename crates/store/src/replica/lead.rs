@@ -18,6 +18,7 @@ use crate::node::mandate::Mandate;
 use crate::protocol::Lead;
 use crate::raft::{Command, Leader, LogId, Note, node_id};
 use crate::steering::{Health, Role, Seat, Step, exposure, next_step};
+use crate::view::Commit;
 
 /// A leader that no quorum has answered for this long takes no more work.
 const QUORUM_SILENCE: Duration = Duration::from_secs(2);
@@ -56,13 +57,20 @@ impl Replica {
         is_ready.then_some(id).ok_or_else(|| self.problem("has no quorum"))
     }
 
+    /// The last entry that this replica has applied, if it leads.
+    pub fn led_commit(&self) -> Option<Commit> {
+        let LogId { leader_id, index } = self.leadership().ok().and(self.applied())?;
+        Some(Commit { term: leader_id.term, leader: leader_id.node_id, position: index })
+    }
+
     /// Returns once the note is applied here.
     pub async fn propose(&self, note: &Note) -> Result<(), Unavailable> {
         self.propose_as(self.leadership()?, self.command(note, Bytes::new())?).await.map(drop)
     }
 
     pub async fn propose_as(&self, leader: Leader, command: Command) -> Result<LogId, Unavailable> {
-        if !command.pack.is_empty() && (self.context.disk().is_full() || self.needs_full_voter()) {
+        let bytes = command.pack.len() as u64;
+        if bytes > 0 && (self.context.expect_packs(bytes).is_full() || self.needs_full_voter()) {
             return Err(self.problem("has a full disk, or needs a follower that has one"));
         }
         let (responder, applied) = ProgressResponder::complete_only();

@@ -219,7 +219,7 @@ impl Replica {
             }
             let stands_back =
                 context.stopping.is_cancelled() || (context.is_slow() && led.elapsed() < SLOW_STANDS_AFTER);
-            let may_stand = self.log.last() >= *self.floor.lock() && !stands_back && !self.log.is_electing();
+            let may_stand = self.log.last() >= self.least_backed() && !stands_back && !self.log.is_electing();
             if raft.runtime_config().is_elect_enabled() != may_stand {
                 raft.runtime_config().elect(may_stand);
             }

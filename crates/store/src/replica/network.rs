@@ -227,7 +227,7 @@ impl Replica {
                 self.check_generation(&request.vote)?;
                 let mut beside = beside.into_iter();
                 packs(&mut request.entries).zip(&mut beside).for_each(|(place, pack)| *place = pack);
-                if !request.entries.is_empty() && lacks_room(self.context.id, self.context.disk(), &request, self) {
+                if self.lacks_room_for(&request) {
                     return Err(self.problem("has a full disk"));
                 }
                 if beside.next().is_some() {
@@ -236,7 +236,7 @@ impl Replica {
                 }
                 self.reply(raft.append_entries(request).await.map(Appended::from))
             }
-            RaftRequest::Vote(request) | RaftRequest::PreVote(request) if request.last_log_id < *self.floor.lock() => {
+            RaftRequest::Vote(request) | RaftRequest::PreVote(request) if request.last_log_id < self.least_backed() => {
                 Err(self.problem("may have acknowledged entries that the candidate lacks"))
             }
             RaftRequest::Vote(request) => self.reply(raft.vote(request).await),
@@ -250,6 +250,11 @@ impl Replica {
             }
             RaftRequest::Transfer(request) => self.reply(raft.handle_transfer_leader(request).await),
         }
+    }
+
+    fn lacks_room_for(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let bytes: u64 = request.entries.iter().filter_map(Command::of).map(|it| it.pack.len() as u64).sum();
+        bytes > 0 && lacks_room(self.context.id, self.context.expect_packs(bytes), request, self)
     }
 
     async fn wait_until_appended(&self, id: Option<LogId>) {

@@ -22,15 +22,17 @@ use crate::blocking;
 use crate::generation::{Generation, Rejoin, Start};
 use crate::handshake::{Finding, Testimony};
 use crate::membership::Handshake;
-use crate::protocol::{Inner, Request};
+use crate::protocol::{Inner, Request, Status};
 use crate::raft::{LogId, Membership, Vote, generation_of, log_id, node_id, refounding_entries};
 use crate::rpc::Message;
 use crate::view::Peer;
 
-/// Coordinators have this long to tell a node that starts as a sole voter that the cluster has grown.
+/// Coordinators have this long to tell a sole voter that the cluster has grown, and a group's first voter what it had committed.
 const HEARSAY_PATIENCE: Duration = Duration::from_secs(1);
 /// A handshake that takes longer gives way to a receipt.
 const RESUME_AFTER: Duration = Duration::from_millis(500);
+/// No status counts for this long.
+const OLDEST_TESTIMONY: Duration = Duration::from_secs(2);
 const CHECK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -59,8 +61,8 @@ impl Replica {
         // The peers are listed again, to include those that the statuses above have named.
         let polled = view.peers().into_iter().filter(|peer| view.is_awaited(peer)).map(|peer| peer.advertised());
         let context = &*self.context;
-        let handshake =
-            Handshake { heard: &heard, polled: polled.collect(), is_given_up: context.is_given_up(self.group) };
+        let (is_given_up, committed) = (context.is_given_up(self.group), self.commit_to_account_for(opened, &heard));
+        let handshake = Handshake { heard: &heard, polled: polled.collect(), is_given_up, committed };
         let finding = context.with_member(|member, layout| member.finding(layout, context, handshake));
         match finding.unwrap_or(Finding::Waiting(Vec::new())) {
             ref finding @ Finding::Join { ref membership, .. }
@@ -71,6 +73,30 @@ impl Replica {
             }
             finding => finding,
         }
+    }
+
+    /// The last entry that this node or a coordinator saw the group commit, and when this node learned of it.
+    fn seen_commit(&self) -> Option<(LogId, Instant)> {
+        let (commit, learned) = self.context.view.commits.lock().of(self.group)?;
+        Some((log_id(commit.term, commit.leader, commit.position), learned))
+    }
+
+    /// A commit that one of the logs must have, or else the group has lost entries. They were `heard` since `opened`.
+    fn commit_to_account_for(&self, opened: Instant, heard: &BTreeMap<u64, Testimony>) -> Option<LogId> {
+        let (commit, learned) = self.seen_commit()?;
+        let runs =
+            |status: &Status| status.replica(self.group).is_some_and(|it| it.is_running && it.last_term.is_some());
+        let is_at_rest = !self.is_running() && !self.context.view.live().iter().any(|(_, status)| runs(status));
+        // A group that runs can commit after it has testified, and does not answer for a history that it has not joined.
+        let is_earlier = learned < opened || learned.elapsed() > OLDEST_TESTIMONY;
+        let voted = heard.values().filter_map(|one| one.vote).map(|vote| Generation::of(vote.leader_id.term)).max();
+        (is_at_rest || (is_earlier && Some(generation_of(Some(commit))) <= voted)).then_some(commit)
+    }
+
+    /// This replica backs no candidate whose log ends before this. A voter that has forgotten a commit might elect one.
+    pub(super) fn least_backed(&self) -> Option<LogId> {
+        let (seen, joined) = (self.seen_commit().map(|(commit, _)| commit), *self.joined.generation.lock());
+        seen.filter(|_| generation_of(seen) == joined).max(*self.floor.lock())
     }
 
     /// Whether another voter has joined the group already.
@@ -124,7 +150,10 @@ impl Replica {
 
     fn awaits_hearsay(&self, membership: &Membership) -> bool {
         let has_run = self.log.last().index() > Some(0);
-        has_run && membership.voter_ids().eq([self.context.id]) && self.context.started.elapsed() < HEARSAY_PATIENCE
+        let was_called = self.context.with_member(|member, _| member.was_called()) == Some(true);
+        let is_first = !was_called && !self.has_running_voter(membership);
+        let is_in_doubt = is_first || membership.voter_ids().eq([self.context.id]);
+        has_run && is_in_doubt && self.context.started.elapsed() < HEARSAY_PATIENCE
     }
 
     /// The live node whose log ends latest, and that log's generation.

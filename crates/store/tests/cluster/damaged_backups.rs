@@ -113,3 +113,15 @@ async fn a_backup_that_lacks_whole_groups_restores_the_others_and_stays_as_it_is
     cluster.check(&[0], &writer.stored).await;
     cluster.check_maybe_lost(lost.into_iter().map(|(trace, _)| trace)).await;
 }
+
+#[tokio::test]
+async fn a_copy_without_its_record_of_the_time_counts_no_time_since_its_last_entry() {
+    let (mut cluster, stored, copies) = with_three_segments(1).await;
+    std::fs::remove_file(copies[0].join("time")).ok();
+    cluster.set_clocks(86_400);
+    cluster.empty(&[0]).await;
+    cluster.restore(&copies).await;
+    // The leader looks for expired entries every 3.6 s.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    cluster.check(&[0], &stored).await;
+}

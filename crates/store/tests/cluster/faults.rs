@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, SHARDS, copy, files, until};
+use crate::stalls::StallMeter;
 use crate::writer::{Writer, spans};
 
 fn flip(file: &Path, random: &mut StdRng) {
@@ -92,9 +93,9 @@ async fn terms(view: &View, former: &str) -> Vec<u64> {
 #[tokio::test]
 async fn a_clean_stop_costs_each_group_at_most_one_election() {
     let mut most_elections = Vec::new();
-    // A stall of the machine causes elections too.
-    while most_elections.last() != Some(&1) {
-        assert!(most_elections.len() < 10, "{most_elections:?}");
+    while most_elections.iter().filter(|&&most| most == 1).count() < 3 {
+        assert!(most_elections.len() < 30, "{most_elections:?}");
+        let meter = StallMeter::start();
         let mut cluster = Cluster::plan(3, |_| {});
         cluster.found(DEFAULT_SHARDS).await;
         let dialer = Dialer::new(Security::new(None, Role::Coordinator).unwrap(), <_>::default());
@@ -106,6 +107,7 @@ async fn a_clean_stop_costs_each_group_at_most_one_election() {
         cluster.stop(node).await;
         let after = terms(&view, &cluster.address(node)).await;
         most_elections.extend(after.iter().zip(before).map(|(after, before)| after - before).max());
+        assert!(meter.has_seen_stall() || most_elections.last() == Some(&1), "{most_elections:?}");
     }
 }
 

@@ -245,3 +245,23 @@ async fn abandoned_nodes_that_start_with_a_member_that_missed_the_abandon_do_not
     }
     until("the survivor serves", async || cluster.get(survivor, "/api/v1/fleet").await.0 == 200).await;
 }
+
+#[tokio::test]
+async fn an_empty_node_casts_no_vote_for_the_default_retention() {
+    const MONTH: Duration = Duration::from_secs(30 * 86_400);
+    let mut cluster = Cluster::start(3, |config| config.retention = Some(MONTH)).await;
+    stop_all(&mut cluster).await;
+    for (node, given) in [None, Some(Duration::from_secs(3600)), None].into_iter().enumerate() {
+        cluster.stores[node].config.retention = given;
+        cluster.run(node);
+    }
+    cluster.settle().await;
+    cluster.stop(2).await;
+    cluster.wipe(2);
+    // It stays empty, since it waits for a node that never starts.
+    let absent = cluster.add();
+    cluster.stores[2].config.peers = vec![cluster.address(absent)];
+    cluster.run(2);
+    until("it answers", async || cluster.describe(2).await["retention_seconds"] == 72 * 3600).await;
+    assert_eq!(cluster.answer(0, "/api/v1/cluster").await.1["retention_seconds"], MONTH.as_secs());
+}

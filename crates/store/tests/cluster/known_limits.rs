@@ -4,7 +4,7 @@ use backtrail_wire::store::SealResult;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, copy};
 use crate::writer::field;
 
 #[tokio::test]
@@ -23,4 +23,33 @@ async fn known_issue_a_stored_span_cannot_be_read_from_the_disk() {
     assert_eq!(writer.commit(seal).await, SealResult::Committed);
     let logs: Vec<u8> = cluster.logs(0, 0).iter().flat_map(|log| std::fs::read(log).unwrap()).collect();
     assert!(!logs.windows(32).any(|bytes| bytes == &secret[..32]), "KNOWN ISSUE: a span is in the clear on the disk");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a rollback goes unnoticed")]
+async fn known_issue_a_store_that_is_rolled_back_while_every_coordinator_restarts_denies_no_trace() {
+    let mut cluster = Cluster::start(1, |_| {}).await;
+    let (mut writer, snapshot) = (cluster.writer(), cluster.dir.path().join("snapshot"));
+    cluster.stop(0).await;
+    copy(&cluster.data(0), &snapshot);
+    cluster.run(0);
+    let trace = writer.store_unrivalled().await;
+    cluster.crash(0).await;
+    let _writer = writer.restarted(&cluster);
+    copy(&snapshot, &cluster.data(0));
+    cluster.run(0);
+    let read = cluster.read(0, trace, "1").await;
+    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a rollback goes unnoticed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a rebooted node waits for a silent one")]
+async fn known_issue_writes_go_on_when_a_node_reboots_beside_a_silent_one() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let mut writer = cluster.writer();
+    cluster.crash_together(&[1, 2]).await;
+    cluster.lose_receipts(1);
+    cluster.run(1);
+    let stored = tokio::time::timeout(std::time::Duration::from_secs(5), writer.store(1)).await;
+    assert!(stored.is_ok(), "KNOWN ISSUE: a rebooted node waits for a silent one");
 }

@@ -464,3 +464,25 @@ async fn a_shard_without_a_quorum_keeps_its_places_also_when_one_of_its_nodes_is
     }
     assert_eq!(cluster.places().await.remove(shard), now);
 }
+
+#[tokio::test]
+async fn a_node_that_is_leaving_is_shown_with_its_replicas_until_others_have_them() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    cluster.writer().store(20).await;
+    let new = [(); 2].map(|()| cluster.add());
+    for node in new {
+        cluster.stores[node].faults.holds_packs.store(true, std::sync::atomic::Ordering::Relaxed);
+        cluster.run(node);
+    }
+    until("they are members", async || cluster.get(0, "/api/v1/cluster").await.1["stores"][4].is_object()).await;
+    let is_leaving = async |node| cluster.describe(node).await["standing"] == "leaving";
+    for node in [1, 2] {
+        let remove = async || cluster.admin(Action::Remove { address: cluster.address(node) }).await.is_ok();
+        tokio::select! {
+            () = until("it is removed", remove) => {}
+            () = until("it is leaving", async || is_leaving(node).await) => {}
+        }
+    }
+    until("both are leaving", async || is_leaving(1).await && is_leaving(2).await).await;
+    assert!(replicas_on(&cluster, 1).await + replicas_on(&cluster, 2).await > 0);
+}

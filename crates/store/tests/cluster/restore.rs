@@ -38,10 +38,13 @@ async fn copies_of_nodes_that_were_stopped_in_turn_restore_all_that_was_stored_b
     for node in 0..4 {
         cluster.crash(node).await;
     }
+    let during = std::mem::take(&mut writer.stored);
+    // With a coordinator that saw the later commits, their traces would read `maybe_lost`.
+    let mut writer = writer.restarted(&cluster);
+    writer.stored = before.clone();
     (0..4).for_each(|node| copy(&backup(&cluster, node), &cluster.data(node)));
     (0..4).for_each(|node| cluster.run(node));
     cluster.settle().await;
-    let during = std::mem::replace(&mut writer.stored, before.clone());
     writer.store(20).await;
     cluster.check(&cluster.up(), &writer.stored).await;
     for (trace, name) in during {
@@ -65,7 +68,10 @@ async fn lone_with_backup() -> (Cluster, Writer, Vec<backtrail_model::TraceId>) 
     let before = std::mem::take(&mut writer.stored);
     store_one_by_one(&mut writer, 10).await;
     cluster.stop(0).await;
-    let later = std::mem::replace(&mut writer.stored, before).into_keys().collect();
+    let later = std::mem::take(&mut writer.stored).into_keys().collect();
+    // A coordinator that saw the later commits would have the shard founded anew, in other terms.
+    let mut writer = writer.restarted(&cluster);
+    writer.stored = before;
     (cluster, writer, later)
 }
 

@@ -180,14 +180,17 @@ async fn every_node_gives_the_status_of_stored_and_absent_traces_with_a_node_dow
         expected.extend([1, seal.gaps.is_empty().into(), 0, 0]);
         assert_eq!(writer.commit(seal).await, SealResult::Committed);
     }
+    let meter = crate::stalls::StallMeter::start();
     cluster.settle().await;
     // A busy machine can hold a leader up for longer than the 0.4 s that a status waits for it.
-    let mut in_a_row = 0;
+    let (mut in_a_row, mut unsure) = (0, 0);
     until("thirty statuses in a row are certain", async || {
         in_a_row = if cluster.has_certain_status(in_a_row % 3, &ids, &expected).await { in_a_row + 1 } else { 0 };
+        unsure += usize::from(in_a_row == 0);
         in_a_row == 30
     })
     .await;
+    assert!(meter.has_seen_stall() || unsure == 0, "{unsure} statuses were unsure");
     cluster.crash(2).await;
     for node in 0..2 {
         cluster.check_status(node, &ids, &expected).await;

@@ -155,11 +155,9 @@ async fn traces_whose_bodies_a_restore_lacks_are_given_up_and_spoil_no_search() 
 
     let (mut kept, mut lost) = (0, Vec::new());
     for (&trace, name) in &writer.stored {
-        // The restored shard cannot know what it had. The others know which heads they gave up.
-        let absence = if trace.shard(4) as usize == shard { "unknown" } else { "maybe_lost" };
         match cluster.read(1, trace, "1").await {
             Ok(names) => kept += usize::from(names == [name.clone()]),
-            Err(state) => lost.extend((state == (404, absence.into())).then_some(trace)),
+            Err(state) => lost.extend((state == (404, "maybe_lost".into())).then_some(trace)),
         }
     }
     assert_eq!(kept + lost.len(), writer.stored.len());
@@ -309,14 +307,7 @@ async fn a_backup_has_the_body_of_every_head_and_a_restore_without_it_gives_the_
     cluster.hold_calls_with(Some(&[&b"Barrier"[..], &[late]].concat()));
     let (backup, ()) = tokio::join!(cluster.back_up(), async {
         cluster.until_a_call_is_held().await;
-        cluster.stores[0].faults.holds_packs.store(true, Relaxed);
-        until("packs avoid the node", async || {
-            writer.store(12).await;
-            cluster.total("placed_traces_total").await > 0
-        })
-        .await;
-        writer.store(12).await;
-        cluster.stores[0].faults.holds_packs.store(false, Relaxed);
+        store_apart(&cluster, &mut writer).await;
         cluster.hold_calls_with(None);
     });
     writer.stored.retain(|trace, _| trace.shard(4) == u32::from(late));

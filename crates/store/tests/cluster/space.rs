@@ -169,15 +169,14 @@ async fn a_pack_that_would_pass_the_capacity_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a small disk passes its capacity")]
-async fn known_issue_a_node_with_a_smaller_disk_than_the_others_takes_no_pack_that_passes_its_capacity() {
+async fn a_node_with_a_smaller_disk_than_the_others_takes_no_pack_that_passes_its_capacity() {
     let mut cluster = Cluster::plan(3, |_| {});
     cluster.stores[2].config.max_disk = Some(2 << 20);
     cluster.found(1).await;
     store_slow_traces(&mut cluster.writer(), 1, 3 << 20).await;
     until("it has the pack, or has lost its vote", async || {
         let used = cluster.metric(2, "disk_used_bytes").await;
-        assert!(used <= 2 << 20, "KNOWN ISSUE: a small disk passes its capacity");
+        assert!(used <= 2 << 20, "a small disk has passed its capacity");
         cluster.voters().await[0] == 2
             && cluster.describe(2).await["admits"].is_null()
             && cluster.metric(2, "disk_used_bytes").await <= 2 << 20

@@ -201,8 +201,12 @@ impl Node {
         let heard = joined.map(testimony).chain([(self.id(), self.disk.testimony())]).collect();
         let polled =
             self.view.seen.iter().filter(|(node, seen)| !seen.is_foreign || layout.members.contains_key(*node));
-        let handshake =
-            Handshake { heard: &heard, polled: polled.map(|(it, _)| it.clone()).collect(), is_given_up: false };
+        let handshake = Handshake {
+            heard: &heard,
+            polled: polled.map(|(it, _)| it.clone()).collect(),
+            is_given_up: false,
+            committed: None,
+        };
         let (finding, unheard) = (
             self.member.finding(layout, &self.view, handshake),
             self.member.unheard_by_copy(layout, &self.view, &heard),

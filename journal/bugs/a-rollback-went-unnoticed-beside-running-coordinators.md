@@ -1,0 +1,20 @@
+# A rollback went unnoticed beside running coordinators
+
+**Found by** a review of the limits in the promises.
+
+**How it showed.** If every volume went back to a snapshot, later traces read `unknown`. A voter that went back with its memory could also elect a stale replica, while the only other holder of a trace was silent.
+
+**Cause.** Only the voters' own disks and memory said what a group had committed.
+
+**Fix.** Each process keeps the last entry that it saw each leader apply, and coordinators send those with every poll. A replica backs no log that lacks the entry. A group none of whose logs has it is founded anew, so its reads say `maybe_lost`.
+
+**Test.** The two in `crates/store/tests/cluster/rollbacks.rs`. No test restores a real snapshot of memory: an abandon lets the rolled-back node vote in the same way.
+
+Noticing a jump of the machine's clock or its VM generation ID was the other idea. It would not help with volumes, would stall a node that was only suspended, and could not be tested here.
+
+At first a coordinator sent only the entries of groups whose leader the node did not see. A node that restarted between two polls then got none with its first poll, and went on.
+
+**Cost.** About 50 bytes for each group in a coordinator's poll. Voters that all start together wait up to 1 s if no coordinator calls.
+
+**What is left.** With no coordinator that outlives the rollback, nothing that runs knows of it: `known_issue_a_store_that_is_rolled_back_while_every_coordinator_restarts_denies_no_trace`.
+Nor does anything know of the last quarter second before a leader fell silent, if the snapshot is from within it.
