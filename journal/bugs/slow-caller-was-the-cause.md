@@ -14,6 +14,8 @@ A rollback of 40 ms in its own span still counted as going on, so a caller that 
 `rollback` in its name is now taken off that time, and a reduction keeps the three longest such spans.
 
 **Left.** Spans do not say what was caught. A caller that cleans up in a span of another name for most of its time, and then raises an error with a name of its own, is still named.
+Since its spans are just like those of a caller that caught the failure, the cause is marked `approximate`, and reads "or its callee" in traces and kinds.
 Causes that were stored before the fix stay as they are.
 
-**Test.** `a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause`, `a_caller_that_rolls_back_before_it_passes_a_failure_on_is_not_the_cause`.
+**Test.** `a_caller_that_is_slow_to_pass_a_failure_on_is_not_the_cause`, `a_caller_that_rolls_back_before_it_passes_a_failure_on_is_not_the_cause`,
+`a_caller_that_goes_on_after_a_failed_call_and_then_fails_is_named_with_doubt`.

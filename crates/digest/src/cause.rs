@@ -43,6 +43,13 @@ impl Digest {
     }
 }
 
+/// A call that a span gave up as it failed.
+struct Abandoned {
+    callee: Site,
+    /// False if the span may as well have failed for another reason, and so cut the call short.
+    explains_failure: bool,
+}
+
 pub struct Inquiry<'a> {
     /// [With its crashes](Digest::fail_crashes).
     pub digest: &'a Digest,
@@ -67,27 +74,41 @@ impl<'a> Inquiry<'a> {
             origin = next;
         }
         let error = origin.failure.as_ref()?.label.clone();
-        Some(match self.missing_callee(origin).or_else(|| self.abandoned_callee(origin)) {
-            Some(site) => RootCause { basis: Basis::Missing, site, error },
-            None => RootCause {
-                basis: if origin.is_running() { Basis::Missing } else { Basis::Failure },
-                site: origin.site(),
-                error,
-            },
-        })
+        let abandoned = || self.abandoned_callee(origin).filter(|abandoned| abandoned.explains_failure);
+        let (basis, site) = match self.missing_callee(origin) {
+            Some(site) if self.has_had_answer(origin) => (Basis::Failure, site),
+            Some(site) => (Basis::Missing, site),
+            None if origin.is_running() => (Basis::Missing, origin.site()),
+            None => abandoned().map_or_else(|| (Basis::Failure, origin.site()), |it| (Basis::Missing, it.callee)),
+        };
+        Some(RootCause { basis, site, error })
     }
 
-    /// Whether the failure may have begun below this cause, in a callee that a reduction has dropped.
+    /// Whether the failure may have begun below this cause: in a callee that a reduction has dropped, in one that the span
+    /// gave up on, or in one whose failure it seemed to have caught. Spans do not say what was caught.
     pub fn may_stop_short(&self, cause: &RootCause) -> bool {
-        let is_call = |node: &Node| node.id == cause.site.span && node.is(role::CLIENT | role::CALLS);
-        cause.basis == Basis::Failure && self.digest.may_lack_callee() && self.nodes().iter().any(is_call)
+        let nodes = self.nodes();
+        let span = (cause.basis == Basis::Failure).then(|| nodes.iter().find(|node| node.id == cause.site.span));
+        let Some(span) = span.flatten() else { return false };
+        let is_call = |node: &Node| node.is(role::CLIENT | role::CALLS);
+        let began_in_call = |child: &'a Node| {
+            std::iter::successors(Some(child), |parent| failed_child(nodes, parent)).take(nodes.len()).any(is_call)
+        };
+        is_call(span) && self.digest.may_lack_callee()
+            || failed_children(nodes, span).any(began_in_call)
+            || self.abandoned_callee(span).is_some()
     }
 
-    /// The cause of a trace that was only slow: the span with the longest wait, or the callee that it waited for in vain.
+    /// The cause of a trace that was only slow: the span with the longest wait, or its callee if that gave no answer or no spans.
     pub fn wait(&self, longest: &Node) -> RootCause {
-        let (basis, site) =
-            self.missing_callee(longest).map_or((Basis::Wait, longest.site()), |site| (Basis::Missing, site));
-        RootCause { basis, site, error: Text::default() }
+        let callee = self.missing_callee(longest);
+        let basis = if callee.is_none() || self.has_had_answer(longest) { Basis::Wait } else { Basis::Missing };
+        RootCause { basis, site: callee.unwrap_or_else(|| longest.site()), error: Text::default() }
+    }
+
+    /// Whether a status or a reply shows that the callee answered, whatever became of its spans.
+    fn has_had_answer(&self, call: &Node) -> bool {
+        call.failure.as_ref().map_or_else(|| self.digest.is_answered(call), |failure| failure.is_answered == Some(true))
     }
 
     /// The request's own failure, or else the one that fired the trigger, or else that of any visit. A request that
@@ -169,23 +190,34 @@ impl<'a> Inquiry<'a> {
     }
 
     /// The service that a span was still waiting for when it failed. A timeout that cancels a call leaves no error on the
-    /// call's span. So the failure is put down to an unanswered call that took half of the span's time or more, and ended
-    /// in its last tenth. The loser of a hedge is no such call: its caller had an answer, and failed for another reason.
-    fn abandoned_callee(&self, failed: &Node) -> Option<Site> {
-        let was_awaited = |call: &&Node| {
-            call.is(role::CALLS)
-                && !call.is(role::TOP)
-                && call.is_part_of(failed)
-                && call.duration_ns >= failed.duration_ns / 2
-                && call.end_unix_ns() >= failed.end_unix_ns() - failed.duration_ns / 10
-        };
+    /// call's span, so this looks for an unanswered call that ended in the span's last tenth. After a timeout, unwinding may
+    /// take as long as the call. The loser of a hedge is no such call: its caller had an answer, and failed for another reason.
+    ///
+    /// The call explains the failure if it took half of the span's time, counted from its first try. A quarter is enough if
+    /// the span's error gives no reason of its own.
+    fn abandoned_callee(&self, failed: &Node) -> Option<Abandoned> {
+        let failure = failed.failure.as_deref()?;
+        let is_timeout = || RootCause::names_timeout(&failure.label);
+        let is_call = |call: &&Node| call.is(role::CALLS) && !call.is(role::TOP) && call.is_part_of(failed);
         let was_outrun =
             |call: &Node| self.nodes().iter().any(|twin| twin.may_have_outrun(call) && self.digest.is_answered(twin));
-        let calls = self.nodes().iter().filter(was_awaited).filter(|call| !failed.is_running() && !was_outrun(call));
-        let abandoned = calls.filter_map(|call| Some((call, self.missing_callee(call)?)));
-        let (call, callee) = abandoned.max_by_key(|(call, _)| call.duration_ns)?;
-        // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.
-        Some(Site { operation: call.name.to_text(), ..callee })
+        let calls = self.nodes().iter().filter(is_call).filter_map(|call| Some((call, self.missing_callee(call)?)));
+        let given_up = Vec::from_iter(calls.filter(|(call, _)| !self.has_had_answer(call) && !was_outrun(call)));
+        let was_last = |(call, _): &&(&Node, Site)| {
+            let after_ns = failed.end_unix_ns().saturating_sub(call.end_unix_ns());
+            after_ns <= failed.duration_ns / 10 || after_ns <= call.duration_ns.min(IDLE_UNWINDING_NS) && is_timeout()
+        };
+        let waited_ns = |(call, callee): &&(&Node, Site)| {
+            let tries = given_up.iter().filter(|(other, its)| other.name == call.name && its.service == callee.service);
+            tries.map(|(other, _)| call.end_unix_ns().saturating_sub(other.start_unix_ns)).max()
+        };
+        let longest @ (call, callee) = given_up.iter().filter(was_last).max_by_key(waited_ns)?;
+        let has_own_reason = !failure.is_bare() && !failure.reports_a_call() && !is_timeout();
+        Some(Abandoned {
+            // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.
+            callee: Site { operation: call.name.to_text(), ..callee.clone() },
+            explains_failure: waited_ns(&longest)? >= failed.duration_ns / if has_own_reason { 2 } else { 4 },
+        })
     }
 
     /// The service that this span called, if it gave no answer or its spans are lost. The site's span is the caller's.
@@ -238,10 +270,15 @@ fn mentions(text: &[u8], word: &str) -> bool {
     text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
-/// The child whose failure became its parent's. A consumer's failure never does.
-pub fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
+/// The children whose failures reached their parent. A consumer's never does.
+fn failed_children<'a>(nodes: &'a [Node], parent: &Node) -> impl Iterator<Item = &'a Node> + Clone {
     let children = nodes[node::children(nodes, parent.id)].iter();
-    let failed = children.filter(|child| child.failure.is_some() && child.is_awaited() && is_in_time(child, parent));
+    children.filter(|child| child.failure.is_some() && child.is_awaited() && is_in_time(child, parent))
+}
+
+/// The child whose failure became its parent's.
+pub fn failed_child<'a>(nodes: &'a [Node], parent: &Node) -> Option<&'a Node> {
+    let failed = failed_children(nodes, parent);
     let (child, last) = (decisive(failed.clone())?, failed.max_by_key(|child| child.end_unix_ns())?);
     (passes_up(nodes, child, parent) || passes_up(nodes, last, parent)).then_some(child)
 }

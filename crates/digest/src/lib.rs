@@ -21,7 +21,7 @@ mod wire;
 
 use std::sync::Arc;
 
-use backtrail_model::Text;
+use backtrail_model::{Site, Text};
 pub use builder::{Builder, Outline};
 pub use clocks::Clocks;
 pub use merger::Merger;
@@ -117,6 +117,11 @@ impl Digest {
             .chain(&self.nodes)
             .find(|node| node.host.as_bytes() == host.as_bytes())
             .and_then(|node| str::from_utf8(node.service.as_bytes()).ok())
+    }
+
+    /// Whether the site is a callee's, with its caller's span.
+    pub fn is_callee(&self, site: &Site) -> bool {
+        self.nodes.iter().any(|node| node.id == site.span && node.service != site.service)
     }
 
     /// The pieces that are kept beside the nodes. The first is all that the digest had until then.

@@ -48,7 +48,7 @@ impl Budget {
 const _: () = {
     let Budget { width, callers, failures, covers, .. } = Budget::WIDE;
     assert!(
-        3 + FRAMEWORK_SPANS + GIVEN_UP_CALLS + ROLLBACKS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3
+        5 + FRAMEWORK_SPANS + GIVEN_UP_CALLS + ROLLBACKS + 7 * width + callers + 2 * failures < MAX_NODES * 2 / 3
             && covers < MAX_NODES * 2 / 3
     );
 };
@@ -165,6 +165,11 @@ impl Digest {
         });
         // A call that was given up has not failed, and still shows what a timeout waited for.
         choice.keep(GIVEN_UP_CALLS, |node| (!self.is_answered(node)).then_some(Reverse(node.duration_ns)));
+        // The first and the last of many tries show for how long.
+        if losers.len() > GIVEN_UP_CALLS {
+            choice.keep(1, |node| (!self.is_answered(node)).then_some(node.start_unix_ns));
+            choice.keep(1, |node| (!self.is_answered(node)).then_some(Reverse(node.end_unix_ns())));
+        }
         let has_failure = self.nodes.iter().any(|node| node.failure.is_some());
         // A rollback shows that its parent was still passing a failure on. That failure may be in another piece.
         if has_failure || !is_whole {
@@ -237,7 +242,8 @@ impl Digest {
     fn limit_calls(&mut self, count: usize) {
         if self.calls.len() > count {
             self.calls.sort_by_cached_key(|call| {
-                !self.nodes.iter().any(|node| node.id == call.span && node.failure.is_some())
+                let spans = self.nodes.iter().filter(|node| node.id == call.span);
+                Reverse(spans.map(|span| span.failure.is_some()).max())
             });
             self.calls.truncate(count);
         }

@@ -179,9 +179,14 @@ pub struct Wait {
 impl RootCause {
     /// Whether its service is missing because the caller stopped waiting.
     pub fn is_timeout(&self) -> bool {
-        let error = self.error.to_ascii_lowercase();
+        self.basis == Basis::Missing && Self::names_timeout(&self.error)
+    }
+
+    /// Whether an error says that time ran out.
+    pub fn names_timeout(error: &str) -> bool {
+        let error = error.to_ascii_lowercase();
         let says_so = ["timeout", "timed out", "timedout", "deadline"].iter().any(|words| error.contains(words));
-        self.basis == Basis::Missing && (says_so || ["http 408", "http 504", "grpc 4"].contains(&&*error))
+        says_so || ["http 408", "http 504", "grpc 4"].contains(&&*error)
     }
 }
 

@@ -334,6 +334,8 @@ impl Collection {
         let open_calls = common.routes.open_calls(&sighting, &common.fleet, now);
         let clocks = super::clocks::measure(&digest.hosts(), self.dates.born_at.instant(), as_of_unix_us, common, now);
         let headline = digest.finish(&gaps, &self.triggers.notes, &clocks);
+        let blames_callee =
+            headline.cause.as_ref().is_some_and(|it| it.basis == Basis::Missing || digest.is_callee(&it.site));
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),
@@ -359,7 +361,7 @@ impl Collection {
             class: self.triggers.class,
             chunks: self.spool.chunks,
             spans,
-            headline: Headline { open_calls, ..self.complete_headline(headline, common) },
+            headline: Headline { open_calls, ..self.complete_headline(headline, blames_callee, common) },
             gaps,
             triggers: self.triggers.notes.clone(),
             trigger_count: self.triggers.count_after(base, self.evidence.is_over_limit),
@@ -375,14 +377,14 @@ impl Collection {
     }
 
     /// Adds what a digest does not know: the counts, a missing callee's name, and what the stored revision had found.
-    fn complete_headline(&self, mut headline: Headline, common: &Common) -> Headline {
+    fn complete_headline(&self, mut headline: Headline, blames_callee: bool, common: &Common) -> Headline {
         // The host's clock may have been set right since.
         if let Some(base) = self.base.as_ref().filter(|base| base.headline.start_unix_ns == headline.start_unix_ns) {
             headline.clock_ahead_ns = base.headline.clock_ahead_ns;
         }
-        if let Some(cause) = headline.cause.as_mut().filter(|cause| cause.basis == Basis::Missing) {
+        if let Some(cause) = headline.cause.as_mut().filter(|_| blames_callee) {
             let earlier = self.base.as_ref().and_then(|base| base.headline.cause.as_ref());
-            let earlier = earlier.filter(|it| it.basis == Basis::Missing).map(|it| &it.site);
+            let earlier = earlier.filter(|it| it.basis == cause.basis).map(|it| &it.site);
             common.fleet.name_callee(&mut cause.site, earlier);
         }
         let mut counts = (self.evidence.facts.spans(), self.evidence.facts.serving_hosts() as u32);

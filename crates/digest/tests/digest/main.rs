@@ -1,5 +1,6 @@
 //! Each trace gets its true headline, from either sort of SDK and however its records are split into pieces.
 
+mod blame;
 mod large;
 mod plain;
 mod trace;

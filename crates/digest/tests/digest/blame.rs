@@ -1,0 +1,74 @@
+//! Whether a caller or its callee is named, and that the answer says when the spans cannot tell.
+
+use backtrail_model::{Basis, Class, GapReason, Headline};
+
+use crate::trace::*;
+use crate::{Case, failed_quote, kept};
+
+fn cancelled(from_ms: u64, to_ms: u64) -> Tree {
+    client("GET", from_ms, to_ms).unanswered_by("depots")
+}
+
+fn route(error: &str, to_ms: u64, children: impl IntoIterator<Item = Tree>) -> Case {
+    kept(Class::Error, "routing", "route", server("routing", "route", 0, to_ms).failed(error).over(children))
+}
+
+fn is_approximate(headline: Headline) -> bool {
+    headline.is_cause_approximate
+}
+
+#[test]
+fn tries_that_each_time_out_name_the_service_that_was_called() {
+    for (tries, every_ms) in [(3, 201), (3, 900), (12, 201)] {
+        for error in ["HTTP 504", "NoRoute"] {
+            // The last try is the shortest, so a reduction does not keep it for its length.
+            let calls = (0..tries).map(|at| cancelled(1 + at * every_ms, 201 + at * every_ms - at));
+            route(error, 203 + (tries - 1) * every_ms, calls)
+                .counted_only()
+                .blames(Basis::Missing, &format!("depots GET: {error}"));
+        }
+    }
+}
+
+#[test]
+fn a_call_that_times_out_after_other_work_names_the_service_that_was_called() {
+    for (error, to_ms) in [("HTTP 504", 503), ("HTTP 503", 503), ("TimeoutError", 503), ("TimeoutError", 600)] {
+        route(error, to_ms, [inner("SELECT", 1, 300), cancelled(301, 501)])
+            .counted_only()
+            .blames(Basis::Missing, &format!("depots GET: {error}"));
+    }
+}
+
+#[test]
+fn a_caller_that_may_have_failed_for_a_call_that_it_gave_up_is_named_with_doubt() {
+    for (error, from_ms) in [("HTTP 504", 480), ("NoRoute", 301)] {
+        route(error, 503, [inner("SELECT", 1, from_ms), cancelled(from_ms, 501)])
+            .counted_only()
+            .blames(Basis::Failure, &format!("routing route: {error}"))
+            .gives(true, is_approximate);
+    }
+    route("NoRoute", 503, [cancelled(1, 20), inner("SELECT", 21, 500)]).gives(false, is_approximate);
+}
+
+#[test]
+fn a_caller_that_goes_on_after_a_failed_call_and_then_fails_is_named_with_doubt() {
+    let rates = || call(server("rates", "lookup", 3, 6).failed("ValueError")).http_500();
+    for failed in [rates(), inner("price", 1, 8).failed("ValueError").over([rates()])] {
+        route("BookingFailed", 90, [failed, inner("release the seats", 9, 88)])
+            .blames(Basis::Failure, "routing route: BookingFailed")
+            .gives(true, is_approximate);
+    }
+    route("KeyError", 90, [inner("price", 1, 8).over([rates()]), inner("SELECT", 9, 88)]).gives(false, is_approximate);
+}
+
+#[test]
+fn a_service_that_answered_is_not_missing_though_its_spans_are() {
+    let rates = || client("GET", 2, 48).answered_by("rates").with("peer.service", "rates");
+    let without_agent = |case: Case| case.gap("rates-1", GapReason::Unreachable, id("GET", 2));
+    without_agent(failed_quote([rates().with("http.response.status_code", "504").failed("")]))
+        .blames(Basis::Failure, "rates GET: HTTP 504");
+    without_agent(failed_quote([rates()])).counted_only().blames(Basis::Failure, "gateway quote: HTTP 500");
+    without_agent(kept(Class::Slow, "gateway", "quote", server("gateway", "quote", 0, 50).over([rates()])))
+        .counted_only()
+        .blames(Basis::Wait, "rates-1 GET: ");
+}
