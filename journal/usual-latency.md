@@ -104,7 +104,7 @@ A coordinator that has restarted must see 256 names again.
 
 ## Other choices
 
-- **A young usual holds for 30 times its age.** The first ten seconds may be a quiet start, which should not flag everything for an hour. Two minutes earn the full hour.
+- **A young usual holds for the hour too.** It once held for 30 times its age, in case of a quiet start, and [took an early incident for the usual](bugs/young-threshold-followed-an-incident.md).
 - **Only reported time counts,** and at most ten minutes of one silence. Otherwise a night or an outage would make a slowdown "last".
 - **Failures give no duration.** Quick refusals would pull the usual down, and timeouts up. That also ends the second duration of a request
   that fails after its response, with no new stamp role, for which the record's flags have no bit left. Counts of requests and failures would still need to tell that span apart.

@@ -23,8 +23,6 @@ const DOUBTED_SLICES: u64 = 10;
 const LEAST_FOR_RECOVERY: f64 = 20.0;
 /// Durations are unlike the usual if they differ by this factor. Hosts report exact buckets up to 1.41.
 const UNLIKE: f64 = 1.3;
-/// A young usual resists a slowdown for this many times its own age, since it may only be that of a quiet start.
-const RESISTANCE: u64 = 30;
 /// A drift that is too gentle to start a run is listed as a change once it reaches this factor.
 const LISTED_DRIFT: u64 = 2;
 const LISTED_CHANGES: usize = 4;
@@ -206,7 +204,7 @@ impl Usual {
         let recent_ns = slice.durations.limit_ns(policy.flagged());
         (self.slowdown, self.faster) = (Some(Slowdown { since_unix_ms, recent_ns }), None);
         let is_rollback = self.former_ns.is_some_and(|former_ns| recent_ns as f64 <= former_ns as f64 * UNLIKE);
-        let hold_ms = if is_rollback { 1 } else { policy.window_ms.min(self.usual.ms * RESISTANCE) };
+        let hold_ms = if is_rollback { 1 } else { policy.window_ms };
         // A run's first and last slices may be slow only in part, so their time does not count.
         let (is_first, mut run) = (self.slower.is_none(), self.slower.take().unwrap_or_default());
         let has_lasted = run.ms >= hold_ms;

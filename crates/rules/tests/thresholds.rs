@@ -160,6 +160,13 @@ fn a_stall_does_not_move_the_threshold() {
 }
 
 #[test]
+fn an_incident_that_begins_seconds_after_an_operations_first_request_does_not_move_the_threshold() {
+    let (mut fleet, mut rng) = warm_fleet(2, 30, 10);
+    fleet.run(50 * 60, 10, |_| 10 * steady(&mut rng));
+    assert_eq!(share(&fleet.run(10, 10, |_| 10 * steady(&mut rng))), 1.0);
+}
+
+#[test]
 fn one_slow_instance_stays_slow_for_half_an_hour_whatever_its_share() {
     for hosts in [10, 80] {
         let (mut fleet, mut rng) = warm_fleet(hosts, 120, 80 / hosts as u64);
