@@ -22,8 +22,8 @@ Among 6,611 replayed traces of 36 spans on two live store nodes, the two forms t
 
 ## What is usual
 
-Healthy requests leave their hosts only when asked, so the first look has no baseline. It compares with the same operation's successes in traces that were kept for trouble elsewhere.
-In the demo those gave the country a usual share of 11% and the version 45%, and a baseline gave 9% and 46%. So one click names both.
+Healthy requests leave their hosts only when asked, so the first look has no baseline. It once compared with the same operation's successes in traces that were kept for trouble elsewhere.
+In the demo those gave the country a usual share of 11% and the version 45%, and a baseline gave 9% and 46%. But for the other incident they [misled](bugs/unusual-requests-were-the-usual.md), so only a baseline is used now, and the bar below is higher.
 
 A value stands out if its share exceeds the usual one by ten points and by more than chance explains. The list is ordered by that excess. A ratio would put a rare value first.
 

@@ -120,6 +120,11 @@ impl Comparison {
         &self.key
     }
 
+    /// The value, if it is an equality.
+    pub fn equal_text(&self) -> Option<&str> {
+        (self.operator == Operator::Equal).then_some(&self.text)
+    }
+
     /// The terms that meet it, if it is an equality. An index cannot answer any other comparison.
     pub fn terms(&self) -> Option<impl Iterator<Item = Term<'_>>> {
         (self.operator == Operator::Equal).then(|| self.equal_terms())

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use backtrail_model::version::Since;
 use backtrail_model::{GroupHead, Source, SpanBuffer, SpanGroup, TraceId};
 use backtrail_pack::term::{self, Term};
 use backtrail_pack::{Comparison, Content, Evidence, Outline};
@@ -21,6 +22,9 @@ pub struct Terms {
     pub rule: Option<String>,
     pub related: Option<TraceId>,
     pub attributes: Vec<Comparison>,
+    /// Equalities with the values that a breakdown counts a trace under. Only a store node tests them, so no draft meets them.
+    #[serde(default, with = "Since::<11>")]
+    pub cause: Vec<Comparison>,
 }
 
 /// What a revision has shown so far. Each number has a bit for each attribute of the search.
@@ -37,7 +41,7 @@ pub struct Seen {
 
 impl Terms {
     pub fn is_empty(&self) -> bool {
-        self.attributes.is_empty() && self.named().next().is_none()
+        self.attributes.is_empty() && self.cause.is_empty() && self.named().next().is_none()
     }
 
     /// Whether [`Self::hashes`] has every condition.
@@ -62,6 +66,7 @@ impl Terms {
     pub fn hashes(&self) -> Hashes {
         let attributes = self.attributes.iter().filter_map(Comparison::terms).map(|it| it.map(Term::hash).collect());
         let mut hashes: Hashes = self.named().map(|term| vec![term.hash()]).chain(attributes).collect();
+        hashes.extend(self.cause.iter().filter_map(hashes_of_cause));
         hashes.iter_mut().for_each(Vec::dedup);
         hashes
     }
@@ -69,7 +74,7 @@ impl Terms {
     /// Further conditions that, with [`Self::hashes`], make a filter's answer sure. Only a lone service has any.
     pub fn echoes(&self) -> Hashes {
         let is_lone = self.operation.is_none() && self.attributes.is_empty() && self.named().count() == 1;
-        let service = self.service.iter().filter(|_| is_lone);
+        let service = self.service.iter().filter(|_| is_lone && self.cause.is_empty());
         service.flat_map(|service| term::echoes(service.as_bytes())).map(|term| vec![term.hash()]).collect()
     }
 
@@ -181,6 +186,18 @@ impl Terms {
         }
         seen
     }
+}
+
+/// The terms of which a trace has one if its cause has this value. A text that was cut or mended is in no index.
+fn hashes_of_cause(equality: &Comparison) -> Option<Vec<u64>> {
+    let (key, value) = (equality.key(), equality.equal_text()?);
+    Some(match key {
+        _ if [key, value].iter().any(|text| text.contains(['…', char::REPLACEMENT_CHARACTER])) => return None,
+        "host" => vec![Term::Host(value.as_bytes()).hash()],
+        "service" => vec![Term::Service(value.as_bytes()).hash()],
+        "operation" => vec![Term::Operation(value.as_bytes()).hash()],
+        _ => equality.terms()?.map(Term::hash).collect(),
+    })
 }
 
 fn is_wanted(wanted: &Option<String>, name: &str) -> bool {

@@ -5,12 +5,14 @@ use backtrail_pack::{BadComparison, Comparison};
 use backtrail_query::{Bounds, Terms};
 use futures::TryStreamExt;
 
+use super::breakdown::cause_has;
 use crate::Unavailable;
 use crate::error::Failure;
 use crate::params::Params;
 use crate::reader::{Opened, offload, unpacked_bytes};
 
 const MAX_ATTRIBUTES: usize = 16;
+const MAX_CAUSE_VALUES: usize = 8;
 
 pub(crate) fn take_bounds(params: &mut Params) -> Result<Bounds, Failure> {
     let (start, end) = (params.time_ns("start")?, params.time_ns("end")?);
@@ -38,8 +40,12 @@ pub(crate) fn checked(bounds: Bounds) -> Result<Bounds, Failure> {
 pub(crate) fn take_terms(params: &mut Params) -> Result<Terms, Failure> {
     let (service, operation, host) = (params.text("service")?, params.text("operation")?, params.text("host")?);
     let (rule, related) = (params.text("rule")?, params.take("related", "a trace ID", |id| id.parse().ok())?);
-    let mut terms = Terms { service, operation, host, rule, related, attributes: Vec::new() };
+    let mut terms = Terms { service, operation, host, rule, related, ..Terms::default() };
     params.all("attribute").iter().try_for_each(|filter| add_attribute(&mut terms, filter.parse()))?;
+    terms.cause = params.all("cause").iter().map(|it| it.parse()).collect::<Result<_, _>>().map_err(Failure::bad)?;
+    if terms.cause.len() > MAX_CAUSE_VALUES || terms.cause.iter().any(|filter| filter.equal_text().is_none()) {
+        return Err(Failure::bad(format!("give cause as key=value, at most {MAX_CAUSE_VALUES} times")));
+    }
     Ok(terms)
 }
 
@@ -51,8 +57,12 @@ pub(crate) fn add_attribute(terms: &mut Terms, comparison: Result<Comparison, Ba
     Ok(())
 }
 
-/// Reads only the entries that may help, and only until every condition is met.
 pub(crate) async fn are_met_by(terms: &Terms, opened: &Opened) -> Result<bool, Unavailable> {
+    Ok(are_met_by_spans(terms, opened).await? && cause_has(opened, &terms.cause).await?)
+}
+
+/// Reads only the entries that may help, and only until every condition is met.
+async fn are_met_by_spans(terms: &Terms, opened: &Opened) -> Result<bool, Unavailable> {
     let Some(mut seen) = terms.examine_evidence(&opened.evidence) else { return Ok(false) };
     // Any entry of the service may show that the service has a key.
     let service =

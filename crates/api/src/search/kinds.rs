@@ -27,7 +27,10 @@ pub(crate) async fn kinds(api: State<Api>, mut params: Params) -> Result<Json<Va
     params.finish()?;
     let admission = api.scheduler.admit().await?;
     let shards = api.store.shards();
-    let question = || Question::Tally(bounds.clone(), terms.clone());
+    let question = || match terms.cause.is_empty() {
+        true => Question::Tally(bounds.clone(), terms.clone()),
+        false => Question::TallyByCause((bounds.clone(), terms.clone())),
+    };
     let ask = |shard| shard::ask::<Tallies>(&*api.store, shard, question(), admission.deadline - READING_TIME);
     let (mut all, mut unreachable) = (Tallies::default(), Unreachable::default());
     let mut maybe_lost = BTreeSet::new();
@@ -100,7 +103,7 @@ async fn describe(
         json!({
             "kind": format!("{kind:016x}"), "class": Category::of(&example.triggers), "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
-            "timed_out": cause.is_timeout(),
+            "timed_out": cause.is_timeout(), "approximate": example.headline.is_cause_approximate,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,
             "first": time_ns(tally.first_unix_ns), "last": time_ns(tally.newest.key.unix_ns),
             "example": trace.to_string(), "counts": timeline.counts(&tally.buckets),

@@ -128,7 +128,7 @@ pub(crate) async fn search(api: State<Api>, mut params: Params) -> Result<Json<V
     params.now_unix_ns = page.now_unix_ns;
     let (bounds, terms, limit) =
         (conditions::take_bounds(&mut params)?, conditions::take_terms(&mut params)?, limit(&mut params)?);
-    let wants_drafts = crate::drafts::is_wanted(&mut params)?;
+    let wants_drafts = crate::drafts::is_wanted(&mut params)? && terms.cause.is_empty();
     params.finish()?;
     let (results, unsearched_drafts) = match wants_drafts || page.drafts.is_some() {
         true => api.search_with_drafts(&bounds, &terms, page, limit, wants_drafts).await?,

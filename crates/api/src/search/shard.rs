@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backtrail_model::TraceId;
+use backtrail_model::version::Since;
 use backtrail_pack::CLOCK_SLACK_NS;
 use backtrail_query::Key;
 use backtrail_query::Terms;
@@ -57,6 +58,9 @@ pub(super) enum Question {
     Terms(Commits),
     /// Answered by so many traces for a [breakdown](super::breakdown).
     Sample(Bounds, Terms, usize),
+    /// A tally with [`Terms::cause`]. A node that would skip that field fails on this variant, and so never counts too many.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    TallyByCause((Bounds, Terms)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,7 +113,7 @@ impl Index {
         let allowance = Allowance::new(scheduler, time_left);
         match question {
             Question::Seek(seek) => Ok(encode(&self.scan(shard, move |view| view.seek(&seek, &allowance)).await?)),
-            Question::Tally(bounds, terms) => {
+            Question::Tally(bounds, terms) | Question::TallyByCause((bounds, terms)) => {
                 let census = self
                     .scan(shard, {
                         let terms = terms.clone();

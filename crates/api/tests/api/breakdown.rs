@@ -79,3 +79,115 @@ async fn distinctive_values_are_those_that_healthy_requests_of_the_same_operatio
     let trace = node.ok(&format!("/api/v1/traces/{:032x}", 100)).await;
     assert_eq!([&trace["class"], &trace["triggers"][0]["class"]], ["baseline"; 2]);
 }
+
+async fn counts(node: &Node, query: &str) -> Value {
+    pairs(&node.ok(&format!("/api/v1/breakdown?{query}")).await["values"], ["value", "traces"])
+}
+
+#[tokio::test]
+async fn a_cause_inherits_from_its_ancestors_however_large_deep_or_wide_its_trace() {
+    let node = Node::start().await;
+    let filler = |first: u64| {
+        let row = |id| Span { attributes: vec![text("query", &format!("{id:01000}"))], ..span(id, 1, "INSERT") };
+        group("a", "rates", (first..first + 2500).map(row))
+    };
+    let keys = (0..300).map(|number| text(&format!("key {number}"), "")).chain([text("tenant", "acme")]);
+    let entry = group("edge", "gateway", [Span { attributes: keys.collect(), ..span(1, 0, "import") }]);
+    let nested = group("a", "rates", (2..100).map(|id| span(id, if id == 99 { 1 } else { id + 1 }, "lookup")));
+    let mut groups = [filler(1000), nested, filler(4000), entry, filler(7000)];
+    for trace in [1, 2] {
+        let headline = request(trace, "a", "NO", "lookup").headline;
+        node.put_chunked(Seal { headline, ..seal(trace, 0, Vec::new()) }, groups.clone());
+        groups.reverse();
+    }
+    // A busy machine may read only some of the traces in a breakdown's time.
+    let mut found = Value::Null;
+    until(async || {
+        found = node.ok("/api/v1/breakdown?by=tenant").await;
+        found["examined"] == 2
+    })
+    .await;
+    assert_eq!(pairs(&found["values"], ["value", "traces"]), json!([["acme", 2]]));
+}
+
+#[tokio::test]
+async fn a_service_that_did_not_answer_does_not_get_its_callers_resource() {
+    let node = Node::start().await;
+    let timeout = |trace, host: &str| {
+        let call = Span { kind: 3, attributes: vec![text("country", "NO")], ..span(1, 0, "GET") };
+        let callee = (!host.is_empty()).then(|| group(host, "depots", [span(2, 1, "capacity")]));
+        let mut seal = seal(trace, 0, [group("edge", "routing", [call])].into_iter().chain(callee).collect());
+        let site = Site { service: "depots".into(), operation: "GET".into(), host: host.into(), span: 1 };
+        seal.headline.cause = Some(RootCause { basis: Basis::Missing, site, error: "HTTP 504".into() }.into());
+        seal
+    };
+    node.put(&[timeout(1, "far"), timeout(2, "")]);
+    assert_eq!(counts(&node, "by=host.name").await, json!([["far", 1]]));
+    assert_eq!(counts(&node, "by=country").await, json!([["NO", 2]]));
+}
+
+#[tokio::test]
+async fn the_cause_filter_finds_exactly_the_traces_that_a_value_counts() {
+    let node = Node::start().await;
+    let long = "x".repeat(300);
+    // Every request passes through `edge`, and has a span whose table is `remote`.
+    node.put(&[request(1, "edge", &long, "remote"), request(2, "a", "=7", "lookup"), request(3, "a", "", "lookup")]);
+    for key in ["host", "host.name", "service", "operation", "table", "country"] {
+        for row in items(&counts(&node, &format!("by={key}")).await) {
+            let filter = format!("cause={key}=={}", row[0].as_str().unwrap());
+            let listed = items(&node.ok(&format!("/api/v1/traces?{filter}&draft=true")).await["traces"]).count();
+            assert_eq!(row[1], listed, "{filter}");
+            assert_eq!(row[1], node.ok(&format!("/api/v1/kinds?{filter}")).await["total"], "{filter}");
+            assert_eq!(counts(&node, &format!("by={key}&{filter}")).await, json!([row]));
+        }
+    }
+    assert_eq!(node.ok("/api/v1/kinds?service=rates&cause=service=gateway").await["total"], 0);
+    for bad in ["host", "host!=a", &["host=a"; 9].join("&cause=")] {
+        assert_eq!(node.get(&format!("/api/v1/traces?cause={bad}")).await.0, 400, "{bad}");
+    }
+}
+
+#[tokio::test]
+async fn traces_that_were_kept_for_other_trouble_or_by_hand_are_not_usual() {
+    let node = Node::start().await;
+    node.put(&Vec::from_iter((1..=20).map(|trace| request(trace, "b", "GB", "lookup"))));
+    let other = |trace: u64| {
+        let mut seal = request(trace, "a", "NO", "lookup");
+        seal.headline.cause.as_mut().unwrap().site = Site { service: "gateway".into(), span: 1, ..Site::default() };
+        seal.triggers[0].class = [Class::Error, Class::Slow, Class::Manual][trace as usize % 3];
+        seal.triggers[0].cause.threshold_ns = trace.is_multiple_of(2).then_some(1);
+        seal
+    };
+    node.put(&Vec::from_iter((100..160).map(other)));
+    let found = node.ok("/api/v1/breakdown?host=b").await;
+    assert_eq!(json!([found["distinctive"], found["usual_from"]]), json!([[], null]));
+}
+
+#[tokio::test]
+async fn a_baselines_requests_that_are_as_slow_as_the_flagged_ones_are_not_usual() {
+    let node = Node::start().await;
+    let timed = |trace: u64| {
+        let (host, duration_ns) = if trace <= 40 { ("b", 900_000_000) } else { ("a", 20_000_000) };
+        let mut seal = request(trace, host, "GB", "lookup");
+        (seal.triggers[0].class, seal.headline.duration_ns) = (Class::Slow, duration_ns);
+        seal.triggers[0].cause.threshold_ns = Some(50_000_000);
+        if trace > 20 {
+            seal.triggers[0].cause = Cause { rule: Cause::baseline_rule("search"), ..Cause::default() };
+        }
+        seal
+    };
+    node.put(&Vec::from_iter((1..=80).map(timed)));
+    let found = node.ok("/api/v1/breakdown?class=slow").await;
+    assert_eq!(pairs(&found["distinctive"], ["value", "usual_share"]), json!([["b", 0.0]]));
+}
+
+#[tokio::test]
+async fn counts_say_when_their_causes_are_approximate() {
+    let node = Node::start().await;
+    let mut doubtful = request(1, "a", "NO", "book");
+    doubtful.headline.is_cause_approximate = true;
+    node.put(&[doubtful, request(2, "a", "NO", "lookup"), request(3, "a", "NO", "lookup")]);
+    assert_eq!(node.ok("/api/v1/breakdown?by=service").await["approximate"], 1);
+    let kinds = node.ok("/api/v1/kinds").await;
+    assert_eq!(pairs(&kinds["kinds"], ["operation", "approximate"]), json!([["lookup", false], ["book", true]]));
+}

@@ -14,16 +14,18 @@ import { sleep } from "./live.js";
 
 /** @typedef {{value: string, resource_of: string | null}} Value */
 /**
- * @typedef {Shortfall & {total: number, examined: number, searched_back_to: string | null,
+ * @typedef {Shortfall & {total: number, examined: number, approximate: number, searched_back_to: string | null,
  *   values: (Value & {traces: number})[], distinct: number, without_value: number,
  *   distinctive: (Value & {key: string, share: number, usual_share: number})[], compared: number,
- *   usual_examined: number, usual_from: "baseline" | "other_traces" | null}} Breakdown
+ *   usual_examined: number, usual_from: "baseline" | null}} Breakdown
  */
 
 const ROWS = 6;
 const KEYS = ["host", "service.version", "service", "operation"];
 /** A breakdown reads hundreds of traces, so it is refreshed less often than the rest. */
 const REFRESH_MS = 20_000;
+/** Up to so many traces it is cheap, and each new one refreshes it. */
+const FEW_TRACES = 100;
 const BASELINE_SIZE = 200;
 const LONGEST_COLLECTION_MS = 20_000;
 
@@ -33,10 +35,16 @@ const LONGEST_COLLECTION_MS = 20_000;
  * @param {URLSearchParams} query as in the address
  */
 export function breakdownPanel(query) {
-  let [filters, loadedAt] = [query, -Infinity];
+  let [filters, loadedAt, loadedTraces] = [query, -Infinity, 0];
   /** @type {Kind | undefined} */
   let cause;
-  const key = h("input", { value: KEYS[0], list: "breakdown-keys", "aria-label": "Count by", spellcheck: "false" });
+  const chosen = new URLSearchParams(location.hash.slice(1)).get("by");
+  const key = h("input", {
+    value: chosen || KEYS[0],
+    list: "breakdown-keys",
+    "aria-label": "Count by",
+    spellcheck: "false",
+  });
   const [apart, loadApart] = loader(
     () => filters,
     (found) => distinctiveValues(found, query),
@@ -45,7 +53,10 @@ export function breakdownPanel(query) {
     () => new URLSearchParams([...filters, ["by", key.value.trim() || KEYS[0]]]),
     (found, asked) => countedValues(found, asked.get("by") ?? "", query),
   );
-  key.addEventListener("change", loadCounts);
+  key.addEventListener("change", () => {
+    history.replaceState(history.state, "", `#${new URLSearchParams({ by: key.value })}`);
+    loadCounts();
+  });
   const progress = h("div", { role: "status" });
   const compare = button("Compare with healthy requests", async () => {
     compare.disabled = true;
@@ -67,12 +78,13 @@ export function breakdownPanel(query) {
   /**
    * @param {URLSearchParams} newFilters as the API takes them
    * @param {Kind | undefined} onlyCause
+   * @param {number} traces how many are stored, or Infinity if there are many
    */
-  return (newFilters, onlyCause) => {
+  return (newFilters, onlyCause, traces) => {
     if (![...newFilters.keys()].some((name) => !["start", "end"].includes(name))) return null;
     [filters, cause] = [newFilters, onlyCause];
-    if (performance.now() - loadedAt > REFRESH_MS) {
-      loadedAt = performance.now();
+    if (performance.now() - loadedAt > REFRESH_MS || (traces !== loadedTraces && loadedTraces < FEW_TRACES)) {
+      [loadedAt, loadedTraces] = [performance.now(), traces];
       loadApart().then(loadCounts);
     }
     return element;
@@ -95,6 +107,8 @@ function loader(question, show) {
     const whole = (found) => [
       shardWarning(found),
       ...(found.total ? show(found, asked) : [note("None is stored yet.")]),
+      found.approximate > 0 &&
+        note(`In ${count(found.approximate, "trace")} the failure may have begun in a callee of the cause.`),
     ];
     const children = await ask("breakdown", asked).then(whole, (problem) => [warning(problem)]);
     if (own === latest) fill(element, children);
@@ -142,24 +156,16 @@ async function collectBaseline(cause, query, progress) {
 }
 
 /**
- * The search, narrowed to one value. A resource's value counts only in the search's own service, so another service
- * that the search names becomes one that the request must pass through.
+ * A link to the traces that a row counts. Other filters would find the value on any span.
  * @param {URLSearchParams} query
  * @param {string} key
  * @param {Value} value
- * @param {boolean} isAttribute
+ * @param {string} label comes before the value
  */
-function narrowed(query, key, { value, resource_of: owner }, isAttribute) {
-  const next = new URLSearchParams(query);
-  const [service, former] = [isAttribute ? owner : key === "service" && value, query.get("service")];
-  if (service && service !== former && (former || !query.get("operation"))) {
-    next.set("service", service);
-    next.delete("operation");
-    if (former) next.append("attribute", `service.name==${former.split("/").at(-1)}`);
-  }
-  if (isAttribute) next.append("attribute", attributeFilter(key, value.replace(/…$/, ""), value.endsWith("…")));
-  else next.set(key, value);
-  return address([...next]);
+function valueLink(query, key, { value }, label = "") {
+  const filter = attributeFilter(key, value);
+  const others = [...query].filter(([name, given]) => name !== "cause" || given !== filter);
+  return h("a", { href: address([...others, ["cause", filter]]) }, label, h("b", {}, value || "(empty)"));
 }
 
 /**
@@ -192,14 +198,21 @@ function distinctiveValues(found, query) {
   if (!found.usual_from)
     return [note("No healthy request of this kind is stored, so there is nothing to compare with yet.")];
   const rows = found.distinctive.map((it) => [
-    h("a", { href: narrowed(query, it.key, it, true) }, `${it.key} `, h("b", {}, it.value || "(empty)")),
+    valueLink(query, it.key, it, `${it.key} `),
     shareBar(it.share, "error"),
     shareBar(it.usual_share, "plain"),
   ]);
-  const usual = found.usual_from === "baseline" ? "of healthy requests" : "that succeeded in other stored traces";
+  const [uncompared, more] = [found.examined - found.compared, found.distinct - rows.length];
   return [
+    uncompared > 0 &&
+      warning(
+        `Only ${number(found.compared)} of ${count(found.examined, "trace")} are compared. No healthy request is stored for the operations of the other ${number(uncompared)}.`,
+      ),
     rows.length ? table(["Stands out", "#In these", "#Usually"], rows) : note("No value stands out."),
-    note(`${extent(found)}, against ${count(found.usual_examined, "span")} ${usual}.`),
+    note(
+      `${extent(found)}, against ${count(found.usual_examined, "span")} of healthy requests.`,
+      more > 0 && ` The list leaves out ${count(more, "lesser value")}.`,
+    ),
   ];
 }
 
@@ -209,12 +222,9 @@ function distinctiveValues(found, query) {
  * @param {URLSearchParams} query
  */
 function countedValues(found, key, query) {
-  const isAttribute = !["host", "service", "operation"].includes(key);
   /** @param {Child} label @param {number} traces */
   const row = (label, traces) => [label, traces, shareBar(traces / found.examined, "manual")];
-  const rows = found.values.map((it) =>
-    row(h("a", { href: narrowed(query, key, it, isAttribute) }, h("b", {}, it.value || "(empty)")), it.traces),
-  );
+  const rows = found.values.map((it) => row(valueLink(query, key, it), it.traces));
   if (found.without_value) rows.push(row("no such value", found.without_value));
   const more = found.distinct - found.values.length;
   return [

@@ -7,7 +7,7 @@ import { countsPlot } from "./plot.js";
 
 /** @import { Cause, Kind, Kinds, Shortfall } from "./api.js" */
 
-/** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number}} Counted */
+/** @typedef {Omit<Kinds, "kinds"> & {kinds: (Kind & Pick<Kinds, "timeline">)[], since: string, unlisted: number, baselines: number}} Counted */
 
 const ROWS_SHOWN = 12;
 /** The most that the API lists. */
@@ -76,7 +76,11 @@ export async function countCauses(filters) {
     kinds = [...new Map([...failures, ...kinds].map((kind) => [kind.kind, kind])).values()];
   }
   const since = found.searched_back_to ?? filters.get("start") ?? "";
-  return { ...found, kinds, since, unlisted: Math.max(0, found.total - traceCount(kinds)) };
+  const unlisted = Math.max(0, found.total - traceCount(kinds));
+  // Nothing is wrong with a baseline's requests.
+  const shown = kinds.filter((kind) => kind.class !== "baseline" || filters.has("class") || filters.has("kind"));
+  const baselines = traceCount(kinds) - traceCount(shown);
+  return { ...found, kinds: shown, total: found.total - baselines, baselines, since, unlisted };
 }
 
 /** @param {Kinds} found */
@@ -136,6 +140,12 @@ export function causesPanel(found, end, linkWith) {
     found.truncated && warning("Time ran out, so the oldest traces are not counted. Choose a shorter range."),
     kinds.length ? table(HEADINGS, kinds.slice(0, ROWS_SHOWN).map(row)) : note("No trace has been counted yet."),
     further.length > 0 && rest,
+    found.baselines > 0 &&
+      note(
+        "This leaves out ",
+        h("a", { href: linkWith({ class: "baseline" }) }, count(found.baselines, "healthy request")),
+        ", kept for comparison.",
+      ),
     found.unlisted > 0 &&
       warning(
         `The causes are too many to list, so the rows leave out ${count(found.unlisted, "trace")}. Add a filter.`,

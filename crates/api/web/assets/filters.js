@@ -27,14 +27,13 @@ export function address(filters) {
 }
 
 /**
- * The filter for an attribute's value, or for its start. A key that would be misread goes in quotes.
+ * The filter for an attribute's value. A key that would be misread goes in quotes.
  * @param {string} key
  * @param {string} value
- * @param {boolean} isPrefix
  */
-export function attributeFilter(key, value, isPrefix = false) {
+export function attributeFilter(key, value) {
   const spelt = /[="]|[!^<>~*$\s]$/.test(key) ? `"${key.replaceAll('"', '""')}"` : key;
-  return `${spelt}${isPrefix ? "^" : ""}${/^[=~]/.test(value) ? "==" : "="}${value}`;
+  return `${spelt}${/^[=~]/.test(value) ? "==" : "="}${value}`;
 }
 
 /**

@@ -16,6 +16,8 @@ import { hasNews, news, operationLink } from "./thresholds.js";
 /** @typedef {Classes & {refusals: {class: string, reason: string, host: string | null, count: number}[], unknown: {host: string, stretches: {from: string | null, to: string}[]}[]}} Ledger */
 
 const ROWS = 100;
+/** As in the API. An idle host reports every ten seconds, so a trace may find it unreachable before it counts as silent. */
+const SILENT_AFTER_S = 15;
 /** A trigger may come ten seconds into a request, so less history than this starts to lose traces. */
 const SHORT_HISTORY_MS = 20_000;
 
@@ -95,7 +97,12 @@ function tiles(hosts) {
   return h(
     "div",
     { class: "findings" },
-    tile("Hosts up", number(up.length), silent ? `${number(silent)} silent` : "none silent", silent),
+    tile(
+      "Hosts up",
+      number(up.length),
+      silent ? `${number(silent)} silent` : `none silent for over ${SILENT_AFTER_S} s`,
+      silent,
+    ),
     tile(
       "Shortest history",
       shortest ? duration(shortest.history_ms * 1e6) : "–",

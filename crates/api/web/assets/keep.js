@@ -1,9 +1,14 @@
 // Has the hosts search their own memory for requests that nothing flagged.
 
 import { otherToken } from "./absent.js";
-import { Forbidden, askToTrigger, traceLink } from "./api.js";
+import { Forbidden, ask, askToTrigger, traceLink } from "./api.js";
 import { button, fill, h, note, warning } from "./dom.js";
-import { clock, count, someOf } from "./format.js";
+import { address } from "./filters.js";
+import { clock, count, duration, someOf } from "./format.js";
+import { now } from "./now.js";
+import { parseRange } from "./range.js";
+
+/** @import { Host } from "./api.js" */
 
 /**
  * @typedef {{trace_ids: string[], more: boolean, searched_hosts: number, unanswered_hosts: string[],
@@ -11,6 +16,8 @@ import { clock, count, someOf } from "./format.js";
  */
 
 const LINKS_SHOWN = 5;
+/** The filters that a host can test. The others are of a whole trace, or of why it was kept. */
+const HOST_FILTERS = ["service", "operation", "min_duration", "host", "attribute", "start", "end"];
 
 /**
  * The offer to search the hosts by a search's filters, if it has any that they can test.
@@ -18,23 +25,53 @@ const LINKS_SHOWN = 5;
  * @returns {HTMLElement | false}
  */
 export function keepPanel(query) {
-  const [service, operation, duration, host] = ["service", "operation", "min_duration", "host"].map(
+  const [service, operation, shortest, host] = ["service", "operation", "min_duration", "host"].map(
     (name) => query.get(name) || undefined,
   );
   const attributes = [...query.getAll("attribute"), host && `host.name==${host}`].filter(Boolean);
   if (!(service || operation || duration || attributes.length)) return false;
+  const untestable = new Set(
+    [...query].filter(([name, value]) => value && !HOST_FILTERS.includes(name)).map(([name]) => name),
+  );
+  if (untestable.size > 0) {
+    const href = address([...query].filter(([name]) => !untestable.has(name)));
+    const link = h("a", { href }, `search without ${[...untestable].join(" and ")}`);
+    return h(
+      "section",
+      { class: "panel keep" },
+      note("To look on the hosts for requests that nothing flagged, ", link, "."),
+    );
+  }
   const outcome = h("div", { role: "status" });
   const search = button("Search the hosts", async () => {
     search.disabled = true;
     fill(outcome, [note("Asking every host…")]);
-    fill(
-      outcome,
-      await askToTrigger({ service, operation, min_duration: duration, attributes }).then(describe, refusal),
-    );
+    const keep = async () => {
+      const [from, to] = parseRange(query, now());
+      const [since, until] = [from, to].map((time) => new Date(time).toJSON() ?? undefined);
+      const kept = await askToTrigger({ service, operation, min_duration: shortest, attributes, since, until });
+      return [...describe(kept), await historyNote(from)];
+    };
+    fill(outcome, await keep().catch(refusal));
     search.disabled = false;
   });
-  const offer = "They still hold the last minute's requests, flagged or not. Those that match are kept.";
+  const offer =
+    "They still hold their latest requests, flagged or not. Those that match in this range of time are kept.";
   return h("section", { class: "panel keep" }, h("p", { class: "actions" }, search, offer), outcome);
+}
+
+/**
+ * Names the hosts that have dropped requests since this time.
+ * @param {number} from
+ */
+async function historyNote(from) {
+  /** @type {{hosts: Host[]}} */
+  const { hosts } = await ask("fleet").catch(() => ({ hosts: [] }));
+  const short = hosts
+    .filter((host) => host.state === "up" && host.evicting && host.history_ms < now() - from)
+    .sort((a, b) => a.history_ms - b.history_ms)
+    .map((host) => `${duration(host.history_ms * 1e6)} on ${host.name}`);
+  return short.length > 0 && note(`Earlier requests are gone: history reaches back only ${someOf(short, 3)}.`);
 }
 
 /** @param {unknown} problem */

@@ -141,7 +141,7 @@ async function panels(query, width, linkWith, paging, breakdown) {
   );
   return [
     causes,
-    breakdown(filters, await kind),
+    breakdown(filters, await kind, found.next ? Infinity : found.traces.filter((trace) => trace.revision).length),
     latency,
     rates,
     plotted.length > 0 && panel("Duration over time", legend, durationPlot(width, plotted, range, narrow)),

@@ -3,11 +3,14 @@
 import { ask } from "./api.js";
 import { h, note, panel, table } from "./dom.js";
 import { clock, duration, number } from "./format.js";
+import { now } from "./now.js";
 
 /** @typedef {{time: string, from_ns: number, to_ns: number}} Change */
 /** @typedef {{service: string, operation: string, named: boolean, slow_ns: number, samples: number, slowdown: {since: string, recent_ns: number} | null, changes: Change[]}} Threshold */
 
 const ROWS = 5;
+/** How far back the API's news goes. */
+const NEWS_MS = 86_400_000;
 
 /** @param {Threshold} threshold */
 export function hasNews({ slowdown, changes }) {
@@ -37,8 +40,10 @@ export function news({ slowdown, changes }) {
  * @param {number} to
  */
 export async function newsPanel(filters, from, to) {
+  if (from > to) return false;
+  const path = now() - from < NEWS_MS ? "thresholds/news" : "thresholds";
   /** @type {{thresholds: Threshold[]}} */
-  const { thresholds } = await ask("thresholds/news").catch(() => ({ thresholds: [] }));
+  const { thresholds } = await ask(path).catch(() => ({ thresholds: [] }));
   const [service, operation] = [filters.get("service"), filters.get("operation")];
   const shown = thresholds
     .filter((threshold) => !service || `/${threshold.service}`.endsWith(`/${service}`))

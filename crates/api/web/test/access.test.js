@@ -65,4 +65,11 @@ test("over TLS the token signs in, and a wrong one does not", async (context) =>
   await user.goto(`${secure}/trace/${await quote("x")}`);
   await user.getByText("Trigger it now").click();
   await user.locator(".findings", { hasText: "manual" }).waitFor();
+
+  const reader = await signIn(tokenIn("reader/read.token"));
+  await reader.goto(`${secure}/sign-in`);
+  await reader.locator("h2", { hasText: /Newest traces|No traces/ }).waitFor();
+  await reader.goto(`${secure}/?service=rates`);
+  await reader.getByText("Search the hosts").click();
+  await reader.locator(".keep", { hasText: "only reads" }).waitFor();
 });

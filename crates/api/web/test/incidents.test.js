@@ -37,7 +37,7 @@ test("two clicks name the bad deploy's version and country, and a third narrows 
     .locator(".apart tr", { hasText: /service\.version 1\.5\.0100%/ })
     .locator("a")
     .click();
-  await page.waitForURL(/kind=.*service=rates&attribute=service.version%3D1.5.0/);
+  await page.waitForURL(/kind=.*cause=service.version%3D1.5.0/);
   await shows(".counted tr", named("rates-1").host);
   await page.getByLabel("Count by").fill("parcel.to");
   await page.keyboard.press("Enter");

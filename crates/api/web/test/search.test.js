@@ -128,7 +128,7 @@ test("every attribute that is a link finds its trace", async () => {
   await page.getByLabel("Count by").fill("a=b");
   await page.keyboard.press("Enter");
   await page.locator(".counted a", { hasText: /^c$/ }).click();
-  await page.waitForURL(/attribute=/);
+  await page.waitForURL(/cause=/);
   await shows(".newest code", id);
 });
 

@@ -12,7 +12,8 @@ const LEAST_EXCESS: f64 = 0.1;
 /// Its likelihood ratio must be at least this, which in a large sample is three standard errors.
 const LEAST_RATIO: f64 = 90.0;
 /// Among many values some differ by chance, so the ratio must also be this much for each value that occurs twice.
-const RATIO_PER_VALUE: f64 = 5.0;
+/// About one comparison in so many then shows an innocent value.
+const RATIO_PER_VALUE: f64 = 40.0;
 
 #[derive(Debug, Serialize)]
 pub(super) struct Distinctive<'a> {
@@ -77,8 +78,7 @@ pub(super) fn distinctive<'a>(flagged: &'a [Values], usual: &'a [Values]) -> (Ve
     for values in &compared {
         // A status only says again that the request has failed.
         for (key, held) in values.by_key.iter().filter(|(key, _)| !is_status_key(key.as_bytes())) {
-            let resource_of = held.is_of_resource.then_some(&values.place.service);
-            held.texts.iter().for_each(|text| shares.entry((key, text)).or_default().0.add(resource_of));
+            held.texts.iter().for_each(|text| shares.entry((key, text)).or_default().0.add(held.resource_of.as_ref()));
         }
     }
     for values in usual {
@@ -112,11 +112,32 @@ pub(super) fn places(flagged: &[Values]) -> (HashSet<Place>, Option<String>) {
 #[test]
 fn a_value_that_a_few_failures_share_by_chance_does_not_stand_out() {
     let request = |host: u32, country: u32| {
-        let held = |value: u32| super::values::Held { texts: vec![value.to_string().into()], is_of_resource: false };
+        let held = |value: u32| super::values::Held { texts: vec![value.to_string().into()], resource_of: None };
         Values { by_key: [("host".into(), held(host)), ("country".into(), held(country))].into(), ..Values::default() }
     };
     // Of five requests to twenty countries, two go to the same one 42 times in 100.
     let flagged = Vec::from_iter((0..5).map(|number| request(0, number % 4)));
     let usual = Vec::from_iter((0..200).map(|number| request(number % 10, number % 20)));
     assert_eq!(Vec::from_iter(distinctive(&flagged, &usual).0.iter().map(|it| it.key.as_str())), ["host"]);
+}
+
+#[test]
+fn among_many_keys_an_innocent_value_seldom_stands_out_and_a_guilty_one_does() {
+    use rand::{Rng, SeedableRng};
+
+    let random = &mut rand::rngs::StdRng::seed_from_u64(1);
+    let mut request = |version: u32| {
+        let held = |value: u32| super::values::Held { texts: vec![value.to_string().into()], resource_of: None };
+        let innocent = (1..=20).map(|key: u32| (key.to_string().into(), held(random.random_range(0..2 * key))));
+        Values { by_key: innocent.chain([("version".into(), held(version))]).collect(), ..Values::default() }
+    };
+    let mut misled = 0;
+    for _ in 0..300 {
+        let usual = Vec::from_iter((0..200).map(|number| request(number % 2)));
+        let innocent = Vec::from_iter((0..5).map(|number| request(number % 2)));
+        misled += usize::from(!distinctive(&innocent, &usual).0.is_empty());
+        let guilty = Vec::from_iter((0..15).map(|_| request(1)));
+        assert!(distinctive(&guilty, &usual).0.iter().any(|it| it.key == "version"));
+    }
+    assert!(misled <= 12, "{misled} of 300 showed an innocent value");
 }

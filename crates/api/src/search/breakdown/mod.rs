@@ -1,6 +1,7 @@
 //! What a search's traces have in common, from a sample of them. See journal/breakdown.md.
 
 mod contrast;
+mod lineage;
 mod sample;
 mod values;
 
@@ -11,11 +12,11 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use backtrail_model::{Category, Text};
-use backtrail_pack::Outline;
 use contrast::Having;
 use foldhash::HashMap;
 use serde_json::{Value, json};
-use values::{OfCause, Values};
+pub(super) use values::cause_has;
+use values::{Held, Values};
 
 use super::conditions::{take_bounds, take_terms};
 use super::{Bounds, Terms, limit};
@@ -36,8 +37,6 @@ const COUNTED_BY: Duration = Duration::from_millis(1_600);
 const COMPARED_BY: [Duration; 2] = [Duration::from_millis(1_100), Duration::from_millis(1_800)];
 /// Reading gets this long even if drawing took all the time.
 const LEAST_READING_TIME: Duration = Duration::from_millis(300);
-/// With fewer baseline requests than this, other stored traces are tried.
-const ENOUGH_USUAL: usize = 10;
 /// Usual requests may be from this long before the search's range.
 const USUAL_LEAD_NS: u64 = 600_000_000_000;
 
@@ -50,89 +49,107 @@ pub(crate) async fn breakdown(api: State<Api>, mut params: Params) -> Result<Jso
     let by = params.text("by")?;
     params.finish()?;
     let (_admission, began) = (api.scheduler.admit().await?, Instant::now());
-    let (size, time) = if by.is_some() { (COUNTED, COUNTED_BY) } else { (COMPARED, COMPARED_BY[0]) };
-    let mut sample = api.draw(&bounds, &terms, size, began + DRAWING_TIME).await?;
-    let causes = api.read_sample(&mut sample, (&bounds, &terms), reading_until(began + time), values::of_cause).await;
-    let mut answer = json!({
-        "total": sample.total(), "examined": causes.len(),
-        "searched_back_to": sample.searched_back_to_unix_ns.map(time_ns),
-        "unreachable_shards": sample.unreachable.to_json(), "maybe_lost_shards": sample.maybe_lost,
-    });
-    if let Some(key) = by {
-        let (counts, without) = count_by(&key, &causes);
-        let show =
-            |(value, it): &(_, Having<'_>)| json!({"value": value, "traces": it.traces, "resource_of": it.resource_of});
-        answer["values"] = counts.iter().take(limit).map(show).collect();
-        (answer["distinct"], answer["without_value"]) = (counts.len().into(), without.into());
-        return Ok(Json(answer));
-    }
-    let flagged = Vec::from_iter(causes.into_iter().map(|it| it.values));
-    let (usual, source) = api.usual(&flagged, &bounds, began + COMPARED_BY[1]).await?;
-    let (distinctive, compared) = contrast::distinctive(&flagged, &usual);
-    answer["distinctive"] = json!(distinctive[..distinctive.len().min(limit)]);
-    (answer["compared"], answer["usual_examined"]) = (compared.into(), usual.len().into());
-    answer["usual_from"] = json!((!usual.is_empty()).then_some(source));
+    let size = if by.is_some() { COUNTED } else { COMPARED };
+    let (mut sample, search) = (api.draw(&bounds, &terms, size, began + DRAWING_TIME).await?, (&bounds, &terms));
+    let (mut answer, requests): (Value, Vec<Request>) = if let Some(key) = by {
+        let describe =
+            |opened: Opened| async move { Ok((values::counted_under(&opened, &key).await?, Request::of(&opened))) };
+        let read = api.read_sample(&mut sample, search, reading_until(began + COUNTED_BY), describe).await;
+        let (held, requests): (Vec<_>, _) = read.into_iter().unzip();
+        (counts(&held, limit), requests)
+    } else {
+        let describe =
+            |opened: Opened| async move { Ok((values::of_cause(&opened, None).await?, Request::of(&opened))) };
+        let read = api.read_sample(&mut sample, search, reading_until(began + COMPARED_BY[0]), describe).await;
+        let (flagged, requests): (Vec<_>, Vec<_>) = read.into_iter().unzip();
+        let usual = api.usual(&flagged, &requests, &bounds, began + COMPARED_BY[1]).await?;
+        let (distinctive, compared) = contrast::distinctive(&flagged, &usual);
+        let answer = json!({
+            "distinctive": distinctive[..distinctive.len().min(limit)], "distinct": distinctive.len(),
+            "compared": compared, "usual_examined": usual.len(), "usual_from": (!usual.is_empty()).then_some("baseline"),
+        });
+        (answer, requests)
+    };
+    (answer["total"], answer["examined"]) = (sample.total().into(), requests.len().into());
+    answer["approximate"] = requests.iter().filter(|request| request.is_cause_approximate).count().into();
+    answer["searched_back_to"] = json!(sample.searched_back_to_unix_ns.map(time_ns));
+    (answer["unreachable_shards"], answer["maybe_lost_shards"]) =
+        (sample.unreachable.to_json(), json!(sample.maybe_lost));
     Ok(Json(answer))
 }
 
-/// The values, largest first, and the number of traces that have none.
-fn count_by<'a>(key: &str, causes: &'a [OfCause]) -> (Vec<(&'a Text, Having<'a>)>, u64) {
-    let (mut counts, mut without) = (HashMap::<_, Having<'_>>::default(), 0);
-    for OfCause { cause, values } in causes {
-        let named = match key {
-            "host" => Some(&cause.site.host),
-            "service" => Some(&cause.site.service),
-            "operation" => Some(&cause.site.operation),
-            _ => None,
-        };
-        let held = values.by_key.get(key);
-        match (named, held) {
-            (Some(name), _) if !name.is_empty() => counts.entry(name).or_default().add(None),
-            (None, Some(held)) => {
-                let resource_of = held.is_of_resource.then_some(&values.place.service);
-                held.texts.iter().for_each(|text| counts.entry(text).or_default().add(resource_of));
-            }
-            _ => without += 1,
+/// What a breakdown needs of a trace's headline.
+struct Request {
+    /// The service and the operation.
+    entry: (Text, Text),
+    took_ns: u64,
+    is_slow: bool,
+    is_cause_approximate: bool,
+}
+
+impl Request {
+    fn of(opened: &Opened) -> Self {
+        let headline = &opened.evidence.headline;
+        Self {
+            entry: (headline.service.clone(), headline.operation.clone()),
+            took_ns: headline.duration_ns,
+            is_slow: opened.outline.class == Category::Slow,
+            is_cause_approximate: headline.is_cause_approximate,
         }
+    }
+}
+
+/// The `limit` most common values, and the number of traces that have none.
+fn counts(traces: &[Option<Held>], limit: usize) -> Value {
+    let mut counts = HashMap::<_, Having<'_>>::default();
+    for Held { texts, resource_of } in traces.iter().flatten() {
+        texts.iter().for_each(|text| counts.entry(text).or_default().add(resource_of.as_ref()));
     }
     let mut counts = Vec::from_iter(counts);
     counts.sort_unstable_by_key(|&(value, Having { traces, .. })| (Reverse(traces), value));
-    (counts, without)
+    let show =
+        |(value, it): &(_, Having<'_>)| json!({"value": value, "traces": it.traces, "resource_of": it.resource_of});
+    json!({
+        "values": Value::from_iter(counts.iter().take(limit).map(show)), "distinct": counts.len(),
+        "without_value": traces.iter().filter(|held| held.is_none()).count(),
+    })
+}
+
+/// For each entry, the duration that nine in ten of its slow requests reach.
+fn slow_from_ns(requests: &[Request]) -> HashMap<(Text, Text), u64> {
+    let mut slow = Vec::from_iter(requests.iter().filter(|it| it.is_slow).map(|it| (&it.entry, it.took_ns)));
+    slow.sort_unstable();
+    slow.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0.clone(), same[same.len() / 10].1)).collect()
 }
 
 impl Api {
-    /// Usual requests of the operations that these causes lie in, and where they come from. Without a baseline, those are the
-    /// operations' successes in traces that were kept for trouble in another service, or for no trouble.
+    /// Usual requests of the operations that these causes lie in.
+    ///
+    /// Only a baseline is usual: any other trace shares whatever it was kept for. Nor is a request that is as
+    /// slow as the flagged ones, which a threshold that has risen lets into a baseline.
     async fn usual(
         &self,
         flagged: &[Values],
+        requests: &[Request],
         bounds: &Bounds,
         deadline: Instant,
-    ) -> Result<(Vec<Values>, &'static str), Unavailable> {
+    ) -> Result<Vec<Values>, Unavailable> {
         let (places, service) = contrast::places(flagged);
-        let (places, terms) = (Arc::new(places), Terms { service, ..Terms::default() });
-        let active_unix_ns = bounds.active_unix_ns.start().saturating_sub(USUAL_LEAD_NS)..=u64::MAX;
-        let mut best = (Vec::new(), "");
-        for (class, source) in [(Some(Category::Baseline), "baseline"), (None, "other_traces")] {
-            if best.0.len() >= ENOUGH_USUAL || places.is_empty() {
-                break;
-            }
-            let bounds = Bounds { active_unix_ns: active_unix_ns.clone(), class, ..Bounds::default() };
-            let mut sample = self.draw_newest(&bounds, &terms, COMPARED, Instant::now() + DRAWING_TIME).await?;
-            let places = places.clone();
-            let describe = |opened: Opened| async move {
-                let cause = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
-                let is_troubled = matches!(opened.outline.class, Category::Error | Category::Slow);
-                let healthy = places.iter().filter(|place| !is_troubled || place.service != cause.site.service);
-                let healthy = healthy.cloned().collect();
-                values::at_places(&opened, healthy).await
-            };
-            let found = self.read_sample(&mut sample, (&bounds, &terms), reading_until(deadline), describe).await;
-            let found = Vec::from_iter(found.into_iter().flatten());
-            if found.len() > best.0.len() {
-                best = (found, source);
-            }
+        if places.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(best)
+        let (wanted, terms) = (Arc::new((places, slow_from_ns(requests))), Terms { service, ..Terms::default() });
+        let active_unix_ns = bounds.active_unix_ns.start().saturating_sub(USUAL_LEAD_NS)..=u64::MAX;
+        let bounds = Bounds { active_unix_ns, class: Some(Category::Baseline), ..Bounds::default() };
+        let mut sample = self.draw_newest(&bounds, &terms, COMPARED, Instant::now() + DRAWING_TIME).await?;
+        let describe = |opened: Opened| async move {
+            let ((places, slow_from_ns), request) = (&*wanted, Request::of(&opened));
+            match slow_from_ns.get(&request.entry) {
+                Some(&slow_ns) if request.took_ns >= slow_ns => Ok(Vec::new()),
+                _ => values::at_places(&opened, places.clone()).await,
+            }
+        };
+        let found = self.read_sample(&mut sample, (&bounds, &terms), reading_until(deadline), describe).await;
+        Ok(found.into_iter().flatten().collect())
     }
 }

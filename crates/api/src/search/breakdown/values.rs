@@ -1,24 +1,19 @@
 //! The values of one span of a trace: its own attributes, its resource's, and those that it inherits from the spans above it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use backtrail_model::attribute::field;
 use backtrail_model::proto::{SpanHead, repeated};
-use backtrail_model::{Source, Text};
-use backtrail_pack::Outline;
+use backtrail_model::{Basis, RootCause, Site, Text};
 use backtrail_pack::term::{self, Term};
+use backtrail_pack::{Comparison, Outline};
 use backtrail_rules::has_failed;
-use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use futures::TryStreamExt;
+use foldhash::HashSet;
 
+use super::lineage::{Span, find};
 use crate::Unavailable;
 use crate::reader::Opened;
 
-/// Of a giant trace, spans of about this many bytes are kept, in case they are above the one that is sought.
-const MOST_KEPT_BYTES: usize = 2 << 20;
-const MOST_ANCESTORS: usize = 64;
 const MOST_KEYS: usize = 256;
 const MOST_ELEMENTS: usize = 16;
 /// A longer value is cut, and ends in an ellipsis.
@@ -42,88 +37,104 @@ pub(super) struct Values {
 pub(super) struct Held {
     /// An array has several.
     pub texts: Vec<Text>,
-    pub is_of_resource: bool,
+    /// The service, if the key is its resource's.
+    pub resource_of: Option<Text>,
 }
 
-#[derive(Clone)]
-struct Span {
-    source: Arc<Source>,
-    bytes: Bytes,
-}
-
-/// What a trace's cause names, and the values of its span.
-pub(super) struct OfCause {
-    pub cause: backtrail_model::RootCause,
-    pub values: Values,
-}
-
-pub(super) async fn of_cause(opened: Opened) -> Result<OfCause, Unavailable> {
-    let cause = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
-    let is_cause = |span: &Span, head: &SpanHead<'_>| match cause.site.span {
-        0 => span.source.service == cause.site.service && head.name == cause.site.operation.as_bytes(),
-        id => head.id == id,
+/// The values of a trace's cause: all of them, or those of the `only` key.
+///
+/// Where the cause is a service that gave no answer or no spans, its span is its caller's. The callee's own span then stands for
+/// it, or else the caller's without its resource.
+pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Values, Unavailable> {
+    let RootCause { basis, site, .. } = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
+    let is_at_site = |Span { source, .. }: &Span| {
+        let service: Text = backtrail_rules::name(source.service.as_bytes());
+        [&service, &source.service].contains(&&site.service) && (site.host.is_empty() || source.host == site.host)
     };
-    let values = find(&opened, 1, is_cause).await?.pop().unwrap_or_default();
-    Ok(OfCause { cause, values })
+    let inherit = |values: &mut Values, above: &Span| values.inherit(above, only);
+    let is_unanswered = basis == Basis::Missing && site.span != 0;
+    let of_callee = |span: &Span, head: &SpanHead<'_>| {
+        (head.parent == site.span && is_at_site(span)).then(|| Values::of(span, head, only).with_resource(span, only))
+    };
+    if is_unanswered && let Some(values) = find(opened, 1, of_callee, inherit).await?.pop() {
+        return Ok(values);
+    }
+    let of_span = |span: &Span, head: &SpanHead<'_>| {
+        let is_cause = match site.span {
+            0 => head.name == site.operation.as_bytes() && is_at_site(span),
+            id => head.id == id,
+        };
+        let values = is_cause.then(|| Values::of(span, head, only))?;
+        Some(if !is_unanswered && is_at_site(span) { values.with_resource(span, only) } else { values })
+    };
+    Ok(find(opened, 1, of_span, inherit).await?.pop().unwrap_or_default())
+}
+
+/// The values under which a count by this key has the trace.
+pub(super) async fn counted_under(opened: &Opened, key: &str) -> Result<Option<Held>, Unavailable> {
+    let Site { host, service, operation, .. } =
+        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers).site;
+    let name = match key {
+        "host" => host,
+        "service" => service,
+        "operation" => operation,
+        _ => return Ok(of_cause(opened, Some(&shortened(key.as_bytes()))).await?.by_key.into_values().next()),
+    };
+    Ok((!name.is_empty()).then(|| Held { texts: vec![name], resource_of: None }))
+}
+
+/// Whether counts have the trace under all of these values.
+pub(in crate::search) async fn cause_has(opened: &Opened, equalities: &[Comparison]) -> Result<bool, Unavailable> {
+    for equality in equalities {
+        let held = counted_under(opened, equality.key()).await?;
+        if !held.is_some_and(|held| held.texts.iter().any(|text| Some(text.as_str()) == equality.equal_text())) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// For each of the places, the values of a span there that did not fail.
 pub(super) async fn at_places(opened: &Opened, mut places: HashSet<Place>) -> Result<Vec<Values>, Unavailable> {
     let most = places.len();
-    let is_wanted = |span: &Span, head: &SpanHead<'_>| {
+    let begin = |span: &Span, head: &SpanHead<'_>| {
         let place = place_of(span, head);
-        places.contains(&place) && !has_failed(&span.bytes) && places.remove(&place)
+        let is_wanted = places.contains(&place) && !has_failed(&span.bytes) && places.remove(&place);
+        is_wanted.then(|| Values::of(span, head, None).with_resource(span, None))
     };
-    find(opened, most, is_wanted).await
+    find(opened, most, begin, |values, above| values.inherit(above, None)).await
 }
 
 fn place_of(span: &Span, head: &SpanHead<'_>) -> Place {
     Place { service: span.source.service.clone(), name: backtrail_rules::name(head.name), kind: head.kind }
 }
 
-/// Reads the trace until it has the `most` spans that are wanted.
-async fn find(
-    opened: &Opened,
-    most: usize,
-    mut is_wanted: impl FnMut(&Span, &SpanHead<'_>) -> bool,
-) -> Result<Vec<Values>, Unavailable> {
-    let (mut contents, mut by_id, mut found, mut kept_bytes) = (opened.contents(), HashMap::default(), Vec::new(), 0);
-    while (found.len() < most || kept_bytes < MOST_KEPT_BYTES)
-        && let Some(content) = contents.try_next().await?
-    {
-        for group in &content.spans {
-            for bytes in repeated(&group.bytes, 2) {
-                let span = Span { source: group.source.clone(), bytes: group.bytes.slice_ref(bytes) };
-                let head = SpanHead::scan(bytes);
-                found.extend((found.len() < most && is_wanted(&span, &head)).then(|| span.clone()));
-                by_id.extend((kept_bytes < MOST_KEPT_BYTES && head.id != 0).then_some((head.id, span)));
-            }
-            kept_bytes += group.bytes.len();
-        }
-    }
-    Ok(found.iter().map(|span| Values::of(span, &by_id)).collect())
-}
-
 impl Values {
-    fn of(span: &Span, by_id: &HashMap<u64, Span>) -> Self {
-        let mut values = Self { place: place_of(span, &SpanHead::scan(&span.bytes)), by_key: BTreeMap::new() };
-        values.add(repeated(&span.bytes, field::SPAN_ATTRIBUTES), false);
-        values.add(repeated(&span.source.resource, field::RESOURCE_ATTRIBUTES), true);
-        let parent = |span: &&Span| by_id.get(&SpanHead::scan(&span.bytes).parent);
-        for above in std::iter::successors(parent(&span), parent).take(MOST_ANCESTORS) {
-            values.add(repeated(&above.bytes, field::SPAN_ATTRIBUTES), false);
-        }
+    fn of(span: &Span, head: &SpanHead<'_>, only: Option<&str>) -> Self {
+        let mut values = Self { place: place_of(span, head), by_key: BTreeMap::new() };
+        values.inherit(span, only);
         values
     }
 
+    fn with_resource(mut self, span: &Span, only: Option<&str>) -> Self {
+        self.add(repeated(&span.source.resource, field::RESOURCE_ATTRIBUTES), true, only);
+        self
+    }
+
+    fn inherit(&mut self, span: &Span, only: Option<&str>) {
+        self.add(repeated(&span.bytes, field::SPAN_ATTRIBUTES), false, only);
+    }
+
     /// Takes the attributes whose keys it lacks.
-    fn add<'a>(&mut self, pairs: impl Iterator<Item = &'a [u8]>, is_of_resource: bool) {
+    fn add<'a>(&mut self, pairs: impl Iterator<Item = &'a [u8]>, is_of_resource: bool, only: Option<&str>) {
         let mut new = BTreeMap::<Text, Held>::new();
         let mut take = |term: Term<'_>| {
             let (Term::Attribute(key, _) | Term::Integer(key, _) | Term::Fraction(key, _)) = term else { return };
             let key = shortened(key);
-            if self.by_key.len() + new.len() < MOST_KEYS && !self.by_key.contains_key(&key) {
-                let Held { texts, .. } = new.entry(key).or_insert(Held { texts: Vec::new(), is_of_resource });
+            let is_wanted = only.is_none_or(|only| key == only) && !self.by_key.contains_key(&key);
+            if is_wanted && self.by_key.len() + new.len() < MOST_KEYS {
+                let resource_of = is_of_resource.then(|| self.place.service.clone());
+                let Held { texts, .. } = new.entry(key).or_insert(Held { texts: Vec::new(), resource_of });
                 let text = text_of(term);
                 texts.extend((texts.len() < MOST_ELEMENTS && !texts.contains(&text)).then_some(text));
             }
