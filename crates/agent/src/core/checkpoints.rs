@@ -60,15 +60,18 @@ impl Agent {
         self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.extend(news()));
     }
 
-    /// If there are too many, the youngest are listed: the oldest are most likely streams.
+    /// If there are too many, the youngest are listed: the oldest are most likely streams. Those that may have ended come last.
     fn list_open_requests(&mut self) -> Listing {
         let (now_ms, key) = (self.now.ms, self.settings.key);
-        let entries = self.visits.open_entries().map(|(trace, since_ms)| (now_ms.saturating_sub(since_ms), trace));
-        let mut listed = Vec::from_iter(entries.filter(|&(age_ms, _)| age_ms >= LISTED_AFTER_MS));
+        let entries = self
+            .visits
+            .open_entries()
+            .map(|(trace, visit)| (visit.doubted_ms.is_some(), now_ms.saturating_sub(visit.since_ms), trace));
+        let mut listed = Vec::from_iter(entries.filter(|&(_, age_ms, _)| age_ms >= LISTED_AFTER_MS));
         if listed.len() > MOST_OPEN {
             listed.select_nth_unstable(MOST_OPEN);
         }
-        let open = listed.into_iter().take(MOST_OPEN).map(|(_, trace)| key.fingerprint(trace));
+        let open = listed.into_iter().take(MOST_OPEN).map(|(.., trace)| key.fingerprint(trace));
         Listing { made_ms: now_ms, open: Arc::new(open.collect()) }
     }
 }

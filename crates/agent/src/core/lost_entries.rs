@@ -244,11 +244,14 @@ impl Agent {
         calls
     }
 
-    /// A trace that is already flagged as an error needs no further trigger.
+    /// A trace that is already flagged as an error needs no further trigger. A manual one ranks higher, but shows no failure.
     fn fire_for_lost_entry(&mut self, trace: TraceId) {
         let hash = self.settings.key.hash(trace);
-        let is_pinned = self.pins.get(hash).is_some_and(|pin| pin.rank >= Rank::Error);
-        if is_pinned || matches!(self.ending(hash), Some(Ending::Stored(class)) if class >= Class::Error) {
+        let is_pinned = self
+            .pins
+            .get(hash)
+            .is_some_and(|pin| pin.rank == Rank::Error || pin.pending.iter().any(|it| it.class == Class::Error));
+        if is_pinned || matches!(self.ending(hash), Some(Ending::Stored(class)) if class == Class::Error) {
             return;
         }
         let cause = Cause { rule: "entry_lost".into(), error: "its entry's host was lost".into(), ..Cause::default() };

@@ -273,10 +273,11 @@ impl Visits {
         self.by_trace.iter_mut().flat_map(|(&trace, visits)| visits.iter_mut().map(move |visit| (trace, visit)))
     }
 
-    /// The requests that entered here with automatic triggers and have not been open too long, each with its start.
-    pub fn open_entries(&mut self) -> impl Iterator<Item = (TraceId, u64)> {
-        let is_open = |visit: &Visit| visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && visit.doubted_ms.is_none();
-        self.iter_mut().filter(move |(_, visit)| is_open(visit)).map(|(trace, visit)| (trace, visit.since_ms))
+    /// The requests that entered here with automatic triggers and have not been open too long, and those whose End may
+    /// have been dropped.
+    pub fn open_entries(&mut self) -> impl Iterator<Item = (TraceId, &mut Visit)> {
+        let is_open = |visit: &Visit| visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY && !visit.is_rewound;
+        self.iter_mut().filter(move |(_, visit)| is_open(visit))
     }
 
     /// The process's open visits, those of one trace in a row.

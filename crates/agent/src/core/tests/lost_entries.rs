@@ -229,3 +229,51 @@ fn a_checkpoint_lists_the_changes_among_entries_that_have_been_open_for_a_while(
     assert!(rig.agent.output(0).contains(&ToCoordinator::Checkpoint(None)));
     assert_eq!(toggled(&mut rig, 0), None);
 }
+
+#[test]
+fn a_request_that_a_manual_trigger_has_kept_still_fires_when_its_entry_is_lost() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[visit(4, &[ENTRY]), visit(5, &[ENTRY])]);
+    rig.store(4, Class::Manual, None);
+    rig.ask(0, 5, Class::Manual);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    assert_eq!(fired_soon(&mut rig), [4, 5]);
+}
+
+/// How many requests a link's first checkpoint lists.
+fn listed(rig: &mut Rig) -> usize {
+    rig.wait(200);
+    rig.advance();
+    rig.agent.add_checkpoint(0);
+    let Some(ToCoordinator::Checkpoint(Some(checkpoint))) = rig.agent.output(0).pop() else { panic!("none is sent") };
+    checkpoint.toggled.len() / Fingerprint::BYTES
+}
+
+#[test]
+fn a_checkpoint_lists_the_requests_that_were_open_when_their_ring_overflowed() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[1, 2].map(|trace| begin(trace, 1, AUTOMATIC_ENTRY)));
+    rig.ingest(Batch { dropped_records: 1, ..Batch::new(PROCESS) });
+    rig.record(&[end(2, 1)]);
+    assert_eq!(listed(&mut rig), 1);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: requests in flight")]
+fn known_issue_every_request_in_flight_at_a_crowded_entry_is_listed_for_its_loss() {
+    let mut rig = Rig::new(16 << 20);
+    rig.record(&Vec::from_iter((1..=5_000).map(|trace| begin(trace, 1, AUTOMATIC_ENTRY))));
+    assert_eq!(listed(&mut rig), 5_000, "KNOWN ISSUE: requests in flight are left out");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a call")]
+fn known_issue_a_lost_entrys_request_fires_though_its_call_waited_25_seconds() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    rig.wait(21_000);
+    rig.record(&[visit(4, &[ENTRY])]);
+    rig.wait(60_000);
+    assert_eq!(fired_soon(&mut rig), [4], "KNOWN ISSUE: a call from a backlog passes for a sign of life");
+}
