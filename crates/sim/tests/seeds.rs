@@ -190,10 +190,11 @@ fn is_untrue(violation: &Violation, gap: &str) -> bool {
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: a live host")]
 fn known_issue_a_slow_coordinator_calls_a_live_host_unreachable() {
-    let fails =
-        some_seed_shows(Scenario::slow, &[20000403, 20000232, 20001161, 169, 100063, 100035, 100561], |found| {
-            is_untrue(found, "(unreachable)")
-        });
+    let fails = some_seed_shows(
+        Scenario::slow,
+        &[20000403, 20000232, 20001161, 169, 100063, 100035, 100561, 404, 673, 1127],
+        |found| is_untrue(found, "(unreachable)"),
+    );
     assert!(!fails, "KNOWN ISSUE: a live host is blamed for the coordinator's own narrow link");
 }
 

@@ -61,7 +61,7 @@ const QUEUED_ANSWER: Micros = millis(400);
 const WAITS_OUT_OF_REACH: i64 = 3;
 /// So many traces in hand are about 200 a second, which is a tenth of what a coordinator may always judge again.
 const TRACES_IN_A_STORM: u64 = 1000;
-/// In a storm the busiest links stay behind for a while after the round trips of the rest have recovered.
+/// The busiest links stay behind for a while after the round trips of the rest have recovered.
 const STAYS_NEAR_LIMIT: Micros = SILENCE.times(3);
 
 #[derive(Clone, Debug, Default)]
@@ -113,7 +113,7 @@ pub(crate) struct Fleet {
     /// See [`Self::is_overloaded`].
     is_overloaded: bool,
     overloaded_until: Instant,
-    /// In a storm the coordinator counts as near its limit until then.
+    /// The coordinator counts as near its limit until then.
     near_limit_until: Instant,
     /// A link gets at most one frame in this time.
     flush_interval: Micros,
@@ -250,7 +250,7 @@ impl Fleet {
         SILENCE.max(OUTLIER * self.heard_round_trip)
     }
 
-    /// A storm that is late counts as congestion. So do slow round trips by themselves, since a limit that has reached its
+    /// Being late counts as congestion. So do a storm's slow round trips by themselves, since a limit that has reached its
     /// floor takes them for the network's own.
     pub(crate) fn note_load(&mut self, traces: u64, is_late: bool, round_trip: Option<Micros>, now: Instant) {
         // A storm's last traces are as late as the rest.
@@ -258,7 +258,7 @@ impl Fleet {
             self.storm_until = now + DEADLINE;
         }
         self.is_storm = now < self.storm_until;
-        if self.is_storm && (is_late || round_trip >= Some(PROMPT)) {
+        if is_late || (self.is_storm && round_trip >= Some(PROMPT)) {
             self.near_limit_until = now + STAYS_NEAR_LIMIT;
         }
     }
