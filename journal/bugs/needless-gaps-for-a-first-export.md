@@ -4,13 +4,13 @@
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| A coordinator dated a trigger by when it read the offer. After its own pause it waited afresh, and gave that wait up if a host was short of pins. | Built, and not released: an offer has its time by the host's clock, which only the wait uses. | None |
+| A coordinator dated a trigger by when it read the offer. After its own pause it waited afresh, and gave that wait up if a host was short of pins. | An offer has its time by the host's clock, and the coordinator adds the time that it has certainly spent on its way. | `an_offer_that_is_read_late_does_not_begin_the_wait_for_a_first_export_afresh` |
 | When a host stalled at the closing round, the seal [dropped that round](gap-for-a-short-stall.md) to spare the host its name, though it had other gaps anyway. | Such a seal keeps the round, which rules out an export on every other host, and names the one that missed it. | `a_seal_that_has_a_gap_in_any_case_keeps_its_closing_round_and_names_the_host_that_missed_it` |
 
 With both, 8 of 78,450 fresh seeds had the gap. The two were not counted apart.
 
 The first fix adds about five bytes to an offer, which moves every event on a simulated narrow link. Two fixed tests then failed in turn: `--slow` seed 9, with the known untrue `unreachable`, and the failover on narrow links, with two late errors.
-The second failed for the same four of eight seeds with the fix's logic on and off, so it shows a weakness of the failover. The fix waits until those are mended.
+The second failed for the same four of eight seeds with the fix's logic on and off, so it shows a weakness of the failover. The fix was held back for one release. That weakness was [the pacing of errors](a-dead-coordinators-errors-moved-late.md), and the test now runs all eight seeds.
 
 ## What is left
 

@@ -13,7 +13,10 @@ Letting the old epoch register again was rejected: the bar is also what keeps a 
 
 **Test.** `a_host_comes_back_with_its_failures_once_a_second_agent_under_its_name_has_gone`.
 
-**What is left.** The first agent is out while the second runs. A trigger that was reported as pending before the second came is counted as fired under both epochs.
+**What is left.** The first agent is out while the second runs.
 
 **Afterwards.** A tester of the core saw the first agent exit instead, if a request to its HTTP port was half sent. That connection's routes kept the pool locked. They now hold only a weak
 reference. Test: `a_superseded_agent_goes_on_though_a_request_to_it_is_half_sent`.
+
+**A trigger counted twice.** One that was reported as pending before the second agent came was counted as fired under both epochs. A superseded pool now closes its old epoch with a last status, as a
+restored one does, and its pending triggers keep their IDs. Test: `a_trigger_that_is_pending_when_a_twin_takes_the_name_counts_under_one_epoch`.

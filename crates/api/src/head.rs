@@ -216,7 +216,7 @@ impl<'a> Head<'a> {
             error: &note.cause.error,
             threshold_ns: note.cause.threshold_ns,
             related: note.cause.related.iter().map(ToString::to_string).collect(),
-            related_to: note.cause.related_to.map(|trace| trace.to_string()),
+            related_to: note.cause.related_to.filter(|trace| !trace.is_zero()).map(|trace| trace.to_string()),
         };
         let known = |unix_us: u64| (unix_us != 0).then(|| time_us(unix_us));
         Self {

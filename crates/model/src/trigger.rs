@@ -150,6 +150,24 @@ impl Cause {
         Self { rule: Text::const_new("related"), related_to: Some(flagged), ..Self::default() }
     }
 
+    /// All that a trigger shows of its cause by itself: whether it is a related or a baseline's one. The zero ID stands for the
+    /// trace that it relates to.
+    pub fn forgotten(trigger: Trigger) -> Self {
+        Self::of_kind(trigger.kind)
+    }
+
+    pub fn is_forgotten(&self) -> bool {
+        self.service.is_empty() && *self == Self::of_kind(self.kind())
+    }
+
+    fn of_kind(kind: u32) -> Self {
+        match kind {
+            Trigger::RELATED => Self::related_to(0.into()),
+            Trigger::BASELINE => Self { rule: Self::baseline_rule(""), ..Self::default() },
+            _ => Self::default(),
+        }
+    }
+
     /// Shedding is fair between kinds, so that a rare failure survives a flood of a common one.
     pub fn kind(&self) -> u32 {
         let parts = [&self.service, &self.operation, &self.error];

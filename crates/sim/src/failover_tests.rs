@@ -3,7 +3,7 @@
 use backtrail_model::Class;
 
 use crate::agenda::{MS, NEVER, SECOND, Time};
-use crate::overload_tests::storm;
+use crate::overload_tests::{each_seed, storm};
 use crate::scenario::{Fault, FaultKind, START, Scenario};
 use crate::truth::Trace;
 use crate::world::World;
@@ -16,10 +16,16 @@ const END: Time = START + SECONDS as Time * SECOND;
 const ROOM: (u64, usize) = (9_240_000, 660);
 
 /// Returns the share of the traces that had a hold, and so cost their fingerprints twice.
-fn check_survivors(bottleneck: FaultKind, death: FaultKind, least_percent_in_time: usize) -> f64 {
+fn check_survivors(
+    (seed, class): (u64, Option<Class>),
+    bottleneck: FaultKind,
+    death: FaultKind,
+    least_percent_in_time: usize,
+) -> f64 {
     let mut scenario =
-        Scenario { coordinators: 6, export_wait: true, export_delay: 6 * SECOND, ..storm(0, bottleneck) };
+        Scenario { seed, coordinators: 6, export_wait: true, export_delay: 6 * SECOND, ..storm(0, bottleneck) };
     (scenario.workload.requests, scenario.workload.period) = (OFFERED_PER_S * SECONDS, END - START);
+    scenario.workload.class = class;
     let fault = |at, kind| move |coordinator| Fault { at, lasts: NEVER, kind, host: 0, coordinator };
     scenario.faults = (0..6).map(fault(START, bottleneck)).chain((0..2).map(fault(KILLED_AT, death))).collect();
     let mut world = World::with_room(&scenario, None, None, Some(ROOM));
@@ -30,7 +36,11 @@ fn check_survivors(bottleneck: FaultKind, death: FaultKind, least_percent_in_tim
     let due = world.truth.traces.iter().filter(|it| (KILLED_AT - 5 * SECOND..END - 10 * SECOND).contains(&it.flagged));
     let (count, late) = (due.clone().count(), Vec::from_iter(due.filter(is_late)));
     assert!(100 * (count - late.len()) >= least_percent_in_time * count, "{} of {count} are late", late.len());
-    assert_eq!(late.iter().filter(|trace| trace.triggers[0].class == Class::Error).count(), 0, "late errors");
+    assert_eq!(
+        late.iter().filter(|trace| trace.triggers[0].class == Class::Error).count(),
+        0,
+        "late errors with seed {seed}"
+    );
     let stats = world.coordinators.iter().flat_map(|it| &it.core).map(|core| core.stats());
     let offers: u64 = stats.clone().map(|stats| stats.offers).sum();
     let triggers: usize = world.truth.traces.iter().map(|trace| trace.triggers.len()).sum();
@@ -41,17 +51,21 @@ fn check_survivors(bottleneck: FaultKind, death: FaultKind, least_percent_in_tim
 /// Here and in the next test, each can store about 40 traces a second.
 #[test]
 fn survivors_that_are_short_of_cpu_store_nearly_all_in_time() {
-    check_survivors(FaultKind::SlowCoordinatorCpu { per_message: 2 * MS }, FaultKind::KillCoordinator, 85);
+    check_survivors((1, None), FaultKind::SlowCoordinatorCpu { per_message: 2 * MS }, FaultKind::KillCoordinator, 85);
 }
 
 #[test]
 fn survivors_with_narrow_links_store_every_error_in_time() {
-    check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_000_000 }, FaultKind::KillCoordinator, 80);
+    let narrow = FaultKind::SlowCoordinatorLink { bytes_per_s: 1_000_000 };
+    each_seed(8, |seed| _ = check_survivors((seed, None), narrow, FaultKind::KillCoordinator, 80));
 }
 
+/// Only slow traces are paced. In the mix, three in five move at once, and fresh traces wait behind those for a moment.
 #[test]
 fn survivors_with_a_third_to_spare_take_over_from_a_loss_of_power_with_hardly_a_queue() {
-    let held =
-        check_survivors(FaultKind::SlowCoordinatorLink { bytes_per_s: 1_700_000 }, FaultKind::LoseCoordinator, 100);
-    assert!(held < 0.015, "{held}");
+    let roomy = FaultKind::SlowCoordinatorLink { bytes_per_s: 1_700_000 };
+    for (class, most_held) in [(Some(Class::Slow), 0.015), (None, 0.04)] {
+        let held = check_survivors((1, class), roomy, FaultKind::LoseCoordinator, 100);
+        assert!(held < most_held, "{held} for {class:?}");
+    }
 }

@@ -45,6 +45,12 @@ pub(crate) fn storm(offered_per_s: usize, kind: FaultKind) -> Scenario {
     }
 }
 
+/// Checks the seeds from 1 to `last`, side by side.
+pub(crate) fn each_seed(last: u64, check: impl Fn(u64) + Sync) {
+    let check = &check;
+    std::thread::scope(|scope| (1..=last).for_each(|seed| _ = scope.spawn(move || check(seed))));
+}
+
 /// The traces a second that are stored in the second half of the load. Each message costs the coordinator the same time.
 fn stored_per_s(offered_per_s: usize) -> usize {
     let scenario = storm(offered_per_s, FaultKind::SlowCoordinatorCpu { per_message: MS / 4 });
@@ -158,12 +164,26 @@ fn starved_tier(offered_per_s: usize, per_message: Time) -> Scenario {
     Scenario { export_wait: true, coordinators: 3, faults, ..storm }
 }
 
+/// The traces that a starved tier has yet to store once it has had the load's time, and twice the time that its work takes. That
+/// work is to read each trace's offer, and a piece for each of its visits.
+fn left_after_twice_the_work(seed: u64, offered_per_s: usize, per_message: Time) -> usize {
+    let scenario = Scenario { seed, ..starved_tier(offered_per_s, per_message) };
+    let messages = scenario.workload.requests * (1 + scenario.workload.visits.1) / scenario.coordinators;
+    let mut world = World::new(&scenario, None, None);
+    world.run_until(START + PERIOD + 2 * messages as Time * per_message);
+    scenario.workload.requests - world.oracle.revisions.len()
+}
+
 #[test]
 fn coordinators_that_fall_silent_in_turn_store_their_backlog_once_the_load_has_ended() {
-    let scenario = starved_tier(255, 3 * MS);
-    let mut world = World::new(&scenario, None, None);
-    world.run_until(START + 160 * SECOND);
-    assert_eq!(world.oracle.revisions.len(), scenario.workload.requests);
+    each_seed(3, |seed| assert_eq!(left_after_twice_the_work(seed, 255, 3 * MS), 0, "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the backlog")]
+fn known_issue_a_tier_that_is_hung_up_on_for_its_lateness_catches_up_in_twice_the_time_of_its_work() {
+    let left: usize = (1..=2).map(|seed| left_after_twice_the_work(seed, 50, 50 * MS)).sum();
+    assert_eq!(left, 0, "KNOWN ISSUE: the backlog outlasts its work");
 }
 
 /// The load is ten times what the tier can store, and one host's offers take a coordinator longer than agents usually wait.

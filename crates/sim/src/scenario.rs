@@ -290,6 +290,7 @@ impl Scenario {
             hops: [Hop::Direct].into_iter().chain(Hop::COMMON.into_iter().filter(|_| rng.random_bool(0.25))).collect(),
             named: *[0.0, 0.7, 1.0].choose(rng).expect("not empty"),
             flagged: if evicts && !overloaded { rng.random_range(0.02..0.6) } else { 0.7 },
+            class: None,
             refired,
             late,
             long,

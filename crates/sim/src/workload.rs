@@ -94,6 +94,8 @@ pub struct Workload {
     /// The share of calls that name the callee's service.
     pub named: f64,
     pub flagged: f64,
+    /// The class of every trigger, in place of a mix.
+    pub class: Option<Class>,
     /// The shares of flagged requests that have several triggers, and one that comes seconds late.
     pub refired: f64,
     pub late: f64,
@@ -162,7 +164,7 @@ impl Workload {
             let longest = if rng.random_bool(self.late) { 40 * SECOND } else { 150 * MS };
             let class = [Class::Slow, Class::Error, Class::Slow, Class::Error, Class::Manual][rng.random_range(0..5)];
             let place = if rng.random() { 0 } else { rng.random_range(0..steps.len()) };
-            steps[place].triggers.push((class, rng.random_range(0..longest)));
+            steps[place].triggers.push((self.class.unwrap_or(class), rng.random_range(0..longest)));
         }
         steps
     }

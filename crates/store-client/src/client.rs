@@ -15,7 +15,7 @@ use backtrail_model::{Attempt, Class, Refusal, RefusalReason, Text, TraceId};
 use backtrail_node::prometheus::{IntCounter, IntGauge};
 use backtrail_node::{Node, throttled};
 use backtrail_pack::{Directory, Effort, Packer};
-use backtrail_wire::store::{AwaitedHosts, SealResult, StoreReply, StoreRequest, Sync, Synced, Watched};
+use backtrail_wire::store::{AwaitedHosts, SealResult, StoreReply, StoreRequest, Sync, Synced, Unheard, Watched};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::{OptionFuture, join_all};
@@ -191,7 +191,7 @@ impl Shared {
             let (now, unix_us) = (Instant::now(), crate::unix_us());
             rate.decay(now);
             std::mem::swap(&mut requests, &mut self.inbox.lock());
-            let mut answers = Vec::new();
+            let (mut answers, mut last_unheard) = (Vec::new(), None);
             for request in requests.drain(..) {
                 let (trace, write) = match request {
                     StoreRequest::Seal(seal) => (seal.trace, Write::Seal(seal)),
@@ -212,8 +212,9 @@ impl Shared {
                         self.spawn(self.clone().rule(shards, decree));
                         continue;
                     }
-                    StoreRequest::Pending { query, pending } => {
+                    StoreRequest::Pending { query, pending, unheard } => {
                         answers.push((query, pending));
+                        last_unheard = Some(unheard).filter(|it| it.count > 0).or(last_unheard);
                         continue;
                     }
                 };
@@ -226,7 +227,7 @@ impl Shared {
                 let lane = &mut lanes[trace.shard(shards) as usize][usize::from(matches!(write, Write::Chunk(_)))];
                 lane.push(write, size, now, unix_us);
             }
-            self.answer(answers);
+            self.answer(answers, last_unheard.as_deref());
 
             // Traces are spread evenly over the coordinators.
             let coordinators = self.coordinators(shards);
@@ -396,14 +397,17 @@ impl Shared {
         self.spawn(async move { drop(peer.control.exchange(message, Duration::from_secs(2)).await) });
     }
 
-    fn answer(&self, answers: Vec<(u64, Option<AwaitedHosts>)>) {
+    fn answer(&self, answers: Vec<(u64, Option<AwaitedHosts>)>, unheard: Option<&Unheard>) {
+        let unheard = unheard.map(|unheard| bytes::Bytes::from(backtrail_wire::tagged::encode(unheard)));
         let mut batches = HashMap::<String, (Arc<Peer>, Vec<_>)>::default();
         for (query, pending) in answers {
             if let Some(peer) = self.askers.lock().remove(&query) {
                 batches.entry(peer.address.clone()).or_insert((peer, Vec::new())).1.push((query, pending));
             }
         }
-        batches.into_values().for_each(|(peer, batch)| self.tell(peer, Message::new(&Request::Answers(batch), [])));
+        batches
+            .into_values()
+            .for_each(|(peer, batch)| self.tell(peer, Message::new(&Request::Answers(batch), unheard.clone())));
     }
 
     /// Keeps one conversation going with each live store node, and begins it again if it ends.

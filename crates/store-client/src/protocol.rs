@@ -48,6 +48,7 @@ pub enum RequestOf<Inner> {
     /// The (query, trace) pairs that this node wants the coordinator to answer, once there are some.
     AwaitQueries { client: u64, name: Text, zone: Option<Text>, weight: u8, build: Build },
     /// Nothing. Each is (query, whether the trace is being collected). An empty list probes a connection.
+    /// A pack, if there is one, has the hosts that the coordinator has left `Unheard`.
     Answers(Vec<(u64, Option<AwaitedHosts>)>),
     /// With another request and its pack: the answer of the group's leader, which the caller does not reach.
     Relay(Group),

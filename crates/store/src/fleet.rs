@@ -15,6 +15,7 @@ mod inventory;
 mod ledger_tests;
 mod lessons;
 mod refused;
+mod revivable;
 mod sealers;
 mod thresholds;
 mod unnamed;
@@ -25,8 +26,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 pub use backtrail_api::Declaration;
 use backtrail_api::FleetHost;
 use backtrail_model::{
-    Cause, Class, Counts, Epoch, HostId, HostInfo, HostStatus, Ledger, RefusalReason, RefusedTriggers, RosterEntry,
-    Text, TraceId, Trigger, TriggerId,
+    Cause, Class, Counts, Epoch, HostId, HostInfo, HostStatus, Ledger, Rank, RefusalReason, RefusedTriggers,
+    RosterEntry, Text, TraceId, Trigger, TriggerId,
 };
 pub use backtrail_wire::store::EXPIRE_MS;
 use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
@@ -40,6 +41,7 @@ pub use self::format_3::FormerSync;
 use self::inventory::Inventory;
 use self::refused::Origin;
 pub use self::refused::{Filed, Refusals, Row, Sifted, sift};
+use self::revivable::Revivable;
 pub use self::thresholds::Thresholds;
 
 /// A host that has left or been removed is forgotten after this long. One that is only silent may still be serving.
@@ -141,7 +143,7 @@ impl Fleet {
         self.synced_unix_ms = unix_ms;
         self.make_room(&sync.registered);
         sync.registered.iter().for_each(|info| self.register(info));
-        sync.statuses.iter().for_each(|report| self.report(report));
+        sync.statuses.iter().for_each(|report| self.report(report, sync.keeps_removals));
         for &id in &sync.departed {
             self.deregister(id);
             self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
@@ -178,6 +180,14 @@ impl Fleet {
                 false => self.books.end((id, host.info.epoch), unix_ms, false),
             }
         }
+    }
+
+    /// Drops the statuses that would make a removal pass for a goodbye. Their triggers lie in the host's unknown stretch.
+    pub fn screen_statuses(&self, sync: &mut Sync) {
+        let is_removed = |host: &Host| host.deregistered && !host.has_said_goodbye(&self.books);
+        let stays_removed =
+            |host: &Host| is_removed(host) && sync.registered.iter().all(|it| it.name != host.info.name);
+        sync.statuses.retain(|report| sync.keeps_removals || !self.hosts.get(&report.host).is_some_and(stays_removed));
     }
 
     /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
@@ -270,7 +280,11 @@ impl Fleet {
         self.roster_changes += u64::from(before != Some(host.entry()));
     }
 
-    fn report(&mut self, &HostReport { host: id, epoch, ref status, ref open, unix_ms }: &HostReport) {
+    fn report(
+        &mut self,
+        &HostReport { host: id, epoch, ref status, ref open, unix_ms }: &HostReport,
+        keeps_removals: bool,
+    ) {
         let named = self.books.read_refusals((id, epoch), open);
         let Some(host) = self.hosts.get_mut(&id) else { return };
         let refused =
@@ -278,6 +292,9 @@ impl Fleet {
         if let Some((_, last)) = host.pools().find(|(pool, _)| *pool == epoch && self.books.is_open) {
             let counted = refused(status).saturating_sub(refused(last));
             self.books.unnamed.report((id, epoch), counted, named, self.synced_unix_ms);
+            if status.dropped_records > last.dropped_records {
+                self.books.accounts.entry((id, epoch)).or_default().note_drop(self.synced_unix_ms);
+            }
         }
         if let Some((_, last)) = host.lost.iter_mut().find(|(lost, _)| *lost == epoch) {
             if status.sequence > last.sequence {
@@ -290,8 +307,11 @@ impl Fleet {
             self.absences.hear(id, host, false, (self.clock_ms, self.synced_unix_ms));
             host.status = status.clone();
             (host.heard_clock_ms, host.reported_unix_ms) = (self.clock_ms, Some(self.synced_unix_ms));
-            self.roster_changes += u64::from(std::mem::take(&mut host.expired));
-            self.books.resume((id, epoch));
+            // A status may have been on its way for long, so only a registration brings back a host that has left.
+            if !(keeps_removals && host.deregistered) {
+                self.roster_changes += u64::from(std::mem::take(&mut host.expired));
+                self.books.resume((id, epoch));
+            }
             self.books.report((id, epoch), open, unix_ms);
         }
     }
@@ -361,7 +381,13 @@ impl Fleet {
 
     fn settle(&mut self, sequence: u64, outcome: ManualOutcome) {
         let Some((trace, trigger @ Trigger { class, .. })) = self.pending.remove(&sequence) else { return };
-        self.books.causes.remove(&sequence);
+        let cause = self.books.causes.remove(&sequence).unwrap_or_else(Cause::manual);
+        if matches!(outcome, ManualOutcome::Refused(_)) && trigger.rank() > Rank::Related {
+            self.books.revivable.keep(Revivable { trace, trigger, cause });
+        }
+        if self.books.revived.remove(&sequence) {
+            return;
+        }
         let counts = &mut self.api[class as usize];
         match outcome {
             // The ledger counts no baseline, but a lookup still says why its trace is absent.

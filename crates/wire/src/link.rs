@@ -93,6 +93,9 @@ pub enum ToCoordinator {
     Status {
         status: Box<HostStatus>,
         open: Box<OpenTriggers>,
+        /// Zero if the agent does not say.
+        #[serde(default, with = "backtrail_model::version::Since::<11>")]
+        made_at_ms: u64,
     },
     /// To every coordinator, every few seconds. Each answers with [`ToAgent::Thresholds`].
     Sketches(Vec<Sketch>),
@@ -184,6 +187,9 @@ pub struct Offer {
     pub is_pinned: bool,
     /// The hosts that the piece's trails name, each once.
     pub crumbs: SmallVec<[Crumb; 8]>,
+    /// The moment up to which `waited_ms` counts. Zero if the agent does not say.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub made_at_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

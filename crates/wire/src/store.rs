@@ -43,11 +43,24 @@ pub enum StoreRequest {
     Pending {
         query: u64,
         pending: Option<AwaitedHosts>,
+        unheard: Arc<Unheard>,
     },
 }
 
 /// For a trace that no host which answers has: some of the silent hosts that may. Empty while it is being collected.
 pub type AwaitedHosts = Vec<Text>;
+
+/// The hosts that may hold a trigger which they could not offer to a coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheard {
+    /// The last few to fall silent, each with the time of day since when, if that is known.
+    pub latest: Vec<(Text, Option<u64>)>,
+    pub count: usize,
+}
+
+impl Unheard {
+    pub const MOST_NAMED: usize = 8;
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreReply {
@@ -144,6 +157,9 @@ pub struct Sync {
     pub left_for_good: Vec<HostId>,
     #[serde(default, with = "backtrail_model::version::Since::<10>")]
     pub lessons: Vec<crate::routes::Lesson>,
+    /// A status in it does not undo its host's removal. Entries from before version 11 are applied as they always were.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub keeps_removals: bool,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,
@@ -176,7 +192,7 @@ pub struct HostReport {
     pub epoch: Epoch,
     pub status: HostStatus,
     pub open: OpenTriggers,
-    /// When it reached the coordinator, on the store's clock. Zero if the coordinator did not know that clock yet.
+    /// It counts every trigger from before this time on the store's clock. Zero if no such time is known.
     pub unix_ms: u64,
 }
 

@@ -1,4 +1,4 @@
-//! The last status of an epoch that a restore has ended.
+//! The last status of an epoch that a restore, or a second agent under the host's name, has ended.
 //!
 //! A restored pool cannot know what its old epoch reported after the copy was made. So it reports the copy's counts under
 //! that epoch, numbered just after the copy's last status. The store keeps whichever status is newer, and either one counts

@@ -4,6 +4,7 @@ use backtrail_model::TriggerId;
 use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 
 use super::Agent;
+use super::behind::LAST_CHANCE_MS;
 use super::links::Links;
 use super::pin::{Offered, Pending, Phase, Pin, Timer};
 use super::watch::LateLoss;
@@ -173,8 +174,9 @@ impl Agent {
             && pin.pending.iter().all(|pending| pending.offered)
             && pin.offered.is_none_or(|offered| usize::from(offered.link) != owner);
         if !has_it_already && !self.links[owner].window.has_room(pin.rank) {
-            self.links[owner].window.wait(pin.rank, pin.pending.first().map_or(0, |first| first.since_ms), hash);
-            return None;
+            let since_ms = pin.pending.first().map_or(0, |first| first.since_ms);
+            self.links[owner].window.wait(pin.rank, since_ms, hash);
+            return Some(since_ms + LAST_CHANCE_MS + 1).filter(|&stale_ms| now_ms < stale_ms);
         }
         let last = pin.offered.map(|offered| usize::from(offered.link));
         let leaves = leaves.or(last.filter(|&last| self.links.would_both_collect(last, owner, now_ms)));
@@ -205,7 +207,8 @@ impl Agent {
         let is_pinned = pin.paced.is_some();
         let mut offer = |reason, since_ms: u64| {
             let waited_ms = now_ms.saturating_sub(since_ms).try_into().unwrap_or(u32::MAX);
-            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned, crumbs: pin.learnt.crumbs[..].into() };
+            let crumbs = pin.learnt.crumbs[..].into();
+            let offer = Offer { trace: pin.trace, reason, waited_ms, is_pinned, crumbs, made_at_ms: now_ms };
             self.links[owner].out.push(ToCoordinator::Offer(Box::new(offer)));
             self.links[owner].window.note_sent();
         };

@@ -25,29 +25,16 @@ impl Agent {
             (self.totals.rewound_ms, self.totals.copy_ends_ms) = (now.ms, self.pool.log.newest_ms());
             self.processes().into_iter().for_each(|process| _ = self.visits.counts.remove(process));
         }
-        // The lost part of the pool may have reported its pending triggers, so they keep their IDs and their counts there.
-        if why != Renewal::Superseded {
-            self.close_epoch();
-            self.totals.former_epochs.push((self.totals.next_trigger, self.pool.epoch));
-        }
+        // The old epoch may have reported its pending triggers, so they keep their IDs and their counts there.
+        self.close_epoch();
+        self.totals.former_epochs.push((self.totals.next_trigger, self.pool.epoch));
         let pending = || self.pins.all.values().flat_map(|pin| &pin.pending);
         let mut start = 0;
         self.totals.former_epochs.retain(|&(end, _)| {
             let sequences = std::mem::replace(&mut start, end)..end;
             pending().any(|pending| sequences.contains(&pending.sequence))
         });
-        // The store keeps the old epoch's counts, so the new one begins with what has no reported outcome.
-        let mut ledger = Ledger::default();
-        for pending in pending().filter(|it| self.totals.former_epoch(it.sequence).is_none() && !it.cause.is_baseline())
-        {
-            ledger[pending.class as usize].fired += u64::from(pending.unsettled());
-        }
-        for refused in &self.reports.refusals {
-            let counts = &mut ledger[refused.class as usize];
-            counts.fired += u64::from(refused.count);
-            counts.refused[refused.reason as usize] += u64::from(refused.count);
-        }
-        (self.totals.ledger, self.changes.any) = (ledger, true);
+        (self.totals.ledger, self.changes.any) = (Ledger::default(), true);
         self.commit();
         self.pool.renew(epoch, now.ms);
     }

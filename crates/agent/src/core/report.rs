@@ -1,5 +1,6 @@
 //! What the agent says about itself: its registration, its status and its sketches.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use backtrail_model::version::Build;
@@ -17,7 +18,7 @@ const SKETCHES_MS: u64 = 1_000;
 /// A prime, since a clock's last digits may be zeros.
 const SEQUENCE_STEPS: u64 = 65_521;
 /// A status names this many pending triggers at most, and three times as many refused traces, in 2 MB together. Further
-/// pending triggers are only counted, and further refusals wait for the next status.
+/// pending triggers, of the lowest classes, are only counted, and further refusals wait for the next status.
 const MOST_LISTED: usize = 16_384;
 /// Of each class, as many refused traces wait to be named as the pool has traces, at about 500 bytes each.
 const POOL_BYTES_FOR_EACH_REFUSAL: usize = 512;
@@ -111,10 +112,12 @@ impl Agent {
     /// Leaves out the traces of the triggers below that sequence number. One that has repeats may have been settled in between.
     pub(super) fn open_triggers(&self, named_below: u64) -> OpenTriggers {
         let all = self.pins.on_offer().flat_map(|pin| pin.pending.iter().map(|pending| (pin.trace, pending)));
+        let mut all = Vec::from_iter(all.filter(|(_, it)| it.unsettled() > 0 && !it.cause.is_baseline()));
+        if all.len() > MOST_LISTED {
+            all.select_nth_unstable_by_key(MOST_LISTED, |(_, it)| (Reverse(it.class), it.sequence));
+        }
         let (mut pending, mut known) = (Vec::new(), Vec::new());
-        for (trace, it @ &Pending { sequence, class, .. }) in
-            all.filter(|(_, it)| it.unsettled() > 0 && !it.cause.is_baseline()).take(MOST_LISTED)
-        {
+        for (trace, it @ &Pending { sequence, class, .. }) in all.into_iter().take(MOST_LISTED) {
             match sequence < named_below && it.repeats == 0 {
                 true => known.push(sequence),
                 false => pending.push(PendingTrigger { trace, sequence, class, count: it.unsettled() }),
@@ -267,7 +270,7 @@ impl Agent {
         let (reports, link) = (&mut self.reports, &mut self.links[place]);
         (reports.status, reports.status_ms, reports.status_link) = (counts, Some(self.now.ms), Some(place));
         reports.resend = false;
-        link.out.push(ToCoordinator::Status { status, open });
+        link.out.push(ToCoordinator::Status { status, open, made_at_ms: self.now.ms });
         // News must not vanish into a paused coordinator, so it is followed up like an offer.
         if is_news {
             link.begin_expecting(self.now.ms);

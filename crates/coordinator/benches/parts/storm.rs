@@ -184,6 +184,7 @@ impl Storm {
                 reason,
                 waited_ms,
                 is_pinned: false,
+                made_at_ms: 0,
                 crumbs: request.neighbours(place).collect(),
             };
             self.links[visit.host].1.push(ToCoordinator::Offer(Box::new(offer)));

@@ -74,7 +74,14 @@ fn a_flood_of_slow_offers_is_bounded_and_displaces_no_error() {
         let (trace, reason) = ((number as u128).into(), OfferReason::Orphaned { trigger });
         offers.push(
             number,
-            Box::new(Offer { trace, reason, waited_ms: 0, is_pinned: false, crumbs: Default::default() }),
+            Box::new(Offer {
+                trace,
+                reason,
+                waited_ms: 0,
+                is_pinned: false,
+                crumbs: Default::default(),
+                made_at_ms: 0,
+            }),
         );
     }
     assert_eq!((offers.len(), offers.triggers.len()), (MOST_WAITING, MOST_WAITING));

@@ -71,6 +71,7 @@ impl Coordinator {
             }
         }
         let (host, Common { fleet, now, .. }) = (host?, &mut self.common);
+        self.last_reads.note_read(host, *now);
         self.stats.pieces += u64::from(read.pieces);
         self.stats.record_bytes += u64::from(read.record_bytes);
         if read.is_answering {
@@ -111,20 +112,19 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Notes(notes) => rounds.take_notes(fleet, host, &notes, *now),
-            ToCoordinator::Status { status, open } => {
-                let (epoch, unix_ms) = (fleet[host].info.epoch, store_clock.remote_us(*now, *now) / 1000);
-                self.report.add_status(HostReport {
-                    host: fleet[host].id,
-                    epoch,
-                    status: *status,
-                    open: *open,
-                    unix_ms,
-                });
+            ToCoordinator::Status { status, open, made_at_ms } => {
+                let (id, epoch) = (fleet[host].id, fleet[host].info.epoch);
+                let report = HostReport { host: id, epoch, status: *status, open: *open, unix_ms: 0 };
+                // A status with no time of its own was made after the pong before it, so the next one gets a recent pong.
+                if made_at_ms == 0 {
+                    fleet.send(host, ToAgent::Ping);
+                }
+                self.report.add_status(report, made_at_ms.max(fleet[host].clock.last_pong_ms));
             }
             ToCoordinator::FormerStatus(former) => {
                 let FormerStatus { epoch, status, open } = *former;
                 // Its counts are of an unknown time, so it does not shorten the stretch that the ledger calls unknown.
-                self.report.add_status(HostReport { host: fleet[host].id, epoch, status, open, unix_ms: 0 });
+                self.report.add_status(HostReport { host: fleet[host].id, epoch, status, open, unix_ms: 0 }, 0);
             }
             ToCoordinator::Sketches(sketches) => {
                 if let Some(thresholds) = self.merger.merge(&sketches, store_clock.remote_us(*now, *now) / 1000) {

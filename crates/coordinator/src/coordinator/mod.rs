@@ -9,6 +9,7 @@ mod names;
 mod report;
 mod tick;
 mod turns;
+mod unheard;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub struct Coordinator {
     /// Some trace has waited for the limit in this period.
     was_blocked: bool,
     links: Links,
+    last_reads: unheard::LastReads,
     limit: Limit,
     walks: Walks,
     room: Room,
@@ -91,6 +93,7 @@ impl Coordinator {
             lend_at: Instant::START,
             was_blocked: false,
             links: Links::default(),
+            last_reads: Default::default(),
             walks: Walks::default(),
             room: Room::default(),
             flood: Flood::default(),

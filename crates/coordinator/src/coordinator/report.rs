@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use backtrail_model::tier::Tier;
+use backtrail_model::version::Version;
 use backtrail_model::{Epoch, HostId, Refusal, ThresholdsToSave, TriggerId};
 use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
@@ -19,7 +20,9 @@ const MOST_LISTED: usize = 200_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Report {
-    statuses: BTreeMap<(HostId, Epoch), HostReport>,
+    /// Each with a time on its host's boot clock that it is no older than, or zero. They are dated as they are sent, since a
+    /// link's first status comes before that clock is known.
+    statuses: BTreeMap<(HostId, Epoch), (HostReport, u64)>,
     /// The pools whose refusals are in the sync that is in flight, and how many each has made.
     uncounted: Vec<(HostId, Epoch, u64)>,
     /// The earlier pools whose statuses are in that sync, and the number of each status.
@@ -39,11 +42,18 @@ pub(crate) struct Report {
     next_at: Instant,
 }
 
+/// A stock SDK may still have held the span of a request that failed shortly before the status was made.
+fn counted_until_unix_ms(report: &HostReport, made_at_ms: u64, common: &Common) -> Option<u64> {
+    let host = common.fleet.get(report.host).filter(|host| host.info.epoch == report.epoch && made_at_ms > 0)?;
+    let made_at = host.clock.earliest(made_at_ms, common.now).instant();
+    Some(common.store_clock.remote_us(made_at - host.export_delay(), common.now) / 1000)
+}
+
 impl Report {
-    pub(crate) fn add_status(&mut self, report: HostReport) {
+    pub(crate) fn add_status(&mut self, report: HostReport, made_at_ms: u64) {
         let key = (report.host, report.epoch);
-        if self.statuses.get(&key).is_none_or(|known| known.status.sequence <= report.status.sequence) {
-            self.statuses.insert(key, report);
+        if self.statuses.get(&key).is_none_or(|(known, _)| known.status.sequence <= report.status.sequence) {
+            self.statuses.insert(key, (report, made_at_ms));
         }
     }
 
@@ -87,15 +97,14 @@ impl Report {
         (self.is_in_flight, self.next_at) = (true, common.now + SYNC_EVERY);
         let unregistered = common.fleet.iter().map(|(_, host)| host).filter(|host| host.should_register());
         let fleet = &common.fleet;
-        let is_due = |&(id, _): &(HostId, Epoch), _: &mut HostReport| {
-            fleet.find(id).is_none_or(|host| !fleet[host].is_joining())
-        };
+        let is_due =
+            |&(id, _): &(HostId, Epoch), _: &mut _| fleet.find(id).is_none_or(|host| !fleet[host].is_joining());
         let mut waiting: Vec<_> = self.statuses.extract_if(.., is_due).map(|(_, report)| report).collect();
         // Hosts take turns, so that none is left out every time.
-        let first = waiting.partition_point(|report| report.host <= self.last_host);
+        let first = waiting.partition_point(|(report, _)| report.host <= self.last_host);
         waiting.rotate_left(first);
         let (mut statuses, mut listed) = (Vec::new(), 0);
-        for mut report in waiting {
+        for (mut report, made_at_ms) in waiting {
             if listed < MOST_LISTED {
                 let may_repeat = |host: &Host| host.info.epoch == report.epoch && host.departure.is_none();
                 if self.holds_back_refusals && fleet.get(report.host).is_some_and(may_repeat) {
@@ -104,9 +113,10 @@ impl Report {
                 }
                 listed += report.open.pending.len() + report.open.refused.len();
                 self.last_host = report.host;
+                report.unix_ms = counted_until_unix_ms(&report, made_at_ms, common).unwrap_or(0);
                 statuses.push(report);
             } else {
-                self.add_status(report);
+                self.add_status(report, made_at_ms);
             }
         }
         for HostReport { host, epoch, open, .. } in statuses.iter().filter(|report| !report.open.refused.is_empty()) {
@@ -139,6 +149,7 @@ impl Report {
             refusals: std::mem::take(&mut self.refusals),
             manual_outcomes: std::mem::take(&mut self.manual_outcomes),
             reserved: None,
+            keeps_removals: common.cluster_version > Version::FIRST,
             lessons: common.routes.take_unsaved(),
             left_for_good: vitals.goodbyes.iter().map(|&(id, ..)| id).filter(has_left_for_good).collect(),
             vitals,

@@ -33,6 +33,7 @@ impl Coordinator {
             self.limit.note_review(now - self.chores_at, self.stats.in_hand_bytes);
             self.chores_at = now + PERIOD;
             self.inherited.sort(&mut self.absences, &mut self.common);
+            self.common.unheard = self.last_reads.unheard(&self.common).into();
             self.do_chores();
             self.review_demand();
             self.announce_load();

@@ -249,6 +249,7 @@ mod tests {
             let (trigger, cause) = (Trigger { id, class, kind: 0, unix_us: 1 }, Cause::default());
             let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause, repeats: 0 });
             ToCoordinator::Offer(Box::new(Offer {
+                made_at_ms: 0,
                 trace,
                 reason,
                 waited_ms: 0,

@@ -16,6 +16,8 @@ const BLURRED: Micros = millis(250);
 pub(crate) struct RemoteClock {
     bounds: Option<Bounds>,
     wall: Option<Wall>,
+    /// What it read in its last pong, or zero.
+    pub last_pong_ms: u64,
 }
 
 /// How a host's wall clock stands to its boot clock.
@@ -63,6 +65,7 @@ impl RemoteClock {
         // Bounds that contradict each other show that a clock has stood still, as a paused virtual machine's may.
         let (least, most) = narrowed.filter(|(least, most)| least <= most).unwrap_or((least, most));
         self.bounds = Some(Bounds { least, most, measured_at: now });
+        self.last_pong_ms = remote_ms;
     }
 
     /// The agent dates its clock's steps, since a quiet link has no pongs and a new coordinator has seen none.

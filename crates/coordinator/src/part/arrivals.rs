@@ -9,7 +9,7 @@ use super::{Sender, Senders, Turn};
 use crate::fleet::Revisit;
 use crate::ids::HostIndex;
 use crate::intake::{Item, Share};
-use crate::time::{Instant, millis};
+use crate::time::{Instant, Micros, millis};
 use crate::trace::{Collection, Delivered, Effect, Phase, Shared};
 
 impl Claim {
@@ -25,7 +25,9 @@ impl Claim {
                     OfferReason::Fired { trigger, cause, repeats } => {
                         collection.add_trigger(trigger, cause, repeats.saturating_add(1), shared);
                     }
-                    OfferReason::Orphaned { trigger } => collection.add_trigger(trigger, Cause::default(), 0, shared),
+                    OfferReason::Orphaned { trigger } => {
+                        collection.add_trigger(trigger, Cause::forgotten(trigger), 0, shared)
+                    }
                     OfferReason::Late => {}
                     OfferReason::LateAndLost => collection.lose_late_work(host, shared),
                 }
@@ -49,6 +51,10 @@ impl Claim {
             other => matches!(other, Self::Manual(_)),
         }
     }
+}
+
+fn add_wait(offer: &mut Offer, wait: Micros) {
+    offer.waited_ms = offer.waited_ms.saturating_add((wait / millis(1)) as u32);
 }
 
 impl Turn<'_> {
@@ -78,7 +84,12 @@ impl Turn<'_> {
         });
     }
 
-    fn read_or_queue(&mut self, sender: Sender, offer: Box<Offer>) {
+    fn read_or_queue(&mut self, sender: Sender, mut offer: Box<Offer>) {
+        // Its time on the link counts too, but only as much as is certain, since a wait for a first export rests on it.
+        if offer.made_at_ms > 0 {
+            let made_by = self.shared.fleet[sender.host].clock.latest(offer.made_at_ms, self.shared.now);
+            add_wait(&mut offer, self.shared.now - made_by.instant());
+        }
         // A host that has told of lost work takes the next release for an answer, so nothing may overtake that.
         if (self.offers_left == 0 || self.budget.offers.len() > 0) && offer.reason != OfferReason::LateAndLost {
             return self.budget.offers.push((sender, self.shared.now), offer);
@@ -95,7 +106,7 @@ impl Turn<'_> {
                 giant.offers.push(((sender, came_at), offer));
             } else if !sender.is_replaced(&self.shared.fleet) {
                 self.offers_left -= 1;
-                offer.waited_ms = offer.waited_ms.saturating_add(((self.shared.now - came_at) / millis(1)) as u32);
+                add_wait(&mut offer, self.shared.now - came_at);
                 self.handle_offer(sender, offer);
             }
         }

@@ -33,9 +33,10 @@ impl Turn<'_> {
                 let pending = pending
                     .or((is_queued || self.table.draft(trace).is_some() || self.budget.offers.has_trigger_for(trace))
                         .then(Vec::new));
+                let unheard = shared.unheard.clone();
                 match pending.is_none() && !shared.fleet.is_listening(shared.now) {
                     true => shared.defer(Effect::Unanswered(query, trace)),
-                    false => shared.output.to_store.push(StoreRequest::Pending { query, pending }),
+                    false => shared.output.to_store.push(StoreRequest::Pending { query, pending, unheard }),
                 }
             }
         }

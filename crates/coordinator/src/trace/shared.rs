@@ -23,6 +23,7 @@ pub(crate) struct Common {
     pub now: Instant,
     pub fleet: Fleet,
     pub rounds: Rounds,
+    pub unheard: std::sync::Arc<backtrail_wire::store::Unheard>,
     pub routes: Arc<Routes>,
     /// The time of day that the store's nodes agree on. A coordinator's own wall clock dates nothing.
     pub store_clock: RemoteClock,

@@ -32,6 +32,8 @@ pub(crate) struct Triggers {
     heard: Heard,
     /// The count differs from the stored one.
     is_count_unstored: bool,
+    /// A stored note lacked its cause, which has now come.
+    has_found_a_cause: bool,
     /// How many of the notes are stored.
     stored: usize,
     /// Those from the query API that wait for this collection.
@@ -52,6 +54,7 @@ impl Triggers {
             count: TriggerCount::default(),
             heard: Heard::default(),
             is_count_unstored: false,
+            has_found_a_cause: false,
             stored: 0,
             manual: Vec::new(),
         }
@@ -133,7 +136,9 @@ impl Triggers {
 
     /// Whether a trigger is listed or counted here that the stored revision lacks. Being related is worth no revision.
     pub(crate) fn has_unstored(&self) -> bool {
-        self.is_count_unstored || self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
+        self.is_count_unstored
+            || self.has_found_a_cause
+            || self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
     }
 
     /// Goes on from the count of a stored revision.
@@ -173,7 +178,7 @@ impl Triggers {
     /// one trigger that matches it.
     fn add_note(&mut self, id: Option<TriggerId>, note: TriggerNote) {
         // An orphaned pin's offer knows the trigger but not its cause.
-        let is_blank = |note: &TriggerNote| note.cause == Cause::default();
+        let is_blank = |note: &TriggerNote| note.cause.is_forgotten();
         let matches = |known: &TriggerNote| {
             (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host)
                 && (known.cause == note.cause || is_blank(known) || is_blank(&note))
@@ -186,6 +191,7 @@ impl Triggers {
         if let Some(place) = known {
             self.ids[place] = id;
             if is_blank(&self.notes[place]) {
+                self.has_found_a_cause |= place < self.stored && !is_blank(&note);
                 self.notes[place] = note;
             }
         } else if self.notes.len() < TriggerNote::MOST_LISTED || is_first_of_category {

@@ -129,7 +129,7 @@ fn refusals_wait_on_their_host_while_the_store_has_no_room_for_them() {
         rig.is_behind_with_refusals = is_behind;
         rig.run(500);
         let open = Box::new(OpenTriggers { refused: refused.clone(), refusals_made: 8, ..OpenTriggers::default() });
-        rig.send(1, ToCoordinator::Status { status: Box::default(), open });
+        rig.send(1, ToCoordinator::Status { status: Box::default(), open, made_at_ms: 0 });
         rig.run(500);
         rig.reports.pop().map(|report| (report.open.refused.len(), report.open.refusals_made))
     });

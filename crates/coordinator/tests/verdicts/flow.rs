@@ -28,6 +28,7 @@ pub fn flood_of(rig: &mut Rig, class: Class, kind: u32, traces: std::ops::RangeI
             reason,
             waited_ms: 0,
             is_pinned: false,
+            made_at_ms: 0,
             crumbs: Default::default(),
         };
         rig.send(7, ToCoordinator::Offer(Box::new(offer)));

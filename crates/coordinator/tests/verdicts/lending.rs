@@ -72,6 +72,7 @@ impl Lender {
                 reason,
                 waited_ms: 900,
                 is_pinned: false,
+                made_at_ms: 0,
                 crumbs: Default::default(),
             };
             self.rig.send(7, ToCoordinator::Offer(Box::new(offer)));

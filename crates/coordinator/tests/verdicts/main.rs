@@ -33,6 +33,7 @@ mod silence;
 mod stalls;
 mod succession;
 mod timing;
+mod unreported;
 mod waiting;
 mod watch;
 mod witnesses;

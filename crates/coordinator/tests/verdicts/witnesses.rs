@@ -224,6 +224,7 @@ fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
             reason,
             waited_ms: 0,
             is_pinned: false,
+            made_at_ms: 0,
             crumbs: <_>::default(),
         };
         rig.send(0, ToCoordinator::Offer(Box::new(offer)));

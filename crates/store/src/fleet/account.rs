@@ -4,6 +4,8 @@ use backtrail_api::Stretch;
 use backtrail_model::{ByReason, Class, Counts, Ledger, OpenTriggers, PendingTrigger, RefusalReason};
 use serde::{Deserialize, Serialize};
 
+const MOST_DROPS: usize = 4;
+
 /// What the store knows of one pool's triggers, beyond the counts in its last status.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Account {
@@ -24,6 +26,9 @@ pub(super) struct Account {
     /// `pending` has each trigger of the last status whose sequence number is below this.
     #[serde(default, with = "backtrail_model::version::Since::<10>")]
     pub named_below: u64,
+    /// The times in which the pool's host dropped records, on which no rule could fire. Oldest first. No count depends on them.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub drops: Vec<Stretch>,
 }
 
 /// The pool was lost, or its host expired.
@@ -58,6 +63,16 @@ impl Account {
         let reported: Vec<_> = self.unreported.extract_if(.., |(sequence, _)| *sequence < next_sequence).collect();
         let found = former.into_iter().filter(|(_, is_stored)| *is_stored).map(|(trigger, _)| trigger.sequence);
         found.chain(reported.into_iter().map(|(sequence, _)| sequence)).for_each(|sequence| self.cover(sequence));
+    }
+
+    /// Records were dropped since the last status, and by this time. Too many stretches are joined, the oldest first.
+    pub fn note_drop(&mut self, to_unix_ms: u64) {
+        let joined = self.drops.pop_if(|last| self.reported_unix_ms <= Some(last.to_unix_ms));
+        let from_unix_ms = joined.map_or(self.reported_unix_ms, |last| last.from_unix_ms);
+        self.drops.push(Stretch { from_unix_ms, to_unix_ms });
+        if self.drops.len() > MOST_DROPS {
+            self.drops[0].from_unix_ms = self.drops.remove(0).from_unix_ms;
+        }
     }
 
     /// The pending triggers whose trace is not known to be stored.
@@ -97,6 +112,13 @@ impl Account {
     pub fn unknown(&self) -> Option<Stretch> {
         let end = self.end.filter(|end| !end.is_clean)?;
         Some(Stretch { from_unix_ms: self.reported_unix_ms, to_unix_ms: end.unix_ms })
+    }
+
+    /// When the pool ended, if it then had pending triggers that its status had no room to name.
+    pub fn unnamed_end_unix_ms(&self, reported: &Ledger) -> Option<u64> {
+        let end = self.end?;
+        let named: u64 = self.pending.iter().map(|(trigger, _)| u64::from(trigger.count)).sum();
+        (reported.iter().map(Counts::pending).fold(0, u64::saturating_add) > named).then_some(end.unix_ms)
     }
 
     pub fn correct(&self, reported: Ledger) -> Ledger {

@@ -10,7 +10,7 @@
 //! - A commit can be lost before it is counted, as in a restore. Once every shard has been read to its end, the origins'
 //!   earlier [`Claims`] stand for such commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Deref;
 
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::account::{Account, End};
 use super::refused::{Filed, Origin, Queue, Refusals, Refused, Row, Sifted, sift};
+use super::revivable::{Revivable, Revivables};
 use super::unnamed::Unnamed;
 use super::{Fleet, close};
 
@@ -44,6 +45,11 @@ pub struct Books {
     pub(super) causes: BTreeMap<u64, Cause>,
     refused: Queue,
     progress: Progress,
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub(super) revivable: Revivables,
+    /// The sequence numbers of the API's pending triggers that have had an outcome before.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub(super) revived: BTreeSet<u64>,
     /// A snapshot holds it last.
     #[serde(skip)]
     pub(crate) unnamed: Unnamed,
@@ -96,6 +102,16 @@ pub struct Answer {
     pub is_whole: bool,
 }
 
+impl Answer {
+    /// The traces of its commits. If one of the API's refusals came after its trace's commit, the answer does not say which, so
+    /// the traces of all those follow.
+    fn maybe_stored(&self, question: &Question) -> impl Iterator<Item = TraceId> {
+        let was_late = self.sifted.iter().flat_map(|sifted| sifted.0.keys()).any(|(origin, _)| *origin == API);
+        let late = question.refused.iter().filter(move |(_, row)| was_late && row.origin == API);
+        self.commits.iter().map(|(trace, _)| *trace).chain(late.map(|(_, row)| row.trace))
+    }
+}
+
 /// One question for each shard.
 #[derive(Clone, Debug)]
 pub struct Questions {
@@ -103,6 +119,7 @@ pub struct Questions {
     asked_at: Progress,
     /// For each shard, the number of the first refusal that was not considered for its question.
     ends: Vec<u64>,
+    revivable: Revivables,
 }
 
 /// A change to the books, which applies only to the state that it was made from.
@@ -114,6 +131,9 @@ pub struct Tally {
     stored: BTreeMap<Origin, Vec<(u64, Class)>>,
     /// The refused triggers that turned out to have a stored trace.
     overturned: Refusals,
+    /// The API's among them.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    revived: Vec<Revivable>,
 }
 
 impl Tally {
@@ -132,7 +152,10 @@ impl Tally {
 impl Questions {
     /// Makes a tally of each shard's answer, if it gave one. `None` if nothing would change.
     pub fn draw_up(self, answers: Vec<Option<Answer>>) -> Option<Tally> {
-        let Questions { asked_at: from, ends, .. } = self;
+        let Questions { asked_at: from, ends, by_shard, revivable } = self;
+        let answered =
+            by_shard.iter().zip(&answers).filter_map(|(question, answer)| Some((question, answer.as_ref()?)));
+        let revived = revivable.of(answered.flat_map(|(question, answer)| answer.maybe_stored(question)));
         let (mut to, mut stored, mut overturned) = (from.clone(), BTreeMap::<_, Vec<_>>::new(), Refusals::default());
         for ((shard, end), answer) in (0..).zip(ends).zip(answers) {
             let cursor = to.entry(shard).or_default();
@@ -148,7 +171,7 @@ impl Questions {
             }
         }
         // A tally that moves no cursor could be applied twice.
-        (to != from).then_some(Tally { from, to, stored, overturned })
+        (to != from).then_some(Tally { from, to, stored, overturned, revived })
     }
 }
 
@@ -285,7 +308,7 @@ impl Fleet {
                 by_shard[shard].refused.push((number, row));
             }
         }
-        Questions { by_shard, asked_at, ends }
+        Questions { by_shard, asked_at, ends, revivable: self.books.revivable.clone() }
     }
 
     pub fn claims(&self) -> Claims {
@@ -320,6 +343,7 @@ impl Fleet {
                 triggers.iter().for_each(|&(sequence, _)| self.settle(sequence, ManualOutcome::Stored));
             }
         }
+        self.revive(tally.revived);
         self.books.refused.drop_before(self.books.progress.values().map(|cursor| cursor.taken).min().unwrap_or(0));
         for ((origin, refused), count) in tally.overturned.0 {
             self.books.accounts.entry(origin).and_modify(|account| match refused {

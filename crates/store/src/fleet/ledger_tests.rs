@@ -271,3 +271,83 @@ fn a_trigger_that_is_refused_during_a_lookup_is_not_missed() {
         assert_ne!(Fleet::absences(locked, &[trace(0)]), [backtrail_api::Absence::Unknown]);
     }
 }
+
+/// A status that was made at 2 s, and has two pending triggers that it does not name.
+fn late_status(keeps_removals: bool) -> Sync {
+    let mut status = HostStatus { sequence: 2_000, ..HostStatus::default() };
+    status.ledger[Class::Slow as usize].fired = 2;
+    let report = HostReport { host: HostId::of("host"), epoch: Epoch(1), status, open: <_>::default(), unix_ms: 2_000 };
+    Sync { statuses: vec![report], keeps_removals, ..Sync::default() }
+}
+
+#[test]
+fn a_status_that_comes_after_its_hosts_removal_does_not_make_that_a_goodbye() {
+    for keeps_removals in [false, true] {
+        let (mut rig, mut late) = (Rig::new(), late_status(keeps_removals));
+        rig.report(1, &[0], &[]);
+        (0..20).for_each(|_| rig.sync(Sync::default()));
+        rig.fleet.remove_host(HostId::of("host"), rig.unix_ms);
+        rig.fleet.screen_statuses(&mut late);
+        rig.sync(late);
+        (0..=EXPIRE_MS / 1000).for_each(|_| rig.sync(Sync::default()));
+        let from_unix_ms = Some(if keeps_removals { 2_000 } else { 1_000 });
+        assert_eq!(rig.fleet.view(0).hosts[0].unknown, [backtrail_api::Stretch { from_unix_ms, to_unix_ms: 22_000 }]);
+        assert!(!rig.fleet.roster()[0].has_said_goodbye);
+    }
+}
+
+#[test]
+fn a_silence_begins_when_the_last_status_was_made_and_not_when_it_came() {
+    let mut rig = Rig::new();
+    (0..10).for_each(|_| rig.sync(Sync::default()));
+    rig.sync(late_status(true));
+    (0..20).for_each(|_| rig.sync(Sync::default()));
+    assert_eq!(rig.fleet.blind_spots(rig.unix_ms, 10_000).stretches[0].1.from_unix_ms, Some(2_000));
+}
+
+#[test]
+fn pending_triggers_that_a_lost_pool_never_named_are_a_blind_spot() {
+    let mut rig = Rig::new();
+    let until = |rig: &Rig| rig.fleet.blind_spots(rig.unix_ms, 10_000).unnamed_refusals_until_unix_ms;
+    rig.sync(late_status(true));
+    assert_eq!(until(&rig), None);
+    rig.register(2);
+    assert_eq!(until(&rig), Some(3_000));
+}
+
+#[test]
+fn a_refused_manual_trigger_is_handed_out_again_once_its_trace_is_stored_and_counts_once() {
+    for is_stored_first in [false, true] {
+        let mut rig = Rig::new();
+        rig.fleet.trigger(trace(0), &[], 7, 123);
+        let (_, trigger) = rig.fleet.pending[&7];
+        let end = |outcome| Sync { manual_outcomes: vec![(trigger.id, outcome)], ..Sync::default() };
+        for is_commit in [is_stored_first, !is_stored_first] {
+            match is_commit {
+                true => rig.commit(0, "other"),
+                false => rig.sync(end(ManualOutcome::Refused(RefusalReason::NotFound))),
+            }
+            let tally = rig.ask().unwrap();
+            rig.fleet.tally(tally);
+        }
+        let handed_out = Dispatcher::default().answer(&rig.fleet, &Sync::default(), 0).manual;
+        assert_eq!(Vec::from_iter(handed_out.iter().map(|manual| manual.trigger)), [trigger]);
+        rig.sync(end(ManualOutcome::Merged));
+        let counts = rig.fleet.view(0).api[Class::Manual as usize];
+        assert_eq!((counts, rig.fleet.pending.len()), (Counts { fired: 1, merged: 1, ..Counts::default() }, 0));
+    }
+}
+
+#[test]
+fn the_time_in_which_a_host_dropped_records_is_a_blind_spot() {
+    let mut rig = Rig::new();
+    for second in 2..=62 {
+        let mut sync = late_status(true);
+        let HostReport { status, unix_ms, .. } = &mut sync.statuses[0];
+        (status.sequence, status.dropped_records, *unix_ms) = (second, second / 10, second * 1000 - 100);
+        rig.sync(sync);
+    }
+    let stretches = rig.fleet.blind_spots(rig.unix_ms, 100_000).stretches;
+    let times = Vec::from_iter(stretches.iter().map(|(_, it)| (it.from_unix_ms.unwrap(), it.to_unix_ms)));
+    assert_eq!(times, [(58_900, 60_000), (48_900, 50_000), (38_900, 40_000), (8_900, 30_000)]);
+}

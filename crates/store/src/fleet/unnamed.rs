@@ -4,13 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use backtrail_api::{BlindSpots, SILENT_AFTER_MS, Stretch};
+use backtrail_model::HostStatus;
+use backtrail_wire::store::Unheard;
 use serde::{Deserialize, Serialize};
 
 use super::refused::Origin;
 use super::{Fleet, Host};
 
 /// An answer lists this many stretches, and counts the rest.
-const MOST_LISTED: usize = 8;
+const MOST_LISTED: usize = Unheard::MOST_NAMED;
 
 /// The refusals that are counted, and that no shard can file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,11 +51,12 @@ impl Fleet {
     /// Those that ended within the last `retention_ms`.
     pub fn blind_spots(&self, unix_ms: u64, retention_ms: u64) -> BlindSpots {
         let is_recent = |time_ms: u64| unix_ms.saturating_sub(time_ms) <= retention_ms;
-        let silence = |host: &Host| {
+        let silence = |id, host: &Host| {
             let is_silent = !host.has_departed() && self.clock_ms - host.heard_clock_ms > SILENT_AFTER_MS;
-            is_silent.then_some(Stretch { from_unix_ms: host.reported_unix_ms, to_unix_ms: unix_ms })
+            let from_unix_ms = self.books.accounts.get(&(id, host.info.epoch)).and_then(|it| it.reported_unix_ms);
+            is_silent.then_some(Stretch { from_unix_ms, to_unix_ms: unix_ms })
         };
-        let mut stretches = Vec::new();
+        let (mut stretches, mut unnamed_ends) = (Vec::new(), Vec::new());
         for (&id, host) in &self.hosts {
             // An expired host may still be serving, so its stretch has not ended.
             let of_pool = |(epoch, _)| {
@@ -61,12 +64,18 @@ impl Fleet {
                     (self.books.unknown((id, epoch))?, epoch == host.info.epoch && host.may_be_serving());
                 Some(if goes_on { Stretch { to_unix_ms: unix_ms, ..stretch } } else { stretch })
             };
-            let all = host.pools().filter_map(of_pool).chain(silence(host));
+            let unnamed_end = |(epoch, status): (_, &HostStatus)| {
+                self.books.accounts.get(&(id, epoch))?.unnamed_end_unix_ms(&status.ledger)
+            };
+            unnamed_ends.extend(host.pools().filter_map(unnamed_end));
+            let accounts = host.pools().filter_map(|(epoch, _)| self.books.accounts.get(&(id, epoch)));
+            let drops = accounts.flat_map(|account| account.drops.iter().copied());
+            let all = host.pools().filter_map(of_pool).chain(drops).chain(silence(id, host));
             stretches.extend(all.filter(|it| is_recent(it.to_unix_ms)).map(|stretch| (&host.info.name, stretch)));
         }
         stretches.sort_by_key(|(_, stretch)| Reverse((stretch.to_unix_ms, stretch.from_unix_ms)));
         let Unnamed { owed, lost_unix_ms } = &self.books.unnamed;
-        let unnamed = owed.values().map(|(_, unix_ms)| *unix_ms).chain(*lost_unix_ms);
+        let unnamed = owed.values().map(|(_, unix_ms)| *unix_ms).chain(*lost_unix_ms).chain(unnamed_ends);
         let unnamed = unnamed.chain(self.books.has_dropped_refusals().then_some(unix_ms)).max();
         BlindSpots {
             stretch_count: stretches.len(),

@@ -5,8 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use backtrail_api::{Absence, BlindSpots, Unavailable};
+use backtrail_api::{Absence, BlindSpots, Stretch, Unavailable};
 use backtrail_model::TraceId;
+use backtrail_wire::store::Unheard;
 use futures::future::join_all;
 
 use super::Context;
@@ -59,11 +60,12 @@ impl Context {
         fleet_patience: Duration,
     ) -> Result<Vec<Absence>, Unavailable> {
         let (lacks_coordinator, asks_nobody) = (self.lacks_coordinator(), self.notes.coordinator_count() == 0);
+        let asked_unix_ms = self.now_us() / 1000;
         let collected = self.notes.are_collected(traces, coordinator_patience).await;
         let pending = |collected: &Collected| match collected {
             Collected::Yes(hosts) if hosts.is_empty() => Absence::Pending,
             Collected::Yes(hosts) => Absence::Awaiting(hosts.clone()),
-            Collected::No | Collected::CannotKnow => Absence::Unknown,
+            Collected::No(_) | Collected::CannotKnow => Absence::Unknown,
         };
         let mut absences: Vec<_> = collected.iter().map(pending).collect();
         if absences.iter().all(is_pending) {
@@ -98,8 +100,12 @@ impl Context {
                     "this node waits for a coordinator to confirm that it is the store's only one",
                 ));
             }
-            if *absence == Absence::Unknown && *blind_spots != BlindSpots::default() {
-                *absence = Absence::UnknownDespite(blind_spots.clone());
+            let mut blind_spots = blind_spots.clone();
+            if let Collected::No(unheard) = collected {
+                unheard.iter().for_each(|unheard| add_unheard(&mut blind_spots, unheard, asked_unix_ms));
+            }
+            if *absence == Absence::Unknown && blind_spots != BlindSpots::default() {
+                *absence = Absence::UnknownDespite(blind_spots);
             }
         }
         Ok(absences)
@@ -132,6 +138,18 @@ impl Context {
         fill(&mut absences, &noted);
         Ok(absences)
     }
+}
+
+/// Gives each host a stretch up to `unix_ms`, unless it has one.
+fn add_unheard(spots: &mut BlindSpots, unheard: &Unheard, unix_ms: u64) {
+    for (host, from_unix_ms) in unheard.latest.iter().rev().cloned() {
+        if !spots.stretches.iter().any(|(known, stretch)| *known == host && stretch.to_unix_ms >= unix_ms) {
+            spots.stretches.insert(0, (host, Stretch { from_unix_ms, to_unix_ms: unix_ms }));
+            spots.stretch_count += 1;
+        }
+    }
+    spots.stretches.truncate(Unheard::MOST_NAMED);
+    spots.stretch_count = spots.stretch_count.max(unheard.count);
 }
 
 /// Takes what `found` explains of the traces that are still unexplained.

@@ -88,7 +88,8 @@ impl Context {
                 plain(self.notes.await_queries(client, name, zone, weight, build, self.now_us()).await)
             }
             Request::Answers(answers) => {
-                self.notes.take_answers(answers);
+                let unheard = packs.first().map(|pack| backtrail_wire::tagged::decode(pack)).transpose();
+                self.notes.take_answers(answers, unheard.map_err(unavailable)?.unwrap_or_default());
                 plain(())
             }
             Request::AwaitDraftQuestions { client } => {
@@ -211,6 +212,7 @@ impl Context {
         let propose = async |sync| replica.propose_as(leader, replica.command(&Note::Sync(sync), Bytes::new())?).await;
         let unix_ms = self.now_us() / 1000;
         Dispatcher::screen_goodbyes(&replica.fleet.lock().fleet, &mut sync);
+        replica.fleet.lock().fleet.screen_statuses(&mut sync);
         if replica.fleet.lock().fleet.has_new_pool(&sync) {
             let _registering = self.registering.lock().await;
             // The log may still hold a registration whose request was given up. An empty sync is applied after it.

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use backtrail_model::version::Build;
 use backtrail_model::{Class, HostId, Refusal, RefusalReason, Text, TraceId};
-use backtrail_wire::store::AwaitedHosts;
+use backtrail_wire::store::{AwaitedHosts, Unheard};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 /// Takes the answer for each place in a batch of queries.
-type Asker = mpsc::UnboundedSender<(u64, Option<AwaitedHosts>)>;
+type Asker = mpsc::UnboundedSender<(u64, Option<AwaitedHosts>, Arc<Unheard>)>;
 
 /// Refusals are kept in two generations of this many. When the newer is full, the older is forgotten.
 const GENERATION: usize = 1_800_000;
@@ -36,7 +36,8 @@ type Refusals = HashMap<TraceId, (Class, RefusalReason, HostId)>;
 #[derive(Debug, PartialEq, Eq)]
 pub enum Collected {
     Yes(AwaitedHosts),
-    No,
+    /// With the hosts that each coordinator could not hear.
+    No(Vec<Arc<Unheard>>),
     CannotKnow,
 }
 
@@ -158,10 +159,13 @@ impl Notes {
         self.coordinators.lock().get_mut(&client).map(|known| std::mem::take(&mut known.queries)).unwrap_or_default()
     }
 
-    pub fn take_answers(&self, answers: Vec<(u64, Option<AwaitedHosts>)>) {
+    pub fn take_answers(&self, answers: Vec<(u64, Option<AwaitedHosts>)>, unheard: Arc<Unheard>) {
         let waiting = self.waiting.lock();
         for (query, pending) in answers {
-            waiting.range(..=query).next_back().map(|(first, asker)| asker.send((query - first, pending)));
+            waiting
+                .range(..=query)
+                .next_back()
+                .map(|(first, asker)| asker.send((query - first, pending, unheard.clone())));
         }
     }
 
@@ -186,25 +190,27 @@ impl Notes {
             asked += 1;
         }
         let (mut collected, mut awaited) = (vec![None; traces.len()], vec![asked; traces.len()]);
+        let mut all_unheard = vec![Vec::new(); traces.len()];
         let mut open = if asked == 0 { 0 } else { traces.len() };
         let all = async {
             while open > 0
-                && let Some((place, pending)) = answers.recv().await
+                && let Some((place, pending, unheard)) = answers.recv().await
             {
                 if let Some(left) = awaited.get_mut(place as usize).filter(|left| **left > 0) {
                     *left = if pending.is_some() { 0 } else { *left - 1 };
                     collected[place as usize] = pending;
+                    all_unheard[place as usize].extend((unheard.count > 0).then_some(unheard));
                     open -= usize::from(*left == 0);
                 }
             }
         };
         timeout(patience, all).await.ok();
-        let conclude = |answer| match answer {
+        let conclude = |(answer, unheard)| match answer {
             (Some(hosts), _) => Collected::Yes(hosts),
-            (None, 0) => Collected::No,
+            (None, 0) => Collected::No(unheard),
             (None, _) => Collected::CannotKnow,
         };
-        collected.into_iter().zip(awaited).map(conclude).collect()
+        collected.into_iter().zip(awaited).zip(all_unheard).map(conclude).collect()
     }
 }
 

@@ -329,3 +329,15 @@ async fn an_expired_trace_reads_expired_once_every_replica_has_been_rebuilt() {
     }
     assert_eq!(cluster.read(0, trace, "1").await, state("expired"));
 }
+
+#[tokio::test]
+async fn unknown_names_the_hosts_that_a_coordinator_does_not_hear() {
+    let cluster = Cluster::start(1, |_| {}).await;
+    let mut writer = cluster.writer();
+    writer.report("host", 1, OpenTriggers::default()).await;
+    let unheard = backtrail_wire::store::Unheard { latest: vec![("host".into(), Some(1_000))], count: 1 };
+    writer.unheard.send_replace(unheard.into());
+    let body = cluster.answer(0, &format!("/api/v1/traces/{}", TraceId::from(1))).await.1;
+    let said = json!([body["state"], body["unreported"][0]["host"], body["unreported_count"]]);
+    assert_eq!(said, json!(["unknown", "host", 1]));
+}

@@ -147,16 +147,18 @@ async fn the_roster_and_manual_triggers_outlive_every_node_and_absences_are_expl
 }
 
 #[tokio::test]
-async fn the_ledger_counts_each_first_revision_once_with_no_report_and_whichever_nodes_die() {
+async fn the_ledger_counts_each_trace_once_with_no_report_and_whichever_nodes_die() {
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     for node in 0..3 {
         for sequence in 10 * node as u64..10 * (node as u64 + 1) {
             let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence };
             let stored_by = Some(StoredBy { id, class: Class::Slow });
-            let winner = Seal { stored_by, ..writer.seal() };
+            // Every other trace is a baseline at first, so its second revision names the trigger.
+            let [first, second] = [0, 1].map(|parity| stored_by.filter(|_| sequence % 2 == parity));
+            let winner = Seal { stored_by: first, ..writer.seal() };
             let loser = Seal { trace: winner.trace, stored_by, ..writer.seal() };
-            for seal in [winner.clone(), winner, loser.clone(), Seal { base: 1, ..loser }] {
+            for seal in [winner.clone(), winner, loser.clone(), Seal { base: 1, stored_by: second, ..loser }] {
                 writer.commit(seal).await;
             }
         }

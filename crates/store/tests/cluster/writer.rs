@@ -8,7 +8,7 @@ use backtrail_model::{
 };
 use backtrail_node::{Node, NodeConfig, Role};
 use backtrail_store_client::StoreClient;
-use backtrail_wire::store::{HostReport, SealResult, StoreReply, StoreRequest, Sync};
+use backtrail_wire::store::{HostReport, SealResult, StoreReply, StoreRequest, Sync, Unheard};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tokio::sync::{mpsc, watch};
@@ -28,13 +28,15 @@ impl Writer {
     pub fn new(stores: &[String]) -> Self {
         let nodes = [(); 2].map(|()| Node::new(&NodeConfig::default(), Role::Coordinator).unwrap());
         let ((sender, replies), collecting) = (mpsc::unbounded_channel(), watch::Sender::new(Some(false)));
+        let unheard = watch::Sender::default();
         let [(client, listener), (rival, rival_listener)] = nodes.each_ref().map(|node| {
             let (client, replies) = StoreClient::start(stores, node);
-            let listening = listen(client.clone(), replies, sender.clone(), collecting.subscribe());
+            let listening =
+                listen(client.clone(), replies, sender.clone(), collecting.subscribe(), unheard.subscribe());
             (client, AbortOnDropHandle::new(tokio::spawn(listening)))
         });
         let ([node, _], _listeners) = (nodes, [listener, rival_listener]);
-        Self { node, client, replies, rival, collecting, _listeners, next: 1, stored: BTreeMap::new() }
+        Self { node, client, replies, rival, collecting, unheard, _listeners, next: 1, stored: BTreeMap::new() }
     }
 }
 
@@ -44,13 +46,16 @@ async fn listen(
     mut replies: mpsc::UnboundedReceiver<Vec<StoreReply>>,
     others: mpsc::UnboundedSender<StoreReply>,
     collecting: watch::Receiver<Option<bool>>,
+    unheard: watch::Receiver<Arc<Unheard>>,
 ) {
     while let Some(batch) = replies.recv().await {
         for reply in batch {
             match (reply, *collecting.borrow()) {
-                (StoreReply::IsPending { query, .. }, Some(is_pending)) => {
-                    client.send(StoreRequest::Pending { query, pending: is_pending.then(Vec::new) })
-                }
+                (StoreReply::IsPending { query, .. }, Some(is_pending)) => client.send(StoreRequest::Pending {
+                    query,
+                    pending: is_pending.then(Vec::new),
+                    unheard: unheard.borrow().clone(),
+                }),
                 (StoreReply::IsPending { .. }, None) => {}
                 (reply, _) => drop(others.send(reply)),
             }
@@ -88,6 +93,7 @@ pub struct Writer {
     rival: StoreClient,
     /// What both say when they are asked whether they are collecting a trace. With `None` they do not answer.
     pub collecting: watch::Sender<Option<bool>>,
+    pub unheard: watch::Sender<Arc<Unheard>>,
     _listeners: [AbortOnDropHandle<()>; 2],
     pub next: u64,
     /// Each acknowledged trace, and the name of the span that won.

@@ -69,7 +69,7 @@ fn a_roll_call_pins_its_traces_though_its_answer_has_to_wait() {
 }
 
 #[test]
-fn only_a_shedding_coordinators_stale_slow_triggers_are_refused_for_want_of_a_window() {
+fn a_shedding_coordinators_slow_triggers_are_refused_after_a_second_for_want_of_a_window() {
     let mut rig = Rig::new(16 << 20);
     (1..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
     let triggers = Vec::from_iter((0..2 * OFFER_WINDOW).map(|trace| fired(100 + trace, Class::Error)));
@@ -91,13 +91,24 @@ fn only_a_shedding_coordinators_stale_slow_triggers_are_refused_for_want_of_a_wi
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a trigger waits for its offer")]
-fn known_issue_a_trigger_in_an_overload_is_offered_or_refused_in_time_for_its_pins() {
+fn a_trigger_in_an_overload_is_offered_or_refused_in_time_for_its_pins() {
     let mut rig = Rig::new(16 << 20);
     (1..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
     let triggers = Vec::from_iter((1..=OFFER_WINDOW + 1).map(|trace| fired(trace, Class::Slow)));
     rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
     rig.wait(2_000);
     let handled = rig.offers().len() + rig.refused(Class::Slow, RefusalReason::Overload) as usize;
-    assert_eq!(handled, triggers.len(), "KNOWN ISSUE: a trigger waits for its offer");
+    assert_eq!(handled, triggers.len(), "a trigger waits for its offer");
+}
+
+#[test]
+fn the_backlog_of_an_outage_is_not_refused_for_want_of_a_window() {
+    let mut rig = Rig::new(16 << 20);
+    (0..LINKS).for_each(|link| rig.agent.link_down(rig.now, link));
+    let triggers = Vec::from_iter((1..=2 * OFFER_WINDOW).map(|trace| fired(trace, Class::Slow)));
+    rig.ingest(Batch { triggers: &triggers, ..Batch::new(PROCESS) });
+    rig.wait(5_000);
+    rig.agent.link_up(rig.now, 0);
+    rig.wait(5_000);
+    assert_eq!(rig.counts(Class::Slow).pending(), 2 * OFFER_WINDOW);
 }

@@ -7,6 +7,7 @@ mod full_rings;
 mod handover;
 mod history;
 mod kills;
+mod ledger;
 mod lost_entries;
 mod notes;
 mod offers;

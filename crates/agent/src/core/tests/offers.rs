@@ -268,7 +268,7 @@ fn refused_triggers_are_reported() {
     rig.wait(1_000);
     let [(status, refusals)] = rig
         .take(|_, message| match message {
-            ToCoordinator::Status { status, open } => {
+            ToCoordinator::Status { status, open, .. } => {
                 Some((status.clone(), open.refused.iter().map(|one| one.on(HostId::of("host"))).collect::<Vec<_>>()))
             }
             _ => None,

@@ -57,6 +57,14 @@ pub struct Host {
     /// While there is a list, roll calls wait in it, as those of a long replay wait behind asks.
     pub holds_back_roll_calls: Option<Vec<ToAgent>>,
     pub is_short_of_pins: bool,
+    /// A host that is short of pins is crowded in any case.
+    pub is_crowded: bool,
+    /// Its offers say that an earlier coordinator has pinned the trace on every host.
+    pub offers_as_pinned: bool,
+    /// Its offers were made this long before they are read.
+    pub offer_age_ms: u64,
+    /// The visits that each of its answers tells of.
+    pub visits_in_an_answer: u32,
     pub dropped_links_ms: Option<u64>,
     pub is_rejected: bool,
     pub has_evicted: bool,
@@ -114,7 +122,8 @@ impl Rig {
     }
 
     fn send_offer(&mut self, host: usize, reason: OfferReason, waited_ms: u32) {
-        let offer = Offer { trace: self.trace, reason, waited_ms, is_pinned: false, crumbs: Default::default() };
+        let (is_pinned, made_at_ms) = (self.hosts[host].offers_as_pinned, self.now_ms - self.hosts[host].offer_age_ms);
+        let offer = Offer { trace: self.trace, reason, waited_ms, is_pinned, crumbs: Default::default(), made_at_ms };
         self.send(host, ToCoordinator::Offer(Box::new(offer)));
     }
 
@@ -220,6 +229,7 @@ impl Rig {
         let declines = is_full && call.asked.iter().any(|batch| !batch.is_empty());
         host.declined_ms = declines.then_some(self.now_ms).or(host.declined_ms);
         let (has_kept_accepted_watches, declined_at_ms) = (!host.has_forgotten_endings, host.declined_ms);
+        let (visits, is_crowded) = (host.visits_in_an_answer, host.is_crowded || is_short_of_pins);
         let dropped_links_at_ms = host.dropped_links_ms;
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
         self.send(
@@ -228,7 +238,7 @@ impl Rig {
                 round: call.round,
                 alerts,
                 recalled,
-                visits: 0,
+                visits,
                 hits,
                 losses,
                 watch_ms: if declines { 0 } else { 60_000 },
@@ -236,7 +246,7 @@ impl Rig {
                 has_kept_accepted_watches,
                 declined_at_ms,
                 is_short_of_pins,
-                is_crowded: is_short_of_pins,
+                is_crowded,
                 dropped_links_at_ms,
                 cursors,
                 evicted,
