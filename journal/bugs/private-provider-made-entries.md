@@ -12,3 +12,6 @@ A visit that began under that same span is passed over, so that jobs under one h
 **Test.** `test_work_under_the_spans_of_a_private_provider_stays_in_its_requests_visit`, and its twin in Node, failed without the fix.
 
 **Cost.** One insertion and one removal in a small map for each visit.
+
+**The same kind.** Another tester found untrue gaps under a pickled or spread copy of a span's context, which has no place either. This fix covers that while the visit is open.
+Afterwards nothing leads from the copy to its visit: `test_known_issue_late_work_under_a_copy_of_a_spans_context_names_its_visit`.

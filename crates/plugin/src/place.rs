@@ -106,6 +106,8 @@ pub struct Marks {
     /// The number and address of its last call, which is the one that a response answers.
     call: Option<(u32, String)>,
     is_recorded: bool,
+    /// A forked child is ending the span, which its parent may record too.
+    is_moved: bool,
 }
 
 pub struct Place {
@@ -234,11 +236,12 @@ impl Place {
         self.marks().visit.as_ref().is_some_and(|visit| !visit.is_ours())
     }
 
-    /// Moves such a span to a visit of the child's.
+    /// Moves such a span to a visit of the child's, where it is recorded as a child of itself.
     pub fn leave_parent(&self, name: &str, start_unix_ns: u64, origin: &Arc<Origin>, outlet: FindOutlet<'_>) {
         let moved = self.enter(Some(Work { operation: name, unix_ns: start_unix_ns, origin: Some(origin) }), outlet);
         let marks = &mut *self.marks();
         (marks.visit, marks.call) = (moved.map(|(visit, _)| visit), None);
+        marks.is_moved = true;
     }
 
     /// Whether the agent will take the span for failed, even without a [`Fault`].
@@ -260,6 +263,11 @@ impl Place {
         let marks = &mut *self.marks();
         let Some(visit) = marks.visit.as_ref().filter(|_| !marks.is_recorded) else { return };
         marks.is_recorded = true;
+        let moved = || {
+            let (id, kind) = (visit.new_span_id(), Some(Kind::Internal));
+            Finished { id, parent: span.id, is_parent_remote: false, kind, ..*span }
+        };
+        let span = if marks.is_moved { &moved() } else { span };
         let status = if marks.is_excused { Status::Unset } else { span.status };
         match marks.fault.take().filter(|fault| fault.overrides_status || status == Status::Unset) {
             Some(fault) => {

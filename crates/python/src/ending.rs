@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use backtrail_plugin::{Kind, lock};
+use pyo3::exceptions::PySystemExit;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
@@ -24,11 +25,12 @@ pub fn settle(
     let (py, tracer, place) = (span.py(), content.tracer.get(), content.place.get());
     let (hub, is_request) = (tracer.hub(), place.inner.is_request());
     let processor = hub.processor.bind(py);
-    let error = error
+    let mut error = error
         .or_else(|| handled_exception(py).map(Bound::unbind))
         .filter(|error| older.is_none_or(|older| !older.is(error)));
     place.inner.end();
     if place.inner.is_inherited() {
+        error.take_if(|error| is_clean_exit(error.bind(py)));
         let (name, origin) = (values::name(content.name.bind(py)), tracer.fresh_origin(py)?);
         let name = name.to_string_lossy();
         hub.with_outlet(py, |outlet| place.inner.leave_parent(&name, content.start_ns, &origin, outlet))?;
@@ -49,6 +51,11 @@ pub fn settle(
         )
     };
     Ok(is_request && may_stream()? && processor.call_method1(intern!(py, "keep"), (span,))?.is_truthy()?)
+}
+
+fn is_clean_exit(error: &Bound<'_, PyAny>) -> bool {
+    let is_success = |code: Bound<'_, PyAny>| code.is_none() || code.extract::<i64>().is_ok_and(|code| code == 0);
+    error.is_instance_of::<PySystemExit>() && error.getattr("code").is_ok_and(is_success)
 }
 
 /// Takes the response's headers off a client's span, where the stock instrumentation has put them for the plug-in.

@@ -3,6 +3,7 @@
 
 const { SpanKind, diag, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
+const { IDLE_PROCESSOR, keepProviders, onceProviderIsDue } = require("./exporterless.js");
 const { watchGlobals } = require("./globals.js");
 const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
@@ -37,7 +38,7 @@ const { watchUntraced } = require("./untraced.js");
 
 /** @type {Map<Provider, ReturnType<typeof join>>} A provider that has been replaced stays, since its tracers are still in use. */
 const joined = new Map();
-let hasUnjoined = false;
+let [hasUnjoined, lacksProvider] = [false, false];
 const skippers = new WeakSet();
 
 /**
@@ -70,7 +71,7 @@ function join(provider, { recorder, link }) {
   let isAlone = others.length === 0;
   const countLoss = () => link.countLoss();
   // The stamp comes before every exporter, and the record after whatever the application's processors change.
-  active._spanProcessors.unshift({ onStart() {}, onEnd: guarded((span) => recorder.stamp(span), countLoss), async forceFlush() {}, async shutdown() {} });
+  active._spanProcessors.unshift({ ...IDLE_PROCESSOR, onEnd: guarded((span) => recorder.stamp(span), countLoss) });
   /** @type {Exporting} */
   const own = {
     onStart: guarded((span, context) => recorder.onStart(span, context), countLoss),
@@ -88,13 +89,13 @@ function join(provider, { recorder, link }) {
 }
 
 /**
- * @param {Provider} first
+ * @param {Provider["_resource"]} resource The process's own.
  * @param {() => boolean} seesCalls
  * @returns {Recording}
  */
-function beginRecording(first, seesCalls) {
-  const [seesWork, onAgent] = [() => !hasUnjoined && !losesJobs(), () => joined.forEach((tell) => tell())];
-  const link = new Link(agentAddress(), { origin: originOf(first._resource, { name: "" }), seesCalls, seesWork, onAgent });
+function beginRecording(resource, seesCalls) {
+  const [seesWork, onAgent] = [() => !lacksProvider && !hasUnjoined && !losesJobs(), () => joined.forEach((tell) => tell())];
+  const link = new Link(agentAddress(), { origin: originOf(resource, { name: "" }), seesCalls, seesWork, onAgent });
   watchRequests();
   return { recorder: new Recorder(link, seesCalls), link };
 }
@@ -136,14 +137,22 @@ function start() {
       hasUnjoined = true;
       return process.emitWarning("backtrail-opentelemetry is off: it needs a tracer provider of OpenTelemetry SDK 2.x or 3.x");
     }
-    installed ??= beginRecording(provider, () => propagators.seesCalls());
+    installed ??= beginRecording(provider._resource, () => propagators.seesCalls());
     const onAgent = join(provider, installed);
     joined.set(provider, onAgent);
+    lacksProvider = false;
     if (installed.link.hasMetAgent()) onAgent();
     // The propagator must be patched before it extracts the first request, whether it is set before or after this.
     propagators.seesCalls();
   };
-  watchGlobals(onProvider, () => installed && propagators.seesCalls());
+  const checkProvider = () => {
+    if (installed || hasUnjoined) return;
+    process.emitWarning("backtrail-opentelemetry records nothing: the SDK has registered no tracer provider, as with OTEL_TRACES_EXPORTER=none");
+    lacksProvider = true;
+    installed = beginRecording(Object({ getRawAttributes: () => [["service.name", process.env.OTEL_SERVICE_NAME]] }), () => propagators.seesCalls());
+  };
+  keepProviders();
+  watchGlobals(onProvider, () => (installed ? propagators.seesCalls() : onceProviderIsDue(guarded(checkProvider, countLoss))));
 }
 
 exports.start = start;

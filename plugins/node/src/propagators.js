@@ -57,7 +57,12 @@ class Propagators {
    * @returns {boolean} Whether it is, or holds, the W3C propagator.
    */
   #patch(propagator) {
-    if (propagator._propagators) return propagator._propagators.map((inner) => this.#patch(inner)).includes(true);
+    if (propagator._propagators) {
+      const injects = propagator._propagators.map((inner) => this.#patch(inner) && inner.inject);
+      // Each W3C propagator in a list would count a call, though only the last one's headers leave.
+      propagator._propagators = propagator._propagators.filter((inner, place) => inner._propagators || !injects.includes(inner.inject, place + 1));
+      return injects.some(Boolean);
+    }
     /** @type {Propagator} */
     const prototype = Object.getPrototypeOf(propagator);
     if (!propagator.fields?.().includes("traceparent") || propagator.inject !== prototype.inject) return false;

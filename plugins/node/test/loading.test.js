@@ -112,3 +112,33 @@ for (const [name, again] of [
     assert.deepEqual(found, [...Array(2).fill([true, "span", undefined]), ...Array(2).fill([true, "entry", "end 2"])]);
   });
 }
+
+test("an SDK whose exporter is turned off still records, and exports nothing", async () => {
+  const { lines, posted } = await runAlone(`
+    process.env.OTEL_TRACES_EXPORTER = "none";
+    require("../src/register.js");
+    const sdk = new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false });
+    sdk.start();
+    require("@opentelemetry/api").trace.getTracer("").startSpan("job").end();
+    sdk.shutdown();`);
+  assert.deepEqual([lines.at(-1)?.name, posted], ["job", []]);
+});
+
+test("a server whose SDK has registered no provider warns, and does not vouch", async () => {
+  const { stdout, posted } = await runAlone(`
+    process.on("warning", ({ message }) => console.log(message));
+    require("../src/register.js");
+    require("@opentelemetry/api").propagation.setGlobalPropagator(new (require("@opentelemetry/core").W3CTraceContextPropagator)());
+    const server = http.createServer((_, response) => response.end()).unref().listen(0, "127.0.0.1", () => fetch("http://127.0.0.1:" + server.address().port));`);
+  assert.ok(stdout.includes("no tracer provider") && posted.length > 0);
+});
+
+test("a propagator that is listed twice makes one call", async () => {
+  const { lines } = await runAlone(`
+    require("../src/register.js");
+    const [{ ROOT_CONTEXT, propagation, trace }, core] = [require("@opentelemetry/api"), require("@opentelemetry/core")];
+    const propagator = new core.CompositePropagator({ propagators: [1, 2].map(() => new core.W3CTraceContextPropagator()) });
+    new (require("@opentelemetry/sdk-trace-node").NodeTracerProvider)().register({ propagator });
+    propagation.inject(trace.setSpan(ROOT_CONTEXT, trace.getTracer("").startSpan("job")), {});`);
+  assert.equal(lines.filter((line) => stampOf(line).includes("\ncall ")).length, 1);
+});

@@ -1,5 +1,6 @@
 """Processes that install the plug-in more than once, or that run inside a server which embeds Python."""
 
+import pickle
 import subprocess
 import sys
 import threading
@@ -7,10 +8,10 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
-from conftest import outlines
+from conftest import KnownIssue, outlines
 from opentelemetry import propagate
 from opentelemetry.sdk.trace import TracerProvider
-from opentelemetry.trace import SpanKind
+from opentelemetry.trace import NonRecordingSpan, SpanKind, set_span_in_context
 
 from backtrail_opentelemetry.link import Link
 
@@ -90,3 +91,41 @@ def test_work_under_the_spans_of_a_private_provider_stays_in_its_requests_visit(
         sdk.tracer.start_span("call", kind=SpanKind.CLIENT).end()
     request = [["note", "begin entry"], ["span"], ["note", "call request"], ["entry", "end 3"]]
     assert outlines(sdk) == [*request, ["note", "begin entry"], ["top", "end 1"]]
+
+
+FORKING = """
+import os, sys
+from opentelemetry.trace import SpanKind
+install(provider)
+with provider.get_tracer("").start_as_current_span("job", kind=SpanKind.CONSUMER):
+    os.waitpid(os.fork() or sys.exit(%d), 0)
+"""
+
+
+@pytest.mark.parametrize(("code", "status"), [(0, 0), (1, 2)])
+def test_a_forked_child_that_exits_through_its_parents_span_records_a_span_of_its_own(sdk, code, status):
+    run(FORKING % code)
+    parent, child = sorted((span for span in sdk.recorded() if "name" in span), key=lambda span: "parentSpanId" in span)
+    assert child["spanId"] != parent["spanId"] == child["parentSpanId"]
+    assert (parent["status"]["code"], child["status"]["code"]) == (0, status)
+
+
+def test_a_propagator_that_is_listed_twice_makes_one_call(sdk, monkeypatch):
+    monkeypatch.setenv("OTEL_PROPAGATORS", "tracecontext,baggage,tracecontext")
+    span = 'provider.get_tracer("").start_as_current_span("job")'
+    run(f"from opentelemetry.propagate import inject\ninstall(provider)\nwith {span}: inject({{}})")
+    assert outlines(sdk)[-1] == ["entry", "end 2"]
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="nothing leads from the copy to a visit that has ended")
+def test_known_issue_late_work_under_a_copy_of_a_spans_context_names_its_visit(sdk):
+    def work():
+        copy = NonRecordingSpan(pickle.loads(pickle.dumps(request.get_span_context())))
+        sdk.tracer.start_span("work", set_span_in_context(copy)).end()
+
+    with sdk.tracer.start_as_current_span("request") as request:
+        work()
+    work()
+    assert outlines(sdk)[1:3] == [["span"], ["entry", "end 2"]]
+    if outlines(sdk)[3] != ["note", "begin inner"]:
+        raise KnownIssue

@@ -8,11 +8,13 @@ import time
 
 from opentelemetry import propagate
 from opentelemetry.context import Context
+from opentelemetry.propagators.composite import CompositePropagator
 from opentelemetry.propagators.textmap import TextMapPropagator
 from opentelemetry.sdk.trace import SpanProcessor, Tracer
 from opentelemetry.trace import Link as SpanLink
 from opentelemetry.trace import NonRecordingSpan, set_span_in_context
 from opentelemetry.trace import Span as AnySpan
+from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
 from . import _native, clients, decisions, exporters, handoffs, outcome, patches, tracers
 from .guard import guarded, suppress
@@ -250,10 +252,19 @@ class Processor(SpanProcessor):
         """Calls made by other propagators alone cannot be counted, so spans then get no visit."""
         textmap = propagate.get_global_textmap()
         if textmap is not self._textmap:
+            _drop_repeats(textmap)
             self._sees_calls, self._textmap = "traceparent" in textmap.fields, textmap
             if not self._sees_calls:
                 _log.warning("Backtrail cannot prove traces complete unless OTEL_PROPAGATORS includes tracecontext")
         return self._sees_calls
+
+
+def _drop_repeats(textmap: TextMapPropagator) -> None:
+    """Each W3C propagator in a list would count a call, though only the last one's headers leave."""
+    if isinstance(textmap, CompositePropagator):
+        inner = list(textmap._propagators)
+        earlier = [place for place, each in enumerate(inner) if type(each) is TraceContextTextMapPropagator][:-1]
+        textmap._propagators = [each for place, each in enumerate(inner) if place not in earlier]
 
 
 def _under(span: AnySpan) -> Context:
