@@ -1,13 +1,17 @@
 //! A store node's slices, one in each file.
 //!
 //! Fine slices are the coordinators' own. A coarse one is the sum of the fine ones in its period, and outlasts them. Files are not
-//! synced: one that a crash has damaged is deleted when it is read, and fetched again from another node.
+//! synced: one that a crash has damaged is deleted when it is read, and fetched again from another node. A slice that
+//! the disk refuses waits in memory.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Cursor, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use backtrail_model::rates::INTERVAL_MS;
@@ -23,18 +27,26 @@ const FINE_NEEDED_MS: u64 = 2 * COARSE_MS;
 /// Added to the reports of a slice whose time has passed twice, so that the marked version replaces every other.
 const PASSED_TWICE: u64 = 1 << 40;
 const BLOCK_BYTES: u64 = 4096;
+const MOST_UNSAVED_BYTES: u64 = 64 << 20;
 
+#[derive(Default)]
 pub(super) struct Folder {
     dir: PathBuf,
     files: Mutex<BTreeMap<Period, Held>>,
     /// By their length, the time before which slices have been deleted. They are not fetched again.
     floors: Mutex<BTreeMap<u64, u64>>,
+    /// Slices that begin before this time have found no room in memory either. They are fetched again once the disk takes any.
+    shed_before_ms: AtomicU64,
+    /// Of the slices that other nodes have listed and that this one would keep, the one that ends first.
+    oldest_listed: Mutex<Option<Period>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 struct Held {
     reports: u64,
     bytes: u64,
+    /// The content, while it is in no file.
+    unsaved: Option<Bytes>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -43,13 +55,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Folder {
     pub fn open(dir: PathBuf) -> Self {
-        let folder = Self { dir, files: Mutex::default(), floors: Mutex::new([(FINE_MS, 0), (COARSE_MS, 0)].into()) };
+        let folder = Self { dir, floors: Mutex::new([(FINE_MS, 0), (COARSE_MS, 0)].into()), ..Self::default() };
         for entry in fs::read_dir(&folder.dir).into_iter().flatten().flatten() {
             let name = entry.file_name();
             let numbers: Option<Vec<u64>> = name.to_string_lossy().split('-').map(|it| it.parse().ok()).collect();
             match (numbers.as_deref(), entry.metadata()) {
                 (Some(&[length_ms, start_unix_ms, reports]), Ok(file)) => {
-                    folder.note(Period { length_ms, start_unix_ms }, Held { reports, bytes: file.len() });
+                    folder
+                        .note(Period { length_ms, start_unix_ms }, Held { reports, bytes: file.len(), unsaved: None });
                 }
                 _ => drop(fs::remove_file(entry.path())),
             }
@@ -57,22 +70,22 @@ impl Folder {
         folder
     }
 
-    fn path(&self, Period { length_ms, start_unix_ms }: Period, held: Held) -> PathBuf {
+    fn path(&self, Period { length_ms, start_unix_ms }: Period, held: &Held) -> PathBuf {
         self.dir.join(format!("{length_ms}-{start_unix_ms}-{}", held.reports))
     }
 
     /// Of two versions, the one with fewer reports is deleted.
     fn note(&self, period: Period, new: Held) {
         let mut files = lock(&self.files);
-        let held = files.entry(period).or_insert(new);
+        let held = files.entry(period).or_insert(new.clone());
         if held.reports != new.reports {
             let worse = if held.reports < new.reports { std::mem::replace(held, new) } else { new };
-            fs::remove_file(self.path(period, worse)).ok();
+            fs::remove_file(self.path(period, &worse)).ok();
         }
     }
 
-    fn remove(&self, period: Period, held: Held) {
-        lock(&self.files).extract_if(period..=period, |_, present| *present == held).for_each(drop);
+    fn remove(&self, period: Period, held: &Held) {
+        lock(&self.files).extract_if(period..=period, |_, present| present.reports == held.reports).for_each(drop);
         fs::remove_file(self.path(period, held)).ok();
     }
 
@@ -86,35 +99,77 @@ impl Folder {
     /// Whether a version with this many reports would be kept.
     pub fn wants(&self, period: Period, reports: u64) -> bool {
         let is_better = lock(&self.files).get(&period).is_none_or(|held| held.reports < reports);
-        is_better && lock(&self.floors).get(&period.length_ms).is_some_and(|&floor| period.start_unix_ms >= floor)
+        is_better && period.start_unix_ms >= self.shed_before_ms.load(Relaxed) && self.would_keep(period)
     }
 
+    fn would_keep(&self, period: Period) -> bool {
+        lock(&self.floors).get(&period.length_ms).is_some_and(|&floor| period.start_unix_ms >= floor)
+    }
+
+    pub fn note_listed(&self, periods: impl Iterator<Item = Period>) {
+        let mut oldest = lock(&self.oldest_listed);
+        *oldest = periods.chain(*oldest).filter(|&it| self.would_keep(it)).min_by_key(|it| (it.end_unix_ms(), *it));
+    }
+
+    pub fn oldest_listed(&self) -> Option<Period> {
+        lock(&self.oldest_listed).filter(|&period| self.would_keep(period))
+    }
+
+    /// The slice can be read at once, and [`Self::save`] gives it a file.
     pub fn put(&self, bytes: &[u8]) -> io::Result<()> {
         let Coverage { period, reports, .. } = Slice::read(Cursor::new(bytes), |_| false)?.coverage;
         if self.wants(period, reports) {
-            let (held, unfinished) = (Held { reports, bytes: bytes.len() as u64 }, self.dir.join("unfinished"));
-            fs::create_dir_all(&self.dir)?;
-            fs::write(&unfinished, bytes)?;
-            fs::rename(unfinished, self.path(period, held))?;
-            self.note(period, held);
+            self.note(
+                period,
+                Held { reports, bytes: bytes.len() as u64, unsaved: Some(Bytes::copy_from_slice(bytes)) },
+            );
         }
         Ok(())
     }
 
-    /// `None` if the slice is absent or cannot be read.
-    fn with_file<T>(&self, period: Period, read: impl FnOnce(File) -> io::Result<T>) -> Option<T> {
-        // The file is opened under the lock, since a better version deletes it.
-        let (held, file) = lock(&self.files).get(&period).map(|&held| (held, File::open(self.path(period, held))))?;
-        let result = file.and_then(read);
-        if result.as_ref().is_err_and(|error| matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound)) {
-            tracing::warn!(path = %self.path(period, held).display(), "a file of rates is damaged, and will be fetched again");
-            self.remove(period, held);
+    /// Writes the slices that are only in memory. If the disk refuses, the oldest of those beyond their bound are dropped.
+    pub fn save(&self) -> io::Result<()> {
+        let unsaved = |(&period, held): (&Period, &Held)| Some((period, held.unsaved.clone()?, held.clone()));
+        let mut unsaved = Vec::from_iter(lock(&self.files).iter().filter_map(unsaved));
+        unsaved.sort_by_key(|(period, ..)| Reverse(period.start_unix_ms));
+        let (mut result, mut waiting_bytes) = (Ok(()), 0);
+        for (period, content, held) in unsaved {
+            result = result.and_then(|()| self.write(period, &held, &content));
+            waiting_bytes += if result.is_ok() { 0 } else { held.bytes };
+            if waiting_bytes > MOST_UNSAVED_BYTES {
+                self.remove(period, &held);
+                self.shed_before_ms.fetch_max(period.start_unix_ms + 1, Relaxed);
+            }
         }
-        result.ok()
+        result
     }
 
+    fn write(&self, period: Period, held: &Held, content: &[u8]) -> io::Result<()> {
+        let unfinished = self.dir.join("unfinished");
+        fs::create_dir_all(&self.dir)?;
+        fs::write(&unfinished, content)?;
+        fs::rename(unfinished, self.path(period, held))?;
+        if let Some(present) = lock(&self.files).get_mut(&period).filter(|present| present.reports == held.reports) {
+            present.unsaved = None;
+        }
+        self.shed_before_ms.store(0, Relaxed);
+        Ok(())
+    }
+
+    /// `None` if the slice is absent or cannot be read.
     pub fn read(&self, period: Period, is_wanted: impl Fn(&str) -> bool) -> Option<Slice> {
-        self.with_file(period, |file| Slice::read(file, is_wanted))
+        // The file is opened under the lock, since a better version deletes it.
+        let open = |held: &Held| (held.clone(), File::open(self.path(period, held)));
+        let (held, file) = lock(&self.files).get(&period).map(open)?;
+        let result = match &held.unsaved {
+            Some(content) => Slice::read(Cursor::new(content), is_wanted),
+            None => file.and_then(|file| Slice::read(file, is_wanted)),
+        };
+        if result.as_ref().is_err_and(|error| matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound)) {
+            tracing::warn!(path = %self.path(period, &held).display(), "a file of rates is damaged, and will be fetched again");
+            self.remove(period, &held);
+        }
+        result.ok()
     }
 
     /// A sound copy of the slice, for another node.
@@ -169,7 +224,7 @@ impl Folder {
             for (&period, held) in files.iter().filter(|(period, _)| period.length_ms == length_ms) {
                 let is_spare = period.end_unix_ms().saturating_add(needed_ms) < now_unix_ms;
                 if period.start_unix_ms < floor || bytes > budget_bytes && is_spare {
-                    self.remove(period, *held);
+                    self.remove(period, held);
                     bytes -= on_disk(held);
                     floor = floor.max(period.end_unix_ms());
                 }

@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const POLLS_PER_COMPARISON: [u64; 2] = [10, 120];
 /// With a sound clock, the newest slice has ended within this time of the present.
 const CLOCKS_AGREE_MS: u64 = 2 * FINE_MS;
+/// With no fault, a slice is here within this time of its end.
+const LATENESS_MS: u64 = 5_000;
 const RECENT_MS: u64 = 3_600_000;
 /// One poll fetches this many slices from a node at most, and one answer stops after this many bytes.
 const READ_AT_ONCE: usize = 256;
@@ -111,7 +113,7 @@ impl Api {
             let rolled_up = rates.folder.roll_up(now_unix_ms);
             // A node that has not measured its disk yet gives it no capacity.
             rates.folder.prune(now_unix_ms, expired_unix_ms, if budget_bytes == 0 { u64::MAX } else { budget_bytes });
-            rolled_up
+            rates.folder.save().and(rolled_up)
         };
         blocking(tidy).await.unwrap_or_else(warn);
     }
@@ -127,7 +129,7 @@ impl Api {
             return Some(since_unix_ms);
         }
         let rates = self.rates.clone();
-        blocking(move || rates.folder.mark_passed_twice(since_unix_ms))
+        blocking(move || rates.folder.mark_passed_twice(since_unix_ms).and_then(|()| rates.folder.save()))
             .await
             .map_err(warn)
             .err()
@@ -138,6 +140,7 @@ impl Api {
     async fn fetch_rates(&self, holders: Holders, listings: Vec<Listing>) -> bool {
         let mut best = BTreeMap::<Period, (u64, u64)>::new();
         for Listing { holder, slices } in listings {
+            self.rates.folder.note_listed(slices.iter().map(|&(period, _)| period));
             for (period, reports) in slices.into_iter().filter(|&(it, reports)| self.rates.folder.wants(it, reports)) {
                 best.entry(period).and_modify(|it| *it = (reports, holder).max(*it)).or_insert((reports, holder));
             }
@@ -151,7 +154,8 @@ impl Api {
             let slices =
                 self.ask_holders::<Vec<Bytes>>(holders, SliceQuestion::Read { holder, periods }).await.concat();
             let (rates, is_empty) = (self.rates.clone(), slices.is_empty());
-            let saved = blocking(move || slices.iter().try_for_each(|slice| rates.folder.put(slice))).await;
+            let keep = move || slices.iter().try_for_each(|slice| rates.folder.put(slice)).and(rates.folder.save());
+            let saved = blocking(keep).await;
             has_any |= saved.map_err(warn).is_ok() && !is_empty;
         }
         has_any

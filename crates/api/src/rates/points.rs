@@ -12,6 +12,7 @@ use backtrail_query::{Bounds, Terms};
 use backtrail_wire::inquiry::Period;
 use serde_json::{Value, json};
 
+use super::LATENESS_MS;
 use super::folder::{COARSE_MS, FINE_MS, Folder};
 use crate::error::Failure;
 use crate::json::time_us;
@@ -35,6 +36,9 @@ pub(crate) async fn rates(api: State<Api>, mut params: Params) -> Result<Json<Va
     let step_ms = params.duration_ns("step")?.map(|ns| (ns / MS).max(1).next_multiple_of(FINE_MS));
     let last_ms = end_ms.unwrap_or(u64::MAX).min(params.now_unix_ns / MS);
     let range = start_ms.unwrap_or(last_ms.saturating_sub(DEFAULT_RANGE_MS))..end_ms.unwrap_or(u64::MAX);
+    // Points reach to the last interval that is due, whether or not this node has it.
+    let due_ms = (params.now_unix_ns / MS).saturating_sub(LATENESS_MS) / FINE_MS * FINE_MS;
+    let owed = api.store.expired_before_unix_us() / 1000..due_ms;
     params.finish()?;
     if range.start > range.end {
         return Err(Failure::bad("start is after end"));
@@ -47,7 +51,7 @@ pub(crate) async fn rates(api: State<Api>, mut params: Params) -> Result<Json<Va
     let operation = operation.map(|name| api.rates.key.operation(&backtrail_rules::name(name.as_bytes())));
     let (rates, selection) = (api.rates.clone(), Selection { service, operation });
     let _admission = api.scheduler.admit().await?;
-    blocking(move || selection.points(&rates.folder, range, step_ms)).await.map(Json)
+    blocking(move || selection.points(&rates.folder, range, owed, step_ms)).await.map(Json)
 }
 
 impl Api {
@@ -63,7 +67,14 @@ impl Api {
 }
 
 impl Selection {
-    fn points(&self, folder: &Folder, range: Range<u64>, step_ms: Option<u64>) -> Result<Value, Failure> {
+    /// `owed` is the time for which the cluster may have rates.
+    fn points(
+        &self,
+        folder: &Folder,
+        range: Range<u64>,
+        owed: Range<u64>,
+        step_ms: Option<u64>,
+    ) -> Result<Value, Failure> {
         let [fine, coarse] = [FINE_MS, COARSE_MS].map(|length| folder.list(length, 0..u64::MAX));
         let fine_since_ms = fine.first().map_or(u64::MAX, |(period, _)| period.start_unix_ms);
         // The oldest coarse slice tells of an earlier time only if some of its fine ones are gone.
@@ -71,19 +82,27 @@ impl Selection {
             let within = fine.iter().take_while(|(it, _)| it.start_unix_ms < period.end_unix_ms());
             within.map(|(_, reports)| reports).sum::<u64>() < reports
         });
-        let start_ms = range.start.max(outlasting.map_or(u64::MAX, |(it, _)| it.start_unix_ms).min(fine_since_ms));
+        let held_since_ms = outlasting.map_or(u64::MAX, |(it, _)| it.start_unix_ms).min(fine_since_ms);
+        let lacked = folder.oldest_listed().filter(|period| period.end_unix_ms() <= held_since_ms);
+        let since_ms = lacked.map_or(held_since_ms, |period| period.start_unix_ms);
+        // A node that knows of no slice cannot tell when the counting began.
+        let start_ms = range.start.max(if since_ms == u64::MAX { owed.start } else { since_ms });
         let newest = fine.last().or(coarse.last());
-        let end_ms = range.end.min(newest.map_or(0, |(period, _)| period.end_unix_ms()));
+        let end_ms = range.end.min(newest.map_or(0, |(period, _)| period.end_unix_ms()).max(owed.end));
         let length_ms = end_ms.saturating_sub(start_ms);
         let fitting = STEPS_MS.into_iter().find(|step_ms| length_ms / step_ms < MOST_POINTS[0]);
         let step_ms = step_ms.or(fitting).unwrap_or(STEPS_MS[STEPS_MS.len() - 1]);
-        let step_ms = if start_ms < fine_since_ms { step_ms.next_multiple_of(COARSE_MS) } else { step_ms };
+        let step_ms = if start_ms < fine_since_ms && (outlasting.is_some() || length_ms / step_ms > MOST_POINTS[1]) {
+            step_ms.next_multiple_of(COARSE_MS)
+        } else {
+            step_ms
+        };
         if length_ms / step_ms > MOST_POINTS[1] {
             return Err(Failure::bad(format!("that would be over {} points: give a longer step", MOST_POINTS[1])));
         }
         let starts = (start_ms / step_ms * step_ms..end_ms).step_by(step_ms as usize).filter(|_| length_ms > 0);
         let point = |start_ms: u64| {
-            let times = start_ms..(start_ms + step_ms).min(newest.map_or(0, |(period, _)| period.end_unix_ms()));
+            let times = start_ms..start_ms + step_ms;
             let slices = match step_ms.is_multiple_of(COARSE_MS) {
                 true => covering(folder, times.clone()),
                 false => folder.list(FINE_MS, times.clone()),

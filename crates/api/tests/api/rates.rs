@@ -35,6 +35,11 @@ fn offer(node: &Node, coordinators: Vec<Vec<Slice>>) {
     }));
 }
 
+/// The parameter for the end of the ten seconds with this number.
+fn through(number: u64) -> String {
+    format!("end={}", jiff::Timestamp::from_millisecond(slice(number, 0).coverage.period.end_unix_ms() as i64).unwrap())
+}
+
 async fn column(node: &Node, query: &str, field: &str) -> Value {
     items(&node.ok(&format!("/api/v1/rates?service=gateway&start=7d&{query}")).await["points"])
         .map(|it| it[field].clone())
@@ -47,41 +52,43 @@ async fn until_counted(node: &Node, query: &str, requests: Value) {
 
 #[tokio::test]
 async fn the_fullest_version_of_each_interval_counts_and_what_it_lacks_is_marked() {
+    let query = |rest: &str| format!("{}&{rest}", through(3));
     let node = Node::start().await;
     offer(&node, vec![vec![slice(0, 1), slice(1, 2), slice(3, 1)], vec![slice(0, 2), slice(1, 2)]]);
-    until_counted(&node, "", json!([20, 20, 0, 10])).await;
-    assert_eq!(column(&node, "", "complete").await, json!([true, true, false, false]));
-    assert_eq!(column(&node, "step=15s", "unreported_hosts").await, json!([[], ["host-1"]]));
+    until_counted(&node, &query(""), json!([20, 20, 0, 10])).await;
+    assert_eq!(column(&node, &query(""), "complete").await, json!([true, true, false, false]));
+    assert_eq!(column(&node, &query("step=15s"), "unreported_hosts").await, json!([[], ["host-1"]]));
     offer(&node, vec![vec![slice(0, 1), slice(3, 2)]]);
-    until_counted(&node, "", json!([20, 20, 0, 20])).await;
+    until_counted(&node, &query(""), json!([20, 20, 0, 20])).await;
 
-    assert_eq!(column(&node, "operation=quote&step=1m", "requests").await, json!([]));
+    assert_eq!(column(&node, &query("operation=quote&step=1m"), "requests").await, json!([]));
     node.put(&[seal(1, 0, vec![group("host-0", "gateway", [span(1, 0, "quote"), span(2, 1, "inner")])])]);
-    assert_eq!(column(&node, "operation=quote&step=1m", "requests").await, json!([60]));
-    assert_eq!(column(&node, "operation=inner&step=500y", "requests").await, json!([0]));
+    assert_eq!(column(&node, &query("operation=quote&step=1m"), "requests").await, json!([60]));
+    assert_eq!(column(&node, &query("operation=inner&step=500y"), "requests").await, json!([0]));
     assert_eq!(node.get("/api/v1/rates?start=1m&end=2m").await.0, 400);
 }
 
 #[tokio::test]
 async fn rates_reach_a_new_node_are_repaired_from_it_and_outlast_their_detail() {
+    let query = |rest: &str| format!("{}&{rest}", through(30));
     let (old, new) = (Node::start().await, Node::start().await);
     offer(&old, vec![(0..31).map(|number| slice(number, 2)).collect()]);
-    until_counted(&old, "step=5m", json!([600, 20])).await;
+    until_counted(&old, &query("step=5m"), json!([600, 20])).await;
     old.store.state().inquirer = None;
     new.store.state().peers.extend(old.store.state().api.clone());
-    until_counted(&new, "step=5m", json!([600, 20])).await;
+    until_counted(&new, &query("step=5m"), json!([600, 20])).await;
 
     std::fs::read_dir(old.dir.path().join("rates"))
         .unwrap()
         .for_each(|file| std::fs::write(file.unwrap().path(), "torn").unwrap());
     old.store.state().peers.extend(new.store.state().api.clone());
-    until_counted(&old, "step=5m", json!([600, 20])).await;
+    until_counted(&old, &query("step=5m"), json!([600, 20])).await;
 
     new.store.state().elapsed_us = 48 * 3_600_000_000;
     let new = new.restart(Config::default()).await;
-    until_counted(&new, "step=10s", json!([600, 20])).await;
+    until_counted(&new, &query("step=10s"), json!([600, 20])).await;
     new.store.state().elapsed_us = 72 * 3_600_000_000;
-    until_counted(&new.restart(Config::default()).await, "", json!([])).await;
+    until_counted(&new.restart(Config::default()).await, &query(""), json!([])).await;
 }
 
 #[tokio::test]
@@ -96,4 +103,27 @@ async fn rates_of_a_time_that_the_stores_clock_passes_twice_are_marked() {
     offer(&node, vec![vec![slice(359, 2)]]);
     until(async || complete().await == 2).await;
     assert_eq!(column(&node, "step=5m", "complete").await, json!([false, false, false]));
+}
+
+#[tokio::test]
+async fn a_point_is_complete_only_with_all_its_time_and_missing_time_is_shown_up_to_the_present() {
+    let node = Node::start().await;
+    assert!(items(&column(&node, "", "complete").await).next().is_some_and(|it| it == false));
+    // The reports stop ten seconds into the third minute before the present.
+    offer(&node, vec![Vec::from_iter((336..343).map(|number| slice(number, 2)))]);
+    until_counted(&node, "step=1m", json!([120, 20, 0, 0])).await;
+    assert_eq!(column(&node, "step=1m", "complete").await, json!([true, false, false, false]));
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_write_still_gives_the_rates_and_saves_them_once_it_can() {
+    let node = Node::start().await;
+    let folder = node.dir.path().join("rates");
+    std::fs::write(&folder, "in the way").unwrap();
+    offer(&node, vec![vec![slice(358, 2), slice(359, 2)]]);
+    until_counted(&node, "", json!([20, 20])).await;
+    std::fs::remove_file(&folder).unwrap();
+    offer(&node, vec![vec![slice(357, 2)]]);
+    until(async || std::fs::read_dir(&folder).is_ok_and(|files| files.count() == 3)).await;
+    until_counted(&node, "", json!([20, 20, 20])).await;
 }

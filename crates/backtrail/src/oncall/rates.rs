@@ -38,6 +38,7 @@ pub struct Args {
 #[derive(Deserialize)]
 struct Rates {
     points: Vec<Point>,
+    step_ns: u64,
     named: bool,
 }
 
@@ -49,7 +50,7 @@ struct Point {
     p50_ns: Option<u64>,
     p99_ns: Option<u64>,
     slow_ns: Option<u64>,
-    complete: bool,
+    counted_ns: u64,
     unattributed: u64,
     unreported_count: u64,
     unreported_hosts: Vec<String>,
@@ -66,25 +67,29 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let text = match client.read("rates", &query).await? {
         Rates { named: false, .. } => "No stored trace has this operation, so its rates stay hidden.\n".into(),
-        Rates { points, .. } if points.is_empty() => "No request was counted in this time.\n".into(),
-        Rates { points, .. } => table(
+        Rates { points, .. } if points.is_empty() => "There are no rates for this time.\n".into(),
+        Rates { points, step_ns, .. } => table(
             ["TIME (UTC)", "REQUESTS", "FAILED", "SHARE", "P50", "P99", "SLOW ABOVE", "LACKS"],
-            points.iter().map(Point::row),
+            points.iter().map(|point| point.row(step_ns)),
         ),
     };
     Ok(write!(std::io::stdout(), "{text}")?)
 }
 
 impl Point {
-    fn row(&self) -> [String; 8] {
-        let share = format!("{:.2}%", 100.0 * self.failed as f64 / self.requests.max(1) as f64);
+    fn row(&self, step_ns: u64) -> [String; 8] {
+        // A failure after the response may count in a later point than its request.
+        let share = format!("{:.2}%", 100.0 * self.failed as f64 / self.requests.max(self.failed).max(1) as f64);
         let [p50, p99, slow] = [self.p50_ns, self.p99_ns, self.slow_ns].map(|ns| ns.map_or("-".into(), text::duration));
-        let lacks = match (self.unreported_count, self.unattributed) {
-            _ if self.complete => String::new(),
-            (0, 0) => "every host, for some of the time".into(),
-            (0, requests) => format!("up to {}", count(requests, "request")),
-            (hosts, _) => format!("{}: {}", count(hosts, "host"), self.unreported_hosts.join(", ")),
-        };
+        let (uncounted_ns, hosts) = (step_ns.saturating_sub(self.counted_ns), self.unreported_count);
+        let lacks = [
+            // Time that the clock has passed twice is marked by a millisecond.
+            (uncounted_ns >= 1_000_000_000).then(|| format!("every host for {}", text::duration(uncounted_ns))),
+            (1..1_000_000_000).contains(&uncounted_ns).then(|| "every host, for some of the time".into()),
+            (self.unattributed > 0).then(|| format!("up to {}", count(self.unattributed, "request"))),
+            (hosts > 0).then(|| format!("{}: {}", count(hosts, "host"), self.unreported_hosts.join(", "))),
+        ];
+        let lacks = Vec::from_iter(lacks.into_iter().flatten()).join("; ");
         [text::time(&self.time), self.requests.to_string(), self.failed.to_string(), share, p50, p99, slow, lacks]
     }
 }
