@@ -39,7 +39,7 @@ The lab replayed 330,000 requests through three services, 6,611 of them failing.
 ## Requests that seem to be two
 
 - An exporter may send a span again. The agent remembers at least the last 28,000 requests that came through OTLP.
-- Late work and a plug-in's word of a late failure are internal spans that stand for a visit. They count as no request, and the second counts as its request's failure.
+- Late work and a plug-in's word of a late failure are [spans that stand for a visit](bugs/rates-guessed-what-a-request-is.md). They count as no request, and the second counts as its request's failure.
 - With a stock SDK, every service seems to be an entry. Only the sum with no filter is affected.
 
 Counts are not in the pool's journal, since that would cost each transaction. An agent that restarts loses what it had not reported, and that time is marked.

@@ -18,10 +18,10 @@ use crate::attribute::{self, field};
 
 pub const STATUS_OK: u64 = 1;
 pub const STATUS_ERROR: u64 = 2;
-const KIND_SERVER: u64 = 2;
-const KIND_CONSUMER: u64 = 5;
+pub const KIND_SERVER: u64 = 2;
+pub const KIND_CONSUMER: u64 = 5;
 /// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
-const REMOTE_PARENT: u32 = 0x300;
+pub const REMOTE_PARENT: u32 = 0x300;
 /// Micrometer's value for a tag that does not apply.
 pub const NO_ERROR_TYPE: &[u8] = b"none";
 

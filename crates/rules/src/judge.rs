@@ -10,16 +10,16 @@ use backtrail_model::{Cause, Class, ClusterKey, Source, Text, Threshold, TraceId
 
 use crate::file::BuiltIn;
 use crate::plain_names::PlainNames;
+use crate::request::{decides_outcome, record_has_failed};
 use crate::source_redactors::SourceRedactors;
 use crate::timings::{Suspect, Timings};
-use crate::{Redactor, Rules, bucket, early, failure, failure_label, has_failed, operations, routine};
+use crate::{Redactor, Rules, bucket, early, failure, failure_label, operations, routine};
 
 const RECENT_TRACES: usize = 256;
 /// More labels than a ring has room for triggers. Those past it are of triggers that a full ring refused.
 const MOST_LABELS: usize = 1 << 16;
 const FAILED_RULE: &str = "failed";
 const SLOW_RULE: &str = "slow";
-const REQUEST: u8 = flag::ENTRY | flag::TOP;
 
 /// Judges the spans of one host.
 #[derive(Debug)]
@@ -69,8 +69,7 @@ impl Judge {
         }
         self.may_fire = std::array::from_fn(|flags| {
             let flags = flags as u8;
-            flags & flag::AUTOMATIC != 0
-                && (flags & REQUEST == REQUEST || rules.iter().any(|rule| rule.applies_to(flags)))
+            flags & flag::AUTOMATIC != 0 && (decides_outcome(flags) || rules.iter().any(|rule| rule.applies_to(flags)))
         });
         self.version += u32::from(rules.redact != self.rules.redact);
         self.rules = rules;
@@ -167,8 +166,8 @@ impl Judge {
         if !self.may_fire[usize::from(header.flags)] {
             return None;
         }
-        let is_request = header.flags & REQUEST == REQUEST;
-        let failed = LazyCell::new(|| header.flags & flag::FAILED != 0 || has_failed(span));
+        let is_request = decides_outcome(header.flags);
+        let failed = LazyCell::new(|| record_has_failed(header.flags, span));
         // A failure's duration, be it a quick refusal or a timeout, says nothing of what is usual.
         let suspect = is_request.then(|| self.time_request(span, source, !*failed, now_ms)).flatten();
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
@@ -234,7 +233,7 @@ impl Judge {
 
     /// Whether a span record with these flags is a request's own, which the built-in triggers judge.
     pub fn is_request(flags: u8) -> bool {
-        flags & (REQUEST | flag::AUTOMATIC) == REQUEST | flag::AUTOMATIC
+        decides_outcome(flags) && flags & flag::AUTOMATIC != 0
     }
 
     /// Judges by its duration alone a request that may have been waiting for its threshold. It is not counted again.

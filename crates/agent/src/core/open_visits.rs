@@ -2,12 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use backtrail_model::outcome::KIND_CONSUMER;
+use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, Header, Record, flag};
 use backtrail_model::work::step;
 use backtrail_model::{Cause, Class, RefusalReason, Text, TraceId};
+use backtrail_rules::Role;
 
 use super::Agent;
 use super::long_visits::Key;
+use super::rates::Crashed;
 use super::saved::Totals;
 use super::sources::Sources;
 use super::templates::{FeedTemplates, span_of};
@@ -40,6 +44,12 @@ struct Survey {
     has_end: bool,
     /// A visit that has begun its response, like an event stream, is open on purpose.
     is_responding: bool,
+    /// Its role and its parent span, from its Begin.
+    begun: Option<(Role, u64)>,
+    /// Its own span has come, so the rates have it.
+    is_counted: bool,
+    /// Some of its spans may not have been read.
+    is_partial: bool,
 }
 
 /// The visit of a Begin that is read from the pool.
@@ -67,7 +77,9 @@ impl Agent {
         let counted = self.visits.counts.remove(process);
         // A visit is taken as the process lists it, or else as the pool shows it.
         let mut seen = BTreeSet::new();
-        for (trace, visit, survey) in open.into_iter().filter(|(trace, visit, _)| seen.insert((*trace, visit.id))) {
+        open.retain(|(trace, visit, _)| seen.insert((*trace, visit.id)));
+        self.count_unanswered(&open, counted);
+        for (trace, visit, survey) in open {
             // It may have ended long ago, so the death is no evidence of a crash during it.
             let is_doubted = visit.doubted_ms.is_some();
             if visit.is_rewound {
@@ -98,6 +110,27 @@ impl Agent {
         let counts = &mut self.totals.ledger[Class::Error as usize];
         counts.fired += forgotten;
         counts.refused[RefusalReason::PinSpace as usize] += forgotten;
+    }
+
+    /// Puts in the rates the requests among a dead process's `open` visits. It has left at least `known_open` open.
+    fn count_unanswered(&mut self, open: &[(TraceId, Visit, Survey)], known_open: u64) {
+        self.close_interval_if_due();
+        let (mut crashed, mut is_whole) = (Vec::new(), known_open <= open.len() as u64);
+        for (_, visit, survey) in open.iter().filter(|(.., survey)| !survey.is_counted) {
+            match survey.begun {
+                Some((Role::LateWork, _)) => {}
+                Some((Role::Request { enters_fleet }, _)) if visit.doubted_ms.is_none() && !survey.is_partial => {
+                    let service = self.judge.redactor().service(&survey.service).into_owned();
+                    let operation = survey.shown_operation.clone();
+                    crashed.push(Crashed { service, operation, is_name_final: survey.is_renamed, enters_fleet });
+                }
+                _ => is_whole = false,
+            }
+        }
+        self.count_crashed(crashed);
+        if !is_whole {
+            self.rates.doubt();
+        }
     }
 
     /// The visits that a dead process lists as open, less those that are ended here: a restart repeats the news of a death.
@@ -285,6 +318,7 @@ impl Agent {
 
     /// No End will come to replace a stored `running` gap, so the trace is offered for a verdict without it.
     fn give_up_on_end(&mut self, trace: TraceId) {
+        self.rates.doubt();
         let hash = self.settings.key.hash(trace);
         self.pins.get_mut(hash).into_iter().for_each(|pin| pin.revisions.unstored |= pin.records.version > 0);
         self.pins.touch(hash);
@@ -308,11 +342,12 @@ impl Agent {
         let mut extents: Vec<u64> = pool.log.extents(self.settings.key.hash(trace)).collect();
         extents.reverse();
         let cut = |name: &[u8]| String::from_utf8_lossy(name).chars().take(128).collect();
-        let mut spans_left = 1 + SPAN_EXTENTS;
+        let (mut spans_left, all_extents) = (1 + SPAN_EXTENTS, extents.len());
         extents.retain(|&extent| {
             spans_left = if pool.log.is_structural(extent) { 1 + SPAN_EXTENTS } else { spans_left.saturating_sub(1) };
             spans_left > 0
         });
+        surveys.values_mut().for_each(|survey| survey.is_partial = extents.len() < all_extents);
         for extent in extents {
             let came_ms = pool.log.extent_ms(extent);
             for (record, _) in pool.log.read(&pool.memory, extent, trace).inspect(step) {
@@ -324,7 +359,8 @@ impl Agent {
                     survey.service = held.source.service.chars().take(128).collect();
                 }
                 match record.body {
-                    Body::Begin { operation, .. } => {
+                    Body::Begin { operation, parent_span, trail, .. } => {
+                        survey.begun = Some((Role::of_begin(&record.header, parent_span, trail), parent_span));
                         survey.age_ms = survey.age_ms.or(Some(now.age_of(&record, now.ms)));
                         if held.is_some() && !survey.is_renamed {
                             survey.operation = cut(operation);
@@ -332,6 +368,13 @@ impl Agent {
                         }
                     }
                     Body::End { .. } => survey.has_end = true,
+                    Body::Span(_) | Body::Templated { .. } if record.header.flags & flag::TOP != 0 => {
+                        let Some(span) = span_of(&self.templates, record.body) else { continue };
+                        // A consumer's span inside the visit is another request's.
+                        let head = SpanHead::scan(&span);
+                        survey.is_counted |= u64::from(head.kind) != KIND_CONSUMER
+                            || survey.begun.is_some_and(|(_, parent)| parent == head.parent);
+                    }
                     _ if survey.is_responding => {}
                     body => {
                         let Some(span) = span_of(&self.templates, body) else { continue };

@@ -1,17 +1,19 @@
 //! Counts every request of every service on the host, in intervals of the store's clock.
 //!
-//! A request counts in the interval in which its own span reaches the agent. The counts are only in memory, so a report says
-//! whether it is whole. See journal/true-rates.md.
+//! A request counts in the interval in which its own span reaches the agent, or in which its process dies. The counts are only in
+//! memory, so a report says whether it is whole. See journal/true-rates.md.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
+use backtrail_model::outcome::{KIND_CONSUMER, KIND_SERVER};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateReport, RateRow, ReportId};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
 use backtrail_model::{OperationKey, Text};
-use backtrail_rules::{has_failed, is_status_key};
+use backtrail_rules::{Role, is_status_key, record_has_failed};
 use backtrail_span::{Template, inline, timing};
+use backtrail_wire::inquiry::HostAnswer;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,8 +34,8 @@ const SHORTEST_MS: u64 = 500;
 /// After the store's clock has gone back, intervals are marked as repeated for this long at most. Coordinators keep none longer.
 const LONGEST_REPEAT_MS: i64 = 180_000;
 const LONGEST_NS: u64 = 86_400_000_000_000;
-const KIND_INTERNAL: u8 = 1;
-const KIND_SERVER: u8 = 2;
+/// A span that ends just after its request's own is known for the same request among about this many others.
+const RECENT_REQUESTS: usize = 4096;
 
 #[derive(Default)]
 pub struct Rates {
@@ -53,6 +55,8 @@ pub struct Rates {
     closed: VecDeque<Arc<RateReport>>,
     /// Hashes of the requests that came through OTLP: the latest, and those before.
     exported: [HashSet<u64, FixedState>; 2],
+    /// Hashes of the latest requests, whose lowest bit says that they failed. A newer one takes an older one's place.
+    recent: Vec<u64>,
     decoded: Vec<u8>,
 }
 
@@ -60,16 +64,27 @@ pub struct Rates {
 #[derive(Clone, Copy)]
 struct Shortcut {
     row: Option<usize>,
+    /// That row is only for those of which this is true.
+    enters_fleet: bool,
     /// Set if they need no decoding: their kind, unless their values give it.
     outline: Option<Option<u8>>,
     /// The first of them was a queue's delivery to a server inside the fleet.
     is_delivery: bool,
 }
 
+/// A request that a process was serving when it died.
+pub struct Crashed {
+    pub service: Text,
+    pub operation: Text,
+    /// Otherwise the name is the one with which it began, and a router might have changed it.
+    pub is_name_final: bool,
+    pub enters_fleet: bool,
+}
+
 impl Rates {
     pub fn new(run: u64, now: Now) -> Self {
         let mut rates = Self { ahead_ms: (now.unix_us / 1000).wrapping_sub(now.ms) as i64, ..Self::default() };
-        rates.open.id.run = run;
+        (rates.open.id.run, rates.recent) = (run, vec![0; RECENT_REQUESTS]);
         rates.date_open_interval(now.ms);
         rates
     }
@@ -104,6 +119,11 @@ impl Rates {
         self.closed.iter().filter(|report| Some(report.id.sequence) > last).take(REPORTS_AT_ONCE).cloned().collect()
     }
 
+    /// Some request may have ended uncounted.
+    pub fn doubt(&mut self) {
+        self.open.is_whole = false;
+    }
+
     fn is_repeat(&mut self, hash: u64) -> bool {
         let [latest, earlier] = &mut self.exported;
         if latest.len() == REMEMBERED {
@@ -131,21 +151,29 @@ impl Rates {
     }
 
     #[inline]
-    fn count(&mut self, row: Option<usize>, header: &Header, head: &SpanHead<'_>, has_failed: bool) {
+    fn count(&mut self, row: Option<usize>, header: &Header, head: &SpanHead<'_>, role: Role, has_failed: bool) {
         let may_repeat = header.flags & flag::REPEATABLE != 0;
         let Some(row) = row else { return };
         if may_repeat && self.is_repeat(header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32))) {
             return;
         }
-        let (requests, failed) = (&mut self.open.rows[row].requests, has_failed || header.flags & flag::FAILED != 0);
-        // Such a span is late work, or a plug-in's word on a request that has been counted, which may have failed after all.
-        if head.kind == KIND_INTERNAL && head.parent != 0 && header.visit != LOOSE_VISIT {
-            requests.failed += u64::from(failed && head.parent == header.visit);
-            return;
+        let (requests, failed) = (&mut self.open.rows[row].requests, u64::from(has_failed));
+        if header.visit != LOOSE_VISIT && u64::from(head.kind) != KIND_CONSUMER {
+            let [own, parent] = [head.id, head.parent].map(|id| header.trace.spread(id ^ header.visit.rotate_left(32)));
+            // A framework's server span may outlast the one around it, and both then have the request's role.
+            let around = &mut self.recent[(parent >> 1) as usize % RECENT_REQUESTS];
+            if *around >> 1 == parent >> 1 {
+                requests.failed += failed & !*around;
+                *around |= failed;
+                return;
+            }
+            self.recent[(own >> 1) as usize % RECENT_REQUESTS] = own & !1 | failed;
         }
-        requests.count += 1;
-        requests.failed += u64::from(failed);
-        head.duration_ns().filter(|&ns| ns <= LONGEST_NS).into_iter().for_each(|ns| requests.durations.count(ns));
+        requests.failed += failed;
+        if let Role::Request { .. } = role {
+            requests.count += 1;
+            head.duration_ns().filter(|&ns| ns <= LONGEST_NS).into_iter().for_each(|ns| requests.durations.count(ns));
+        }
     }
 }
 
@@ -165,16 +193,17 @@ impl Agent {
         self.close_interval_if_due();
         let (Some(held), rates) = (self.sources.get(source), &mut self.rates) else { return false };
         let is_inner = header.flags & flag::ENTRY == 0;
-        let key = |hash: u64| (held.generation, header.flags & flag::ENTRY != 0, hash);
+        let by_template = |template: &Template| (held.generation, !is_inner, template.id());
         let (mut template, mut shortcut) = (None, None);
         if let Body::Templated { template: number, values } = body {
             template = templates.get(usize::from(number).wrapping_sub(1));
-            shortcut = template.and_then(|template| rates.shortcuts.get(&key(template.id())).copied());
-            if let (Some(Shortcut { row, outline: Some(kind), is_delivery: false }), Some(head)) =
-                (shortcut, timing(values))
+            shortcut = template.and_then(|template| rates.shortcuts.get(&by_template(template)).copied());
+            if let Some(Shortcut { row, enters_fleet, outline: Some(kind), is_delivery: false }) = shortcut
                 && !(is_inner && header.flags & flag::FAILED != 0)
+                && let Some(head) = timing(values).map(|head| SpanHead { kind: kind.unwrap_or(head.kind), ..head })
+                && let Some(role) = Role::of_head(header, &head).filter(|it| it.enters_fleet() == Some(enters_fleet))
             {
-                rates.count(row, header, &SpanHead { kind: kind.unwrap_or(head.kind), ..head }, false);
+                rates.count(row, header, &head, role, header.flags & flag::FAILED != 0);
                 return false;
             }
             rates.decoded.clear();
@@ -185,28 +214,63 @@ impl Agent {
         let decoded = std::mem::take(&mut rates.decoded);
         let span = if let Body::Span(span) = body { span } else { &decoded };
         let head = SpanHead::scan(span);
-        if rates.shortcuts.len() >= MOST_SHORTCUTS {
-            rates.shortcuts.clear();
+        let (role, mut is_delivery) = (Role::of_span(header, &head, span), false);
+        if let Some(enters_fleet) = role.enters_fleet() {
+            if rates.shortcuts.len() >= MOST_SHORTCUTS {
+                rates.shortcuts.clear();
+            }
+            let by_name = (held.generation, enters_fleet, xxh3_64(head.name));
+            let row = rates.shortcuts.get(&by_name).map(|shortcut| shortcut.row).unwrap_or_else(|| {
+                let names = self.judge.cause("", span, &held.source);
+                let row = rates.row(names.service, self.settings.key.operation(&names.operation), enters_fleet);
+                rates.shortcuts.insert(by_name, Shortcut { row, enters_fleet, outline: None, is_delivery: false });
+                row
+            });
+            let has_failed = record_has_failed(header.flags, span);
+            is_delivery = is_inner
+                && u64::from(head.kind) == KIND_SERVER
+                && (has_failed || shortcut.is_none_or(|shortcut| shortcut.is_delivery))
+                && self.judge.is_delivery(&held.source.service, span);
+            if let Some(template) = template.filter(|_| shortcut.is_none()) {
+                let outline = template.outline(is_status_key).map(|(_, kind)| kind);
+                rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
+            }
+            rates.count(row, header, &head, role, has_failed);
         }
-        let by_name = key(xxh3_64(head.name));
-        let row = rates.shortcuts.get(&by_name).map(|shortcut| shortcut.row).unwrap_or_else(|| {
-            let names = self.judge.cause("", span, &held.source);
-            let row = rates.row(names.service, self.settings.key.operation(&names.operation), by_name.1);
-            rates.shortcuts.insert(by_name, Shortcut { row, outline: None, is_delivery: false });
-            row
-        });
-        let has_failed = has_failed(span);
-        let is_delivery = is_inner
-            && head.kind == KIND_SERVER
-            && (has_failed || shortcut.is_none_or(|shortcut| shortcut.is_delivery))
-            && self.judge.is_delivery(&held.source.service, span);
-        if let Some(template) = template.filter(|_| shortcut.is_none()) {
-            let outline = template.outline(is_status_key).map(|(_, kind)| kind);
-            rates.shortcuts.insert(key(template.id()), Shortcut { row, outline, is_delivery });
-        }
-        rates.count(row, header, &head, has_failed);
         rates.decoded = decoded;
         is_delivery
+    }
+
+    /// Counts each as a failure with no duration. One whose name is in doubt counts among its service's other operations,
+    /// so that no operation's rates lack it unmarked.
+    pub(super) fn count_crashed(&mut self, crashed: Vec<Crashed>) {
+        if crashed.is_empty() {
+            return;
+        }
+        let rates = &mut self.rates;
+        let rows = rates.closed.iter().flat_map(|report| &report.rows).chain(&rates.open.rows);
+        let counted = HashSet::<_, FixedState>::from_iter(rows.map(|row| (row.service.clone(), row.operation)));
+        for Crashed { service, operation, is_name_final, enters_fleet } in crashed {
+            let [service, operation] = [service, operation].map(|name| backtrail_rules::name(name.as_bytes()));
+            let key = self.settings.key.operation(&operation);
+            let is_bare_method = operation.trim_start_matches("HTTP ").bytes().all(|byte| byte.is_ascii_uppercase());
+            let is_sure = is_name_final || !is_bare_method && counted.contains(&(service.clone(), key));
+            if let Some(row) = rates.row(service, if is_sure { key } else { OperationKey::OTHERS }, enters_fleet) {
+                rates.open.rows[row].requests.count += 1;
+                rates.open.rows[row].requests.failed += 1;
+            }
+        }
+    }
+
+    /// A host that leaves cannot be asked again. Its applications may still be serving, so its last report is not whole.
+    pub(super) fn send_last_rates(&mut self) {
+        if self.rates.clock_read_ms.is_some() {
+            self.close_interval_if_due();
+            self.rates.doubt();
+            self.close_interval();
+            let last = Vec::from_iter(self.rates.closed.iter().rev().take(REPORTS_AT_ONCE).rev().cloned());
+            (0..self.links.len()).for_each(|link| self.answer(link, HostAnswer::Rates(last.clone())));
+        }
     }
 
     #[inline]

@@ -169,6 +169,7 @@ impl Agent {
             let status = self.links[link].out.pop().expect("the status is the last message");
             self.links.iter_mut().filter(|link| link.up).for_each(|link| link.out.push(status.clone()));
         }
+        self.send_last_rates();
         // Only a note can show that a followed trace has late work here.
         (0..self.links.len()).for_each(|link| self.send_notes(link));
         let is_stored = |hash| self.pins.get(hash).is_none() && matches!(self.ending(hash), Some(Ending::Stored(_)));

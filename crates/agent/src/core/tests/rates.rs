@@ -1,7 +1,9 @@
 //! Counting requests.
 
+use backtrail_model::proto::{Value, write_field};
 use backtrail_model::rates::{RateReport, ReportId};
 use backtrail_model::record::flag;
+use backtrail_model::trail::mark_span_id;
 use backtrail_wire::inquiry::{HostAnswer, HostQuestion};
 
 use super::pool_search::request;
@@ -10,6 +12,49 @@ use super::*;
 
 /// The store's time when the rig's boot clock was at zero. The rig's wall clock is in 1970.
 const BOOT_UNIX_MS: u64 = 1_800_000_000_000;
+const ENTRY: u8 = flag::TOP | flag::ENTRY;
+const INTERNAL: u64 = 1;
+const SERVER: u64 = 2;
+const CLIENT: u64 = 3;
+const CONSUMER: u64 = 5;
+const LOCAL: u32 = 0x100;
+const REMOTE: u32 = 0x300;
+/// The ID of a span that the fleet has made.
+const INSIDE: u64 = mark_span_id(9);
+const HTTP: &[(&str, &str)] = &[("http.request.method", "GET")];
+
+/// A span named `quote`.
+fn quote(id: u64, kind: u64, (parent, flags): (u64, u32), attributes: &[(&str, &str)]) -> Vec<u8> {
+    let mut span = request("quote", 40, attributes);
+    span.extend([wrap(&[2], &id.to_be_bytes()), wrap(&[4], &parent.to_be_bytes())].concat());
+    write_field(&mut span, 6, Value::Varint(kind));
+    write_field(&mut span, 16, Value::Fixed32(flags));
+    span
+}
+
+fn begun(trace: u64, flags: u8, trail: &[u8], operation: &[u8]) -> Vec<u8> {
+    let parent_span = if flags == flag::ENTRY && trail.is_empty() { 0 } else { INSIDE };
+    let body = Body::Begin { start_unix_ns: 0, parent_span, start_boot_ms: 0, trail, operation };
+    record(trace, 1, flags | flag::AUTOMATIC, body)
+}
+
+/// The report of an interval in which only this has happened.
+fn report_of(happen: impl FnOnce(&mut Rig)) -> RateReport {
+    let mut rig = Rig::new(4 << 20);
+    rig.reports(None);
+    rig.wait(12_000);
+    happen(&mut rig);
+    rig.wait(10_000);
+    RateReport::clone(&rig.reports(None)[1])
+}
+
+/// The requests and the failures of the service, and those that entered the fleet there.
+fn counted(report: &RateReport) -> [(u64, u64); 2] {
+    [false, true].map(|only_entries| {
+        let rows = report.rows.iter().filter(|row| row.is_entry || !only_entries);
+        rows.fold((0, 0), |(count, failed), row| (count + row.requests.count, failed + row.requests.failed))
+    })
+}
 
 impl Rig {
     fn reports(&mut self, after: Option<ReportId>) -> Vec<std::sync::Arc<RateReport>> {
@@ -21,6 +66,10 @@ impl Rig {
             0,
             ToAgent::Question(HostQuestion::Rates { store_unix_ms: boot_unix_ms + self.now.ms, after }.into()),
         );
+        self.sent_reports()
+    }
+
+    fn sent_reports(&mut self) -> Vec<std::sync::Arc<RateReport>> {
         let pick = |_, message: &_| match message {
             ToCoordinator::Answer(answer) if let HostAnswer::Rates(reports) = &**answer => Some(reports.clone()),
             _ => None,
@@ -97,4 +146,80 @@ fn an_interval_that_a_step_of_the_stores_clock_shortens_or_repeats_is_not_whole(
         let intervals = reports.iter().map(|it| ((it.start_unix_ms - BOOT_UNIX_MS) / 1000, it.is_whole));
         assert_eq!(Vec::from_iter(intervals), expected);
     }
+}
+
+#[test]
+fn each_sort_of_failed_span_counts_as_what_it_is() {
+    let (entry, inner, late_failure, nothing) = ([(3, 3); 2], [(3, 3), (0, 0)], [(0, 3); 2], [(0, 0); 2]);
+    let cases = [
+        ("a request from outside", ENTRY, quote(2, SERVER, (7, REMOTE), HTTP), entry),
+        ("a message from outside", ENTRY, quote(2, CONSUMER, (7, REMOTE), &[]), entry),
+        ("a job", ENTRY, quote(2, INTERNAL, (0, LOCAL), &[]), entry),
+        ("a worker with no kind, for an outsider", ENTRY, quote(2, INTERNAL, (7, REMOTE), &[]), entry),
+        ("a worker with no kind", ENTRY, quote(2, INTERNAL, (INSIDE, REMOTE), &[]), inner),
+        ("a message", ENTRY, quote(2, CONSUMER, (INSIDE, REMOTE), &[]), inner),
+        ("a call", flag::TOP, quote(2, SERVER, (INSIDE, REMOTE), &[]), inner),
+        ("a call with an internal span", flag::TOP, quote(2, INTERNAL, (INSIDE, REMOTE), HTTP), inner),
+        ("a late failure", ENTRY, quote(2, INTERNAL, (INSIDE, LOCAL), HTTP), late_failure),
+        ("a call's late failure", flag::TOP, quote(2, INTERNAL, (INSIDE, LOCAL), HTTP), [(0, 3), (0, 0)]),
+        ("late work", flag::TOP, quote(2, INTERNAL, (INSIDE, LOCAL), &[]), nothing),
+        ("a job in a pool of processes", flag::TOP, quote(2, INTERNAL, (INSIDE, REMOTE), &[]), nothing),
+        ("a late call", flag::TOP, quote(2, CLIENT, (INSIDE, LOCAL), HTTP), nothing),
+    ];
+    let wrong = cases.into_iter().filter_map(|(what, flags, span, expected)| {
+        let records = [1, 2, 3].map(|trace| record(trace, 1, flags | flag::FAILED, Body::Span(&span)));
+        Some((what, counted(&report_of(|rig| rig.record(&records))))).filter(|(_, found)| *found != expected)
+    });
+    assert_eq!(Vec::from_iter(wrong), []);
+}
+
+#[test]
+fn a_server_span_that_outlasts_the_one_around_it_is_the_same_request() {
+    let (outer, inner) = (quote(INSIDE, SERVER, (0, LOCAL), HTTP), quote(2, SERVER, (INSIDE, LOCAL), HTTP));
+    let report = report_of(|rig| {
+        for (trace, first, second) in [(1, 0, 0), (2, 0, flag::FAILED), (3, flag::FAILED, flag::FAILED)] {
+            rig.record(&[(first, &outer), (second, &inner)].map(|it| record(trace, 1, ENTRY | it.0, Body::Span(it.1))));
+        }
+    });
+    assert_eq!(counted(&report), [(3, 2); 2]);
+}
+
+#[test]
+fn the_requests_that_a_dead_process_was_serving_count_as_failed() {
+    let report = report_of(|rig| {
+        rig.record(&[
+            // This one has been answered, and only its background work is open.
+            begun(1, flag::ENTRY, b"", b"quote"),
+            record(1, 1, ENTRY, Body::Span(&request("quote", 1, &[]))),
+            begun(2, flag::ENTRY, b"", b"quote"),
+            begun(3, flag::ENTRY, b"", b"GET"),
+            begun(4, 0, b"a caller", b"quote"),
+            begun(5, flag::ENTRY, b"a sender", b"quote"),
+            begun(6, 0, b"", b"late work"),
+        ]);
+        (0..2).for_each(|_| rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) }));
+    });
+    assert_eq!((counted(&report), report.is_whole), ([(5, 4), (3, 2)], true));
+    let unrouted = report.rows.iter().filter(|row| row.operation == backtrail_model::OperationKey::OTHERS);
+    assert_eq!(Vec::from_iter(unrouted.map(|row| row.requests.count)), [1]);
+}
+
+#[test]
+fn a_death_that_leaves_a_visit_unexplained_leaves_its_interval_not_whole() {
+    let batch = Batch { closed: true, open_visits: &[(id(1), 1)], ..Batch::new(PROCESS) };
+    assert!(!report_of(|rig| rig.ingest(batch)).is_whole);
+}
+
+#[test]
+fn a_host_that_leaves_reports_its_last_requests() {
+    let mut rig = Rig::new(4 << 20);
+    rig.reports(None);
+    for (trace, wait_ms) in [(1, 10_000), (2, 0)] {
+        rig.record(&[record(trace, 1, ENTRY, Body::Span(&request("quote", 1, &[])))]);
+        rig.wait(wait_ms);
+    }
+    rig.agent.goodbye(rig.now, false);
+    rig.advance();
+    let reports = Vec::from_iter(rig.sent_reports().iter().map(|report| (counted(report)[0].0, report.is_whole)));
+    assert_eq!(reports, [(1, false); 2 * LINKS]);
 }
