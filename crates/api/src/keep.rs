@@ -7,10 +7,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use backtrail_model::{Cause, Class, HostId, Text};
+use backtrail_node::blocking;
 use backtrail_pack::Comparison;
 use backtrail_query::drafts::DraftQuestion;
 use backtrail_wire::inquiry::{
-    FleetMatches, Inquiry, Keep, MOST_ATTRIBUTES, MOST_MATCHES, Matches, POOL_SEARCH_MS, PoolSearch,
+    FleetMatches, Inquiry, Keep, MOST_ATTRIBUTES, MOST_MATCHES, Match, Matches, POOL_SEARCH_MS, PoolSearch,
 };
 use backtrail_wire::tagged;
 use bytes::Bytes;
@@ -31,6 +32,10 @@ const PATIENCE: Duration = Duration::from_millis(POOL_SEARCH_MS + 1_000);
 const LONGEST_CONDITIONS: usize = 4096;
 /// One notification starts at most this many searches.
 const MOST_ALERTS: usize = 8;
+/// Enough for about 50,000 alerts. Alertmanager does not send a refused message again.
+pub(crate) const LONGEST_NOTIFICATION: usize = 64 << 20;
+/// A baseline is chosen among this many times as many candidates, since other hosts may object to them.
+const CANDIDATES_PER_PLACE: usize = 4;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -91,7 +96,19 @@ impl Request {
             return Err(Failure::bad("since is after until"));
         }
         let (id, is_baseline) = (rand::random(), self.baseline);
-        Ok(PoolSearch { id, service, operation, min_duration_ns, attributes, age_ms, limit, is_baseline })
+        let (asked_at_ms, vetted) = (Some(now_unix_ns / 1_000_000), Vec::new());
+        Ok(PoolSearch {
+            id,
+            service,
+            operation,
+            min_duration_ns,
+            attributes,
+            age_ms,
+            limit,
+            is_baseline,
+            asked_at_ms,
+            vetted,
+        })
     }
 }
 
@@ -117,7 +134,8 @@ impl Api {
         let search = request.into_search(now_unix_us.saturating_mul(1000))?;
         let (class, rule) =
             if search.is_baseline { (Class::Slow, Cause::baseline_rule(rule)) } else { (Class::Manual, rule.into()) };
-        let found = self.search_pools(search).await?;
+        let found =
+            if search.is_baseline { self.find_healthy(search).await? } else { self.search_pools(search).await? };
         let traces = Vec::from_iter(found.matches.least.iter().map(|it| it.trace));
         let trace_ids = Vec::from_iter(traces.iter().map(ToString::to_string));
         if !traces.is_empty() {
@@ -132,6 +150,24 @@ impl Api {
             "trace_ids": trace_ids, "more": found.matches.has_more, "searched_hosts": found.answered.len(),
             "unanswered_hosts": Vec::from_iter(found.unanswered()), "unfinished_hosts": Vec::from_iter(unfinished),
         }))
+    }
+
+    /// Takes only candidates whose entry has ended well, and to which no host objects.
+    async fn find_healthy(&self, search: PoolSearch) -> Result<Found, Unavailable> {
+        let (limit, candidates) = (search.limit, (search.limit * CANDIDATES_PER_PLACE).min(MOST_MATCHES));
+        let mut found = self.search_pools(PoolSearch { limit: candidates, ..search }).await?;
+        let traces = Vec::from_iter(found.matches.least.iter().map(|it| it.trace));
+        if traces.is_empty() {
+            return Ok(found);
+        }
+        let vetted = self.search_pools(PoolSearch::vetting(rand::random(), traces)).await?;
+        let words = HashMap::from_iter(vetted.matches.least.iter().map(|it| (it.trace, it.order)));
+        // In a rolling upgrade, the entry's host may be unable to vouch for it.
+        let is_upgrading = vetted.answered.values().any(|&age_ms| age_ms == Some(PoolSearch::CANNOT_VET));
+        found.matches.least.retain(|it| words.get(&it.trace).map_or(is_upgrading, |&order| order != Match::UNWELL));
+        found.matches.merge(Matches::default(), limit);
+        found.answered.retain(|host, _| matches!(vetted.answered.get(host), Some(None | Some(PoolSearch::CANNOT_VET))));
+        Ok(found)
     }
 
     /// Waits only until every host's answer has come by some coordinator.
@@ -156,6 +192,8 @@ impl Api {
 #[derive(Deserialize)]
 struct Notification {
     alerts: Vec<Alert>,
+    #[serde(default, rename = "truncatedAlerts")]
+    truncated: u64,
 }
 
 #[derive(Deserialize)]
@@ -180,8 +218,8 @@ pub(crate) async fn alerts(
     let limit = params.number("limit")?;
     params.finish()?;
     let bad = |error| Failure::bad(format!("send Alertmanager's webhook message: {error}"));
-    let Notification { alerts } = serde_json::from_slice(&body).map_err(bad)?;
-    let (mut wanted, mut skipped) = (BTreeMap::new(), Vec::new());
+    let Notification { alerts, truncated } = blocking(move || serde_json::from_slice(&body)).await.map_err(bad)?;
+    let (mut wanted, mut sharing, mut skipped) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
     for alert in alerts.iter().filter(|alert| alert.status.as_deref() != Some("resolved")) {
         let name = alert.label(&["alertname"]).unwrap_or_default();
         let service = alert.label(&["service", "service_name", "job"]);
@@ -195,12 +233,19 @@ pub(crate) async fn alerts(
             (None, ..) => "it has none of the labels service, service_name and job",
             (.., Some(duration)) if duration_ns(duration).is_none() => "its label min_duration is no duration",
             _ if wanted.len() == MOST_ALERTS && !wanted.contains_key(&key) => "the message needs too many searches",
+            // An alert is listed once for all its instances.
+            _ if !sharing.insert((key.clone(), name.clone())) => continue,
+            _ if wanted.contains_key(&key) => "another alert's search keeps the same requests",
             _ => {
-                wanted.entry(key).or_insert(name);
+                wanted.insert(key, name);
                 continue;
             }
         };
-        skipped.push(json!({"alert": name, "reason": reason}));
+        skipped.push(json!({"alert": name, "service": key.0, "reason": reason}));
+    }
+    if truncated > 0 {
+        let reason = format!("Alertmanager has left out {truncated} more: raise its max_alerts");
+        skipped.push(json!({"alert": "", "service": null, "reason": reason}));
     }
     let api = &api;
     let kept = try_join_all(wanted.into_iter().map(|((service, operation, min_duration), name)| async move {

@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
+use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
@@ -119,7 +120,7 @@ impl Api {
             .route_layer(from_fn_with_state(self.clone(), error::without_parameters))
             .route("/api/v1/traces/{id}", get(traces::trace))
             .route("/api/v1/traces/{id}/outline", get(traces::outline))
-            .route("/api/v1/alerts", post(keep::alerts))
+            .route("/api/v1/alerts", post(keep::alerts).layer(DefaultBodyLimit::max(keep::LONGEST_NOTIFICATION)))
             .route("/api/v1/bulk/traces", post(bulk::traces))
             .merge(compat::reads())
             .with_state(self.clone())

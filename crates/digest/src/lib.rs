@@ -155,6 +155,11 @@ impl Digest {
         node::settle(&mut self.nodes, &self.covers);
     }
 
+    /// Whether the request failed where it entered the fleet, or in a consumer.
+    pub fn has_failed_entry(&self) -> bool {
+        self.nodes.iter().any(|node| node.failure.is_some() && (node.parent == 0 || node.is(node::role::ENTRY)))
+    }
+
     fn is_full(&self) -> bool {
         self.nodes.len().max(self.covers.len()).max(self.calls.len()).max(self.replies.len()) > MAX_NODES
     }

@@ -18,7 +18,7 @@ pub enum Category {
     Slow,
     Error,
     Manual,
-    /// A rule of the class `slow` picked it, and that rule asks for no duration.
+    /// A rule of the class `slow` picked it, and that rule asks for no duration. Or a baseline picked it, and it failed.
     Sampled,
     Related,
     /// A healthy request, kept for comparison.
@@ -57,7 +57,7 @@ impl TriggerNote {
             Class::Manual => Category::Manual,
             Class::Slow if cause.related_to.is_some() => Category::Related,
             Class::Slow if cause.threshold_ns.is_some() || SLOW_RULES.contains(&&*cause.rule) => Category::Slow,
-            Class::Slow if cause.is_baseline() => Category::Baseline,
+            Class::Slow if cause.is_baseline() && cause.error.is_empty() => Category::Baseline,
             Class::Slow => Category::Sampled,
         }
     }

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use backtrail_model::rates::{RateReport, ReportId};
+use backtrail_model::version::Since;
 use backtrail_model::{Cause, Class, HostId, Text, TraceId};
 use serde::{Deserialize, Serialize};
 
@@ -75,11 +76,46 @@ pub struct PoolSearch {
     pub min_duration_ns: Option<u64>,
     /// Filters such as `key=value`.
     pub attributes: Vec<String>,
-    /// How long before the search the spans reached the pool.
+    /// How long before `asked_at_ms` the spans reached the pool. A range from zero also takes those that came later.
     pub age_ms: RangeInclusive<u64>,
     pub limit: usize,
     /// Asks for a random sample of the requests that have neither failed nor been flagged, in place of the newest of all.
     pub is_baseline: bool,
+    /// When on-call asked: by the store's clock in an [`Inquiry`], and by the host's boot clock in a [`HostQuestion`].
+    /// With `None`, ages count from the question's arrival.
+    #[serde(default, with = "Since::<11>")]
+    pub asked_at_ms: Option<u64>,
+    /// If there are any, the host searches for nothing, and says how these traces fared on it. See [`Self::vetting`].
+    #[serde(default, with = "Since::<11>")]
+    pub vetted: Vec<TraceId>,
+}
+
+impl PoolSearch {
+    /// The [`PoolMatches::reached_age_ms`] of a host that gets a [vetting](Self::vetting) without its traces, as in version 10.
+    pub const CANNOT_VET: u64 = u64::MAX;
+
+    /// A host answers within this time. A vetting follows a search, and on-call waits for both.
+    pub fn time_ms(&self) -> u64 {
+        if self.vetted.is_empty() { POOL_SEARCH_MS } else { POOL_SEARCH_MS / 2 }
+    }
+
+    /// Asks every host about the candidates for a baseline, since the host that has found one sees only its own part.
+    /// Each match has the order [`Match::UNWELL`] or [`Match::ENDED_WELL`].
+    pub fn vetting(id: u64, traces: Vec<TraceId>) -> Self {
+        Self {
+            id,
+            service: None,
+            operation: None,
+            min_duration_ns: None,
+            // No host understands this filter, so one that takes this for a search says that it has reached only the least age.
+            attributes: vec![String::new()],
+            age_ms: Self::CANNOT_VET..=Self::CANNOT_VET,
+            limit: traces.len(),
+            is_baseline: true,
+            asked_at_ms: None,
+            vetted: traces,
+        }
+    }
 }
 
 /// A search keeps the least of these.
@@ -88,6 +124,13 @@ pub struct Match {
     /// Its age in microseconds, or for a baseline its rough age and then a hash on which all hosts agree.
     pub order: u64,
     pub trace: TraceId,
+}
+
+impl Match {
+    /// The trace has failed, is flagged or is still running on some host. It is the least order, so it prevails in a merge.
+    pub const UNWELL: u64 = 0;
+    /// An entry of the trace has ended with no failure.
+    pub const ENDED_WELL: u64 = 1;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,6 +30,12 @@ struct Kept {
 #[derive(Debug, Default)]
 pub struct RefusedTriggers(BTreeMap<(TraceId, u64), Kept>);
 
+impl RefusedTriggers {
+    pub fn has(&self, trace: TraceId) -> bool {
+        self.0.range((trace, 0)..=(trace, u64::MAX)).next().is_some()
+    }
+}
+
 impl Agent {
     pub(super) fn keep_refused(&mut self, trace: TraceId, pending: &Pending) {
         let (kept, key) = (&mut self.refused_triggers.0, (trace, pending.sequence));

@@ -105,3 +105,37 @@ async fn an_alert_that_cannot_be_searched_for_does_not_stop_the_others() {
     assert_eq!(json!(names), json!([["Slow"], ["Long", "Bare"]]));
     assert_eq!(post(&node, "alerts?limit=1001", alerts).await.0, 400);
 }
+
+#[tokio::test]
+async fn a_message_about_a_whole_fleet_is_taken_and_each_of_its_alerts_is_listed() {
+    let (node, _searches) = with_coordinators().await;
+    let alert = |name: &str| json!({"labels": {"alertname": name, "job": "rates"}, "generatorURL": "q".repeat(1200)});
+    let alerts = [vec![alert("Errors"); 2000], vec![alert("Slow"); 2000]].concat();
+    let (status, answer) = post(&node, "alerts", json!({"alerts": alerts, "truncatedAlerts": 5})).await;
+    assert_eq!(status, 202, "{answer}");
+    let names = ["kept", "skipped"].map(|list| Vec::from_iter(items(&answer[list]).map(|it| &it["alert"])));
+    assert_eq!(json!(names), json!([["Errors"], ["Slow", ""]]));
+}
+
+#[tokio::test]
+async fn a_baseline_takes_only_requests_whose_entry_has_ended_well_and_to_which_no_host_objects() {
+    for (reached_age_ms, expected) in [(None, [3, 4]), (Some(PoolSearch::CANNOT_VET), [2, 3])] {
+        let node = Node::start().await;
+        node.store.state().inquirer = Some(Box::new(move |inquiry| {
+            let Inquiry::Search(search) = inquiry else { return Vec::new() };
+            let (found, reached_age_ms) = match search.vetted.is_empty() {
+                true => (Vec::from_iter((1..=5).map(|trace| (trace, 7)).take(search.limit)), None),
+                false => (
+                    [1, 3, 4, 5].map(|it| (it, Match::ENDED_WELL)).into_iter().chain([(1, Match::UNWELL)]).collect(),
+                    reached_age_ms,
+                ),
+            };
+            let least =
+                found.into_iter().map(|(trace, order): (u128, _)| Match { order, trace: trace.into() }).collect();
+            let (matches, answered) = (Matches { least, has_more: false }, vec![(HostId::of("a"), reached_age_ms)]);
+            vec![Some(tagged::encode(&FleetMatches { matches, roster: vec!["a".into()], answered }).into())]
+        }));
+        let (_, kept) = post(&node, "triggers", json!({"baseline": true, "limit": 2})).await;
+        assert_eq!(kept["trace_ids"], json!(expected.map(|trace| format!("{trace:032x}"))));
+    }
+}

@@ -21,6 +21,7 @@ use backtrail_wire::link::ToAgent;
 use backtrail_wire::store::{StoreReply, StoreRequest, Synced};
 
 use self::delay::Delay;
+pub(crate) use self::inquiries::Member;
 use self::names::Names;
 use self::report::Report;
 use self::turns::Berth;

@@ -322,6 +322,12 @@ impl Host {
         self.pool_lost_at(now).max(self.dropped_at).max(told_at_goodbye).max(self.vanished_at())
     }
 
+    /// An early bound on when it first had a pool, if that is the present one and its clock is known.
+    pub(crate) fn first_pool_made_at(&self, now: Instant) -> Option<Instant> {
+        let made_at = self.clock.earliest(self.pool_made_at_ms, now).instant();
+        (self.lost_epochs.is_empty() && self.clock.is_measured() && !self.clock.is_blurred()).then_some(made_at)
+    }
+
     /// By when it is known to have had a pool.
     pub(super) fn known_since(&self, now: Instant) -> Instant {
         self.clock.latest(self.pool_made_at_ms, now).instant().min(self.admitted_at)

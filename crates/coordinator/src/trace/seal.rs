@@ -336,6 +336,7 @@ impl Collection {
         let headline = digest.finish(&gaps, &self.triggers.notes, &clocks);
         let blames_callee =
             headline.cause.as_ref().is_some_and(|it| it.basis == Basis::Missing || digest.is_callee(&it.site));
+        self.triggers.disown_baseline_if(|| digest.has_failed_entry());
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),

@@ -85,6 +85,14 @@ impl Triggers {
         Some(StoredBy { id: first.id, class: first.class })
     }
 
+    /// A request may fail and fire nothing, as under an `[[ignore]]`. It is no healthy request, so its baselines' notes get an
+    /// error, which changes their [category](TriggerNote::category).
+    pub(super) fn disown_baseline_if(&mut self, has_failed: impl Fn() -> bool) {
+        for note in self.notes.iter_mut().filter(|note| note.cause.is_baseline() && has_failed()) {
+            note.cause.error = Text::const_new("the request failed");
+        }
+    }
+
     /// Takes those that the seal which has just committed lacks. Their origins are not told that they are covered.
     pub(crate) fn take_after_seal(&mut self) -> Vec<(Trigger, Cause, u32)> {
         self.after_seal.iter().for_each(|(trigger, ..)| self.heard.remove(trigger.id));
@@ -179,9 +187,10 @@ impl Triggers {
     fn add_note(&mut self, id: Option<TriggerId>, note: TriggerNote) {
         // An orphaned pin's offer knows the trigger but not its cause.
         let is_blank = |note: &TriggerNote| note.cause.is_forgotten();
+        let is_same_baseline = |known: &TriggerNote| known.cause.is_baseline() && known.cause.rule == note.cause.rule;
         let matches = |known: &TriggerNote| {
             (known.unix_us, known.class, &known.host) == (note.unix_us, note.class, &note.host)
-                && (known.cause == note.cause || is_blank(known) || is_blank(&note))
+                && (known.cause == note.cause || is_same_baseline(known) || is_blank(known) || is_blank(&note))
         };
         let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
         let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));

@@ -2,11 +2,19 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::{Body, Header, Record, flag};
+use backtrail_model::{Category, Cause, Class, Epoch, HostId, Trigger, TriggerId};
+use backtrail_wire::link::OfferReason;
 
 use crate::rig::{Rig, TRACE};
 
 /// Stores a request that failed on a call to this address, which nobody took.
 fn failed_call(dialled: &str) -> Rig {
+    let mut rig = unflagged_failed_call(dialled);
+    rig.collect(0, 7000);
+    rig
+}
+
+fn unflagged_failed_call(dialled: &str) -> Rig {
     let mut rig = Rig::new(4);
     rig.describe(1, |info| info.addresses = vec!["10.0.0.1".into()]);
     rig.describe(2, |info| {
@@ -26,7 +34,6 @@ fn failed_call(dialled: &str) -> Rig {
         Record { header: Header { trace: TRACE, visit: 1, source: 0, flags }, body }.append_to(&mut records);
     }
     rig.append(0, &records);
-    rig.collect(0, 7000);
     rig
 }
 
@@ -72,4 +79,18 @@ fn a_later_revision_names_the_service_that_an_earlier_one_could_not() {
     rig.loose_span(0, 1, 1);
     rig.revise(0, 7000);
     assert_eq!(blamed(&rig, rig.revisions.len() - 1), ("service-2".into(), "host-2".into()));
+}
+
+#[test]
+fn a_failed_request_for_which_only_a_baseline_fired_is_not_stored_as_a_baseline() {
+    let mut healthy = Rig::new(4);
+    healthy.pair(crate::rig::Via::Direct);
+    for (mut rig, expected) in [(healthy, Category::Baseline), (unflagged_failed_call("host-3"), Category::Sampled)] {
+        let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
+        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::BASELINE, unix_us: 1 };
+        let cause = Cause { rule: Cause::baseline_rule("standing"), ..Cause::default() };
+        rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause });
+        rig.run(10_000);
+        assert_eq!(Category::of(&rig.revisions[0].1.triggers), expected);
+    }
 }

@@ -9,10 +9,11 @@ use backtrail_model::record::{Body, Record, flag};
 use backtrail_model::{Source, Text, TraceId, service};
 use backtrail_pack::Comparison;
 use backtrail_pack::term::{self, Term};
-use backtrail_rules::{Redactor, has_failed};
+use backtrail_rules::Redactor;
 use backtrail_span::{Learner, Role, SlotRef, Template, tag, timing};
 use backtrail_wire::inquiry::{MOST_ATTRIBUTES, PoolSearch};
 
+use super::vetting::is_healthy;
 use crate::core::Map;
 use crate::core::sources::{Sources, with_host};
 
@@ -163,7 +164,7 @@ impl Matcher {
             let head = SpanHead::scan(span);
             let is_place = name.is_none_or(|name| name.as_bytes() == head.name)
                 && head.duration_ns() >= self.wanted.min_duration_ns
-                && !(self.wanted.is_baseline && (flags & (flag::FAILED | flag::CANCELLED) != 0 || has_failed(span)));
+                && (!self.wanted.is_baseline || is_healthy(flags, span));
             met |= if is_place { PLACE } else { 0 };
         }
         met & open

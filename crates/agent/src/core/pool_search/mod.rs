@@ -3,6 +3,7 @@
 //! A search only names traces. The store fires the triggers. See journal/searching-pools.md.
 
 mod matcher;
+mod vetting;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -10,7 +11,7 @@ use std::ops::RangeInclusive;
 use backtrail_model::TraceId;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::records;
-use backtrail_wire::inquiry::{HostAnswer, MOST_MATCHES, Match, Matches, POOL_SEARCH_MS, PoolMatches, PoolSearch};
+use backtrail_wire::inquiry::{HostAnswer, MOST_MATCHES, Match, Matches, PoolMatches, PoolSearch};
 use matcher::{Context, Matcher};
 
 use super::Agent;
@@ -42,12 +43,23 @@ pub struct PoolSearches {
 }
 
 struct Search {
-    matcher: Matcher,
+    task: Task,
     links: Vec<usize>,
-    began_ms: u64,
+    asked_ms: u64,
+    ends_ms: u64,
+    answer: PoolMatches,
+}
+
+enum Task {
+    Scan(Box<Scan>),
+    /// The traces that are still to be vetted.
+    Vet(std::vec::IntoIter<TraceId>),
+}
+
+struct Scan {
+    matcher: Matcher,
     times: RangeInclusive<u64>,
     walk: Walk,
-    answer: PoolMatches,
 }
 
 impl PoolSearches {
@@ -62,27 +74,44 @@ impl Agent {
         if let Some(search) = searches.running.iter_mut().find(|search| search.answer.id == wanted.id) {
             return search.links.push(link);
         }
-        let (&youngest_ms, &oldest_ms) = (wanted.age_ms.start(), wanted.age_ms.end());
-        let unsearched = PoolMatches { id: wanted.id, matches: Matches::default(), reached_age_ms: Some(youngest_ms) };
-        let mut sources = self.sources.numbers().filter_map(|number| self.sources.get(number));
-        let answer = match (searches.answered.iter().find(|answer| answer.id == wanted.id), Matcher::new(wanted)) {
-            (Some(answer), _) => answer.clone(),
-            (_, Some(matcher)) if !sources.any(|held| matcher.wants_service(&held.source, self.judge.redactor())) => {
-                PoolMatches { reached_age_ms: None, ..unsearched }
-            }
-            (_, Some(matcher)) if searches.running.len() < MOST_SEARCHES => {
-                if searches.running.is_empty() {
-                    searches.spent_until_ms = searches.spent_until_ms.max(now_ms);
-                }
-                let times = now_ms.saturating_sub(oldest_ms)..=now_ms.saturating_sub(youngest_ms);
-                let (links, walk) = (vec![link], self.pool.log.begin_walk());
-                let search = Search { matcher, links, began_ms: now_ms, times, walk, answer: unsearched };
-                return searches.running.push_back(search);
-            }
-            _ => unsearched,
+        if let Some(answer) = searches.answered.iter().find(|answer| answer.id == wanted.id).cloned() {
+            return self.answer(link, HostAnswer::Matches(answer));
+        }
+        let asked_ms = wanted.asked_at_ms.unwrap_or(now_ms).min(now_ms);
+        let (task, reached_age_ms) = self.plan_search(wanted, asked_ms);
+        let (searches, matches) = (&mut self.searches, Matches::default());
+        let answer = PoolMatches { id: wanted.id, matches, reached_age_ms };
+        let Some(task) = task.filter(|_| searches.running.len() < MOST_SEARCHES) else {
+            return self.answer(link, HostAnswer::Matches(answer));
         };
-        drop(sources);
-        self.answer(link, HostAnswer::Matches(answer));
+        if searches.running.is_empty() {
+            searches.spent_until_ms = searches.spent_until_ms.max(now_ms);
+        }
+        searches.running.push_back(Search {
+            task,
+            links: vec![link],
+            asked_ms,
+            ends_ms: asked_ms + wanted.time_ms(),
+            answer,
+        });
+    }
+
+    /// What there is to do, if anything, and the answer's `reached_age_ms` before it is done.
+    fn plan_search(&self, wanted: &PoolSearch, asked_ms: u64) -> (Option<Task>, Option<u64>) {
+        if !wanted.vetted.is_empty() {
+            return (Some(Task::Vet(wanted.vetted.clone().into_iter())), Some(0));
+        }
+        let (&youngest_ms, &oldest_ms) = (wanted.age_ms.start(), wanted.age_ms.end());
+        let Some(matcher) = Matcher::new(wanted) else { return (None, Some(youngest_ms)) };
+        let mut sources = self.sources.numbers().filter_map(|number| self.sources.get(number));
+        if !sources.any(|held| matcher.wants_service(&held.source, self.judge.redactor())) {
+            return (None, None);
+        }
+        // An agent that was away has only now read the requests that ended before the question.
+        let until_ms = if youngest_ms == 0 { self.now.ms } else { asked_ms.saturating_sub(youngest_ms) };
+        let scan =
+            Scan { matcher, times: asked_ms.saturating_sub(oldest_ms)..=until_ms, walk: self.pool.log.begin_walk() };
+        (Some(Task::Scan(scan.into())), Some(youngest_ms))
     }
 
     /// The searches take a block each in turn.
@@ -96,8 +125,11 @@ impl Agent {
         while work < (now_ms - since_ms) as usize * WORK_PER_MS
             && let Some(mut search) = self.searches.running.pop_front()
         {
-            work += self.search_block(&mut search);
-            if search.answer.reached_age_ms.is_some() && now_ms < search.began_ms + POOL_SEARCH_MS {
+            work += match &mut search.task {
+                Task::Scan(scan) => self.search_block(scan, search.asked_ms, &mut search.answer),
+                Task::Vet(traces) => self.vet(traces.next(), &mut search.answer),
+            };
+            if search.answer.reached_age_ms.is_some() && now_ms < search.ends_ms {
                 self.searches.running.push_back(search);
                 continue;
             }
@@ -109,13 +141,18 @@ impl Agent {
     }
 
     /// Returns the work that it took. The search has ended once its answer has no `reached_age_ms`.
-    fn search_block(&mut self, Search { matcher, began_ms, times, walk, answer, .. }: &mut Search) -> usize {
+    fn search_block(
+        &mut self,
+        Scan { matcher, times, walk }: &mut Scan,
+        asked_ms: u64,
+        answer: &mut PoolMatches,
+    ) -> usize {
         let Some((bytes, came_ms)) = self.pool.log.walk(&self.pool.memory, walk, times) else {
             answer.reached_age_ms = None;
             return 0;
         };
         let PoolSearch { id, is_baseline, limit, .. } = matcher.wanted;
-        let (age_ms, limit) = (began_ms.saturating_sub(*came_ms.end()), limit.min(MOST_MATCHES));
+        let (age_ms, limit) = (asked_ms.saturating_sub(*came_ms.end()), limit.min(MOST_MATCHES));
         let last = answer.matches.least.last().filter(|_| answer.matches.has_more).map_or(u64::MAX, |it| it.order);
         let stretch = (age_ms / BASELINE_STRETCH_MS).min(u16::MAX.into()) << 48;
         let drawn = |trace: TraceId| stretch | trace.spread(id) >> 16;
@@ -139,9 +176,10 @@ impl Agent {
         };
         let mut least = Vec::new();
         for (place, trace) in (0..).zip(traces.into_iter().rev()) {
-            let is_flagged = || self.is_pinned(trace) || self.ending(self.settings.key.hash(trace)).is_some();
             let name = matcher.wanted.operation.as_deref();
-            if !(is_baseline && is_flagged() || name.is_some_and(|name| self.hides_name(trace, name, &mut work))) {
+            if !(is_baseline && self.is_flagged_or_running(trace)
+                || name.is_some_and(|name| self.hides_name(trace, name, &mut work)))
+            {
                 least.push(Match { order: order(place, trace), trace });
             }
         }

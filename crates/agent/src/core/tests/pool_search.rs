@@ -2,7 +2,7 @@
 
 use backtrail_model::proto::{Value, write_field};
 use backtrail_model::record::flag;
-use backtrail_wire::inquiry::{HostAnswer, HostQuestion, POOL_SEARCH_MS, PoolMatches, PoolSearch};
+use backtrail_wire::inquiry::{HostAnswer, HostQuestion, Match, POOL_SEARCH_MS, PoolMatches, PoolSearch};
 
 use super::redaction::{pair, wrap};
 use super::*;
@@ -31,6 +31,8 @@ fn by(attributes: &[&str]) -> PoolSearch {
         age_ms: 0..=u64::MAX,
         limit: 100,
         is_baseline: false,
+        asked_at_ms: None,
+        vetted: Vec::new(),
     }
 }
 
@@ -148,4 +150,39 @@ fn a_baseline_rule_takes_only_healthy_requests_at_the_lowest_rank_and_is_shed_fi
     let (slow, open) = (rig.agent.status().ledger[Class::Slow as usize], rig.agent.open_triggers(0));
     assert_eq!((slow.fired, slow.pending(), open.pending.len(), open.refused.len()), (1, 1, 1, 0));
     assert_eq!(rig.agent.baselines(), (2, 1));
+}
+
+#[test]
+fn a_question_that_comes_late_is_answered_for_the_time_that_was_asked_for() {
+    let mut rig = Rig::new(4 << 20);
+    for parcel in 1..=5 {
+        rig.serve_parcels(parcel..=parcel);
+        rig.wait(2_000);
+    }
+    let asked = PoolSearch { service: Some("rates".into()), asked_at_ms: Some(rig.now.ms), ..by(&[]) };
+    rig.wait(2_500);
+    rig.serve_parcels(6..=6);
+    assert_eq!(rig.find(PoolSearch { age_ms: 5_000..=9_000, ..asked.clone() }), [3, 2]);
+    assert_eq!(rig.find(PoolSearch { age_ms: 0..=3_000, ..asked }), [6, 5]);
+}
+
+#[test]
+fn a_host_vouches_only_for_requests_that_have_entered_it_and_ended_well() {
+    let mut rig = Rig::new(4 << 20);
+    let (entry, span) = (flag::TOP | flag::ENTRY, request("quote", 1, &[]));
+    rig.record(&[
+        record(1, 1, entry, Body::Span(&span)),
+        record(2, 1, entry, Body::Span(&request("quote", 1, &[("http.response.status_code", "500")]))),
+        record(2, 2, entry, Body::Span(&span)),
+        begin(3, 1, flag::ENTRY),
+        record(4, 1, entry, Body::Span(&span)),
+        record(5, 1, flag::TOP, Body::Span(&span)),
+    ]);
+    rig.fire(4, Class::Slow);
+    rig.receive(0, question(PoolSearch::vetting(1, (1..=6).map(id).collect())));
+    rig.wait(100);
+    let words = [(1, Match::ENDED_WELL), (2, Match::UNWELL), (3, Match::UNWELL), (4, Match::UNWELL)];
+    assert_eq!(rig.pool_matches()[0].matches.least, words.map(|(trace, order)| Match { order, trace: id(trace) }));
+    rig.receive(0, question(PoolSearch::vetting(2, Vec::new())));
+    assert_eq!(rig.pool_matches()[0].reached_age_ms, Some(PoolSearch::CANNOT_VET));
 }

@@ -6,9 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use backtrail_model::HostId;
-use backtrail_wire::inquiry::{
-    FleetMatches, HostAnswer, HostQuestion, Inquiry, POOL_SEARCH_MS, PoolMatches, PoolSearch,
-};
+use backtrail_wire::inquiry::{FleetMatches, HostAnswer, HostQuestion, Inquiry, PoolMatches, PoolSearch};
 use backtrail_wire::tagged;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -20,8 +18,9 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 use super::driver::{Event, Inbox};
 use crate::Coordinator;
 
-/// A search waits this long for a host.
-const SEARCH_TIME: Duration = Duration::from_millis(POOL_SEARCH_MS + 500);
+/// A search waits this much longer for a host than the host may take.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
+const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// A host that has not answered is asked again this often, in case its link is new.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// All hosts together answer one search with about this many traces at most.
@@ -81,8 +80,8 @@ impl Inquiries {
     async fn ask_for_rates(&self, tick: u64) -> Option<()> {
         let unix_ms = self.with_core(|core| core.store_unix_ms()).await??;
         if lock(&self.sums).set_time(unix_ms) {
-            let (roster, names) = self.with_core(|core| (core.roster(), core.operation_names())).await?;
-            lock(&self.sums).set_fleet(roster?, names);
+            let (members, names) = self.with_core(|core| (core.members(), core.operation_names())).await?;
+            lock(&self.sums).set_fleet(members?, names);
         }
         let owing = lock(&self.sums).owing(tick);
         self.with_core(move |core| {
@@ -103,7 +102,12 @@ impl Inquiries {
     }
 
     async fn search(&self, search: PoolSearch) -> Option<FleetMatches> {
-        let (deadline, (sink, mut answers)) = (Instant::now() + SEARCH_TIME, mpsc::unbounded_channel());
+        // A question that seems older than any search lasts shows only that the clocks disagree.
+        let store_unix_ms = self.with_core(|core| core.store_unix_ms()).await?;
+        let delay_ms = store_unix_ms.zip(search.asked_at_ms).map(|(now, asked)| now.saturating_sub(asked));
+        let delay = delay_ms.map(Duration::from_millis).filter(|&delay| delay <= LONGEST_DELAY).unwrap_or_default();
+        let (came_at, (sink, mut answers)) = (Instant::now(), mpsc::unbounded_channel());
+        let deadline = came_at + Duration::from_millis(search.time_ms()).saturating_sub(delay) + ANSWER_TIME;
         {
             let mut searches = lock(&self.searches);
             searches.retain(|_, sink| !sink.is_closed());
@@ -112,7 +116,7 @@ impl Inquiries {
         let (mut awaited, roster): (HashSet<_>, Vec<_>) =
             self.with_core(|core| core.roster()).await??.into_iter().unzip();
         let (limit, share) = (search.limit, MOST_ANSWERED_TRACES.div_ceil(roster.len().max(1)));
-        let question = Arc::new(HostQuestion::Search(PoolSearch { limit: limit.min(share), ..search }));
+        let question = Arc::new(PoolSearch { limit: limit.min(share), ..search });
         let (mut all, mut rounds) = (FleetMatches { roster, ..FleetMatches::default() }, interval(ASK_AGAIN));
         while !awaited.is_empty() {
             tokio::select! {
@@ -125,7 +129,11 @@ impl Inquiries {
                 () = sleep_until(deadline) => break,
                 _ = rounds.tick() => {
                     let (hosts, question) = (awaited.clone(), question.clone());
-                    self.with_core(move |core| hosts.into_iter().for_each(|it| core.ask_host(it, question.clone()))).await?;
+                    let ask = move |core: &mut Coordinator| {
+                        let age = delay + came_at.elapsed();
+                        hosts.into_iter().for_each(|host| core.ask_to_search(host, &question, age));
+                    };
+                    self.with_core(ask).await?;
                 }
             }
         }
