@@ -36,6 +36,7 @@ class Visit(NamedTuple):
     begin: float
     end: float
     span_bytes: int = 0
+    fails: bool = False
 
 
 class Request(NamedTuple):
@@ -212,4 +213,23 @@ class View(NamedTuple):
     at: float
 
 
-Event = Setup | Request | Start | Trigger | Export | Fault | Mishap | Stall | Body | Read | Pin | Ledger | Search | View
+class Point(NamedTuple):
+    """Ten seconds of rates."""
+
+    begin: float
+    requests: int
+    failed: int
+    lacks: list[str] | None  # the hosts whose requests it may lack, or None for any; a complete point lacks none
+
+
+class Rates(NamedTuple):
+    """The rates after the faults."""
+
+    node: str
+    service: str  # "" for the whole fleet's
+    sent: float
+    points: list[Point]
+
+
+Answer = Body | Read | Pin | Ledger | Search | View | Rates
+Event = Setup | Request | Start | Trigger | Export | Fault | Mishap | Stall | Answer

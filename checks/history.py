@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, get_args
 
-from checks.events import Event, Gap, Listed, Span, Visit
+from checks.events import Event, Gap, Listed, Point, Span, Visit
 
 _TYPES = {kind.__name__: kind for kind in get_args(Event)}
 _ROWS: dict[tuple[str, str], Any] = {
@@ -14,6 +14,7 @@ _ROWS: dict[tuple[str, str], Any] = {
     ("Body", "gaps"): Gap,
     ("Body", "triggers"): Listed,
     ("Body", "spans"): Span,
+    ("Rates", "points"): Point,
     ("Ledger", "refusals"): lambda *row: row,
     ("Search", "found"): lambda *row: row,
 }

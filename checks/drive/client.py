@@ -3,13 +3,14 @@
 import json
 import re
 import time
+from datetime import datetime
 from typing import Any
 from urllib.parse import urlencode
 
 from checks.drive import bodies
 from checks.drive.cluster import Cluster
 from checks.drive.http import Endpoint
-from checks.events import CLASSES, Ledger, Pin, Read, Search, Trigger
+from checks.events import CLASSES, Ledger, Pin, Point, Rates, Read, Search, Trigger
 from checks.history import Recorder
 
 _LATEST = re.compile(rb'"latest_revision":\s*(?:null,\s*"readable_revisions":\s*)?(\d+)')
@@ -74,6 +75,16 @@ class Client:
         ledger = Ledger(node, answer.sent, answer.received, counts, refusals, unknown, self._final)
         self.recorder.add(ledger)
         return ledger
+
+    async def rates(self, node: str, service: str) -> None:
+        def point(row: dict[str, Any]) -> Point:
+            names_all = row["counted_ns"] == 10**10 and row["unreported_count"] == len(row["unreported_hosts"])
+            lacks = [] if row["complete"] else row["unreported_hosts"] if names_all else None
+            return Point(datetime.fromisoformat(row["time"]).timestamp(), row["requests"], row["failed"], lacks)
+
+        sent, query = time.time(), {"step": "10s"} | ({"service": service} if service else {})
+        fields = await self.fields(node, f"/api/v1/rates?{urlencode(query)}")
+        self.recorder.add(Rates(node, service, sent, [point(row) for row in fields["points"]] if fields else []))
 
     async def search(self, node: str, query: dict[str, str], sought: str = "", most_pages: int = 10_000) -> None:
         sent, whole = time.time(), True

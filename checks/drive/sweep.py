@@ -12,6 +12,7 @@ from checks.events import Request
 QUIET_SECONDS = 12
 PATIENCE_SECONDS = 60
 VIEWED_ONE_IN = 16
+COUNTED_SERVICES = 16
 
 
 async def settle(client: Client) -> None:
@@ -56,6 +57,8 @@ async def list_all(client: Client, start: float) -> None:
         await client.ledger(node)
         await client.search(node, {"limit": "1000"}, "*")
         await views.count_kinds(client, node)
+        for service in ("", *(f"svc/{number}" for number in range(COUNTED_SERVICES))):
+            await client.rates(node, service)
     early, late = (datetime.fromtimestamp(int(start) + seconds, UTC).isoformat() for seconds in (5, 15))
     filters = (
         {"service": "svc/1"},

@@ -40,6 +40,7 @@ def generate(profile: Profile, seed: int) -> Workload:
         workload.requests.append(request)
         if rng.random() < profile.flagged:
             workload.failing.add(request.trace)
+            request.visits[0] = request.visits[0]._replace(fails=True)
     for at in draw.arrivals(1):
         workload.requests.append(Request(draw.trace_id(), "direct", []))
         workload.manual.append((at, workload.requests[-1].trace))
@@ -61,7 +62,7 @@ def _plan(root: Call, at: float, via: str) -> list[Visit]:
         worked = end = begin + call["work_us"] / US
         for callee in call["calls"]:
             end = max(end, play(callee, place, worked if call.get("parallel") else end))
-        visits[place] = visits[place]._replace(end=end)
+        visits[place] = visits[place]._replace(end=end, fails=call.get("error", False))
         return min(end, sent + call.get("timeout_us", 1e12) / US) if waits else sent
 
     play(root, -1, at)

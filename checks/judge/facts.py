@@ -138,6 +138,7 @@ class Facts:
         self.ledgers: list[events.Ledger] = of[events.Ledger]
         self.searches: list[events.Search] = of[events.Search]
         self.views: list[events.View] = of[events.View]
+        self.rates: list[events.Rates] = of[events.Rates]
         self.cases: dict[str, Case] = {request.trace: Case(request, self.start) for request in of[Request]}
         # For each host with a stock SDK, when its agent first answered it.
         self.first_exports: dict[str, float] = {}

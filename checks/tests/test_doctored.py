@@ -17,6 +17,8 @@ from checks.events import (
     Listed,
     Mishap,
     Pin,
+    Point,
+    Rates,
     Read,
     Request,
     Search,
@@ -455,6 +457,21 @@ class Doctored(unittest.TestCase):
 
         self.assertTrue(is_in_order(UNFLAGGED, FLAGGED))
         self.assertFalse(is_in_order(FLAGGED, UNFLAGGED))
+
+    def test_the_rates_count_each_request_once_or_say_what_they_lack(self) -> None:
+        def counting(service: str, requests: int, failed: int, lacks: list[str] | None, until: int = 200) -> Sample:
+            points = [Point(begin, 0, 0, []) for begin in range(90, until, 10)]
+            points[1] = Point(100, requests, failed, lacks)
+            return Sample().add(Rates("store-0", service, END, points))
+
+        self.shows(counting("", 2, 0, []))
+        self.shows(counting("svc/1", 1, 0, ["host-1"]))
+        self.shows(counting("svc/1", 0, 0, None))
+        self.shows(counting("svc/1", 1, 0, ["host-2"]), "rates silently lack requests")
+        self.shows(counting("", 1, 0, []), "rates silently lack requests")
+        self.shows(counting("", 3, 0, None), "rates count too much")
+        self.shows(counting("", 2, 1, []), "rates count too much")
+        self.shows(counting("", 2, 0, [], until=150), "rates stop short of the present")
 
 
 class Plumbing(unittest.TestCase):

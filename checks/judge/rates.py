@@ -1,0 +1,68 @@
+"""The rates count what the clients sent: nothing twice, and everything that they do not say they may lack."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from checks.events import Rates, Visit
+from checks.judge.facts import UNSEEN_LAG_SECONDS, Facts, Finding
+
+STEP_SECONDS = 10
+# A request appears within this time.
+DELAY_SECONDS = 15
+# An agent that is held up for less than this does not say so, and may count a request in the neighbouring point.
+SKEW_SECONDS = 3
+
+
+class Served(NamedTuple):
+    """A visit, with the least and the most times that it counts, and the steps in which it may."""
+
+    visit: Visit
+    is_entry: bool
+    least: int
+    most: int
+    steps: range
+
+
+def check(facts: Facts) -> Iterator[Finding]:
+    by_service: dict[str, list[Served]] = {"": []}
+    for served in _served(facts) if facts.rates else ():
+        by_service.setdefault(served.visit.service, []).append(served)
+        if served.is_entry:
+            by_service[""].append(served)
+    for rates in facts.rates:
+        for kind, detail in _compare(rates, by_service.get(rates.service, [])):
+            yield Finding(kind, "", f"{rates.node}, {rates.service or 'the fleet'}: {detail}", facts.start, rates.sent)
+
+
+def _compare(rates: Rates, sent: list[Served]) -> Iterator[tuple[str, str]]:
+    if not rates.points or rates.points[-1].begin + STEP_SECONDS < rates.sent - DELAY_SECONDS:
+        yield "rates stop short of the present", f"{len(rates.points)} points"
+    lacks = {int(point.begin // STEP_SECONDS): point.lacks for point in rates.points if point.lacks is not None}
+    owed = [it for it in sent if all(step in lacks and it.visit.host not in lacks[step] for step in it.steps)]
+    for what in ("requests", "failed"):
+        counted = sum(getattr(point, what) for point in rates.points)
+        least = sum(it.least for it in owed if it.visit.fails or what == "requests")
+        most = sum(it.most for it in sent if it.visit.fails or what == "requests")
+        if not least <= counted <= most:
+            kind = "rates count too much" if counted > most else "rates silently lack requests"
+            yield kind, f"{counted} {what}, against {least} to {most}"
+
+
+def _served(facts: Facts) -> Iterator[Served]:
+    def steps(earliest: float, latest: float) -> range:
+        return range(int((earliest - SKEW_SECONDS) // STEP_SECONDS), int((latest + SKEW_SECONDS) // STEP_SECONDS) + 1)
+
+    # Unflagged requests leave no evidence, so each is allowed the greatest lag of any span that was read.
+    spans = ((case, span) for case in facts.cases.values() for body in case.revisions[-1:] for span in body.spans)
+    planned = ((span, case.request.visits) for case, span in spans if case.request.via != "otlp")
+    lags = (span.end - facts.start - visits[span.visit].end for span, visits in planned if span.visit < len(visits))
+    lag = max(lags, default=0) + UNSEEN_LAG_SECONDS
+    for case in facts.cases.values():
+        for place, visit in enumerate(case.request.visits):
+            if case.request.via != "otlp":
+                yield Served(visit, place == 0, 1, 1, steps(facts.start + visit.end, facts.start + visit.end + lag))
+            elif exports := [export for export in case.exports if export.visit == place]:
+                begin, end = min(export.sent for export in exports), max(export.received for export in exports)
+                # A new agent cannot know a span that is sent again.
+                most = len(exports) if facts.timeline.restarted(visit.host, begin, end) else 1
+                yield Served(visit, True, int(place in case.ran), most, steps(begin, end))
