@@ -1,33 +1,46 @@
 # An unnamed host in churn
 
-Open. The cause is unknown, and no small run or test has been tried. Both full-size runs with churn that were read show it.
+**Found by** the lab's checker, in both full-size runs with churn that were read. The tester of churn then traced it to the lab itself.
 
-| | 115 s of load | 165 s of load, later code |
+| Row | 115 s of load | 165 s of load, later code | Cause |
+| --- | --- | --- | --- |
+| Missing host not named | 19 | 44 | Both faults below |
+| Spans of a live host never stored | 26 | 97 | Both |
+| Neither stored nor refused | 109 | 293 | The first |
+| Fired triggers that the ledger lacks | 84,169 | 93,160 | The first |
+| Triggers refused for `pin_space` | 344,980 | 0 | Not shown: see [Pins](#pins) |
+
+The first three rows count only traces that were checked.
+
+## A stand-in on another machine
+
+A lab machine started the requests whose planned gateway was its own. While that gateway was absent, the request moved to a stand-in, but still began on the same machine. That has no ring for the stand-in, so it recorded the entry visit and its
+triggers into a recorder that does nothing, and told the checker that they were recorded. The examples' hosts, 1215, 1602 and 1605, are all gateways at which no fault was aimed.
+
+**Fix.** A request starts on the machine of the host that really takes it. **Test.** `a_request_whose_gateway_is_absent_starts_on_the_machine_of_its_stand_in`.
+
+## A call to a process that has exited
+
+A leaver's application exits by the plan's time, and the lab ran up to 10 s behind. A call that came later was played into the same idle recorder, and counted. That fits host 848, whose visit began 0.3 s after its signal.
+
+**Fix.** Such a call finds nobody, and its caller gives up. The player now has no recorder at all for that process.
+
+## On one machine
+
+Nine lab machines on loopback, with `--fault churn --phases 2,2,30 --rps 4000 --unflagged 0.05 --giant-spans 0 --seed 1 --untimed`, and 0.6.0's product throughout. Each cell is one run of about 6,400 traces, all read back.
+
+| Run | The former lab | The mended lab |
 | --- | --- | --- |
-| Missing host not named | 19 | 44 |
-| Spans of a live host never stored | 26 | 97 |
-| Neither stored nor refused | 109 | 293 |
-| Fired triggers that the ledger lacks | 84,169 | 93,160 |
-| Triggers refused for `pin_space` | 344,980 | 0 |
-| Hosts in the examples | 1602, 848 | 1215, 1605 |
+| 21 hosts, so that the joiner is a gateway | 31 with spans never stored, 206 neither stored nor refused, 379 still pending, 13 refused, and a ledger 634 short. The gaps were the full-size runs' `unverified (crashed)` with no host. | Passed |
+| 20 hosts, with the first machine of hosts paused for 3 s as a host leaves | 18 hosts not named, 7 with spans never stored, 3 false `remote`s, 4 wrong reasons | 10 wrong reasons |
+| The same with the third machine | 12, 21, 28 and 17 | 41 wrong reasons |
+| The same with the second | 20 not named, 11 never stored, 753 untrue gaps, 3 triggers pending | 751 untrue gaps, 2 triggers pending |
 
-The first three rows count only traces that were checked, and a report keeps three examples of each. The ledger's shortfall is no measure of loss: in the first run the lab itself held 277,012 triggers in doubt.
+What remains needs the pause. In the first example of each "wrong reason", the gap is `unanswered` and the visit never began, so the gap is true and the checker is not. The first "untrue gap" names the host that the run kills.
+The checker was left as it is, and the other examples were not read.
 
-## The gateways
-
-Hosts 1215, 1602 and 1605 are gateways, and no fault was aimed at them in the run in which they failed. Their entry visits are missing, and their triggers read `unknown`, over about 40 s. The example revisions are not `complete`. They have a gap with no host, `unverified (crashed)`, as `earlier_pools` in the coordinator's `trace/reasons.rs` gives when a first part may have gone with a pool from before its host joined.
-
-These guesses do not fit:
-
-- The lab signalled another process. `Who::includes` compares whole names, and no machine reported that these agents had ended.
-- The hosts ran out of pins, or their rings overflowed. The second run had neither.
-
-What remains, untested: the agent answers roll calls but no longer reads its ring or reports; the coordinators' rosters lack a live host; or the lab counts spans that reached no ring. In each run the metrics of another agent timed out (hosts 400 and 424). The next run should keep each agent's status, metrics and whole log, and the roster.
-
-## Host 848
-
-Its visit began 0.3 s after the signal to shut down. The lab routes around a leaver by planned times, and ran up to 10 s behind, which can explain the late visit. It does not explain why no gap named the host: the spans count as recorded, and the agent ran until about 74 s.
+The first guesses were all wrong: an agent that no longer read its ring, and rosters that lacked a host.
 
 ## Pins
 
-Why hosts ran out of pins was not found. In the second run none did, but the ledger still had 13,814 triggers pending.
+The former lab left 475 triggers pending in the small run, and 198 refused, against 3 and none with the mended one. So the first fault makes traces that hold their pins, which may be what filled them at full size. No full-size run has been made since.

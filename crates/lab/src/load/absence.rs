@@ -35,6 +35,10 @@ impl Rota {
         Self((0..hosts).map(of).collect())
     }
 
+    pub(super) fn always_serves(&self, host: u32) -> bool {
+        self.0.get(host as usize).is_none_or(Vec::is_empty)
+    }
+
     /// Moves each visit whose host is absent at any time at which the plan could have it running. The `preferred` hosts
     /// come before those of its service.
     pub(super) fn reroute(&self, visits: &mut [Visit], topology: &Topology, preferred: &[u32], due_us: u64) {

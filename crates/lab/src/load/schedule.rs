@@ -112,6 +112,12 @@ impl Schedule {
         if self.marked_ids { backtrail_model::trail::mark_trace_id(id) } else { id }
     }
 
+    /// Only that host's machine has its ring. A whole request is dear to plan, and most gateways need no stand-in.
+    fn first_host(&self, key: Key) -> u32 {
+        let gateway = self.topology.entry_host(&mut self.random(key));
+        if self.rota.always_serves(gateway) { gateway } else { self.request(key).visits[0].process }
+    }
+
     fn random(&self, key: Key) -> Random {
         Random::new(mix(mix(self.seed, 1), key.bits()))
     }
@@ -130,7 +136,7 @@ impl Load for Schedule {
         let stream = &self.streams[key.stream()];
         let at = |index| Key::new(key.stream(), index);
         let index = if stream.tracked {
-            let enters_here = |key| self.is_own[self.topology.entry_host(&mut self.random(key)) as usize];
+            let enters_here = |key| self.is_own[self.first_host(key) as usize];
             (key.index()..stream.requests()).find(|&index| enters_here(at(index)))?
         } else {
             let (turn, turns) = self.share.untracked?;
@@ -275,6 +281,28 @@ mod tests {
         }
         started.sort();
         assert_eq!(started, (0..200).map(|n| Key::new(n / 100, n as u64 % 100)).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_request_whose_gateway_is_absent_starts_on_the_machine_of_its_stand_in() {
+        let stream = Stream::flagged("", Shape::Mixed(Mix::USUAL), (0.0, 1.0), 100.0);
+        let whole = Schedule::new(30, 2, vec![stream]).with_absences(&[Absence {
+            host: 6,
+            from_s: 0.0,
+            until_s: None,
+            exits: false,
+        }]);
+        let mut started = 0;
+        for first in [0, 10, 20] {
+            let hosts = Vec::from_iter(first..first + 10);
+            let part = whole.clone().with_share(Share { hosts: hosts.clone(), untracked: None });
+            let after = |(key, _): &(Key, u64)| part.next(Key::new(0, key.index() + 1));
+            for (key, _) in std::iter::successors(part.next(Key::new(0, 0)), after) {
+                assert!(hosts.contains(&part.request(key).visits[0].process), "{key:?}");
+                started += 1;
+            }
+        }
+        assert_eq!(started, 100);
     }
 
     #[test]

@@ -71,7 +71,8 @@ pub struct Stage<'a> {
     performance: &'a Performance,
     cast: &'a Cast,
     thread: usize,
-    recorders: Vec<Recorder>,
+    /// `None` once the process has exited. A late call to it then finds nobody, and it fires nothing.
+    recorders: Vec<Option<Recorder>>,
     /// The planned time of the event in hand, and the real time.
     planned_us: u64,
     now_us: u64,
@@ -106,7 +107,7 @@ impl<'a> Stage<'a> {
             performance,
             cast: player.setup.load.cast(),
             thread,
-            recorders,
+            recorders: recorders.into_iter().map(Some).collect(),
             planned_us: 0,
             now_us: 0,
             events,
@@ -190,7 +191,7 @@ impl<'a> Stage<'a> {
                     let (request, key, visit) = self.delayed_triggers.remove(slot);
                     self.fire(&request, key, visit);
                 }
-                Event::Exit(process) => self.recorders[process as usize] = Recorder::default(),
+                Event::Exit(process) => self.recorders[process as usize] = None,
                 Event::GiveUp { slot, serial } => self.conclude(slot, serial, None),
             }
             handled += 1;
@@ -298,12 +299,20 @@ impl<'a> Stage<'a> {
     fn begin(&mut self, request: Arc<Request>, delivery: &Delivery) {
         let &Delivery { key, visit, reply_to, .. } = delivery;
         let plan = &request.visits[visit as usize];
+        let Some(recorder) = &self.recorders[plan.process as usize] else {
+            // A caller on another machine gives up by itself.
+            let own = self.performance.remote.as_ref().map_or(0, |remote| remote.own);
+            if let Some(call) = reply_to.filter(|call| call.machine == own) {
+                self.after(0, Event::GiveUp { slot: call.slot as usize, serial: call.serial });
+            }
+            return;
+        };
         let inbound = match (visit, plan.hop) {
             (0, _) => Inbound::first_root(request.trace),
             (_, Hop::Message { .. }) => Inbound::new(&delivery.traceparent, &delivery.tracestate).consumer(),
             _ => Inbound::new(&delivery.traceparent, &delivery.tracestate),
         };
-        let span = self.recorders[plan.process as usize].visit(&self.cast.operations[plan.operation as usize], inbound);
+        let span = recorder.visit(&self.cast.operations[plan.operation as usize], inbound);
         if plan.calls_outside {
             span.call(Peer { dialled: OUTSIDE_API, service: "" }).replied("", Route::Dialled(OUTSIDE_API));
         }
@@ -475,7 +484,8 @@ impl<'a> Stage<'a> {
             _ => "",
         };
         let reason = Reason { operation: &self.cast.operations[plan.operation as usize], error };
-        self.recorders[plan.process as usize].trigger(request.trace, class, reason);
+        let Some(recorder) = &self.recorders[plan.process as usize] else { return };
+        recorder.trigger(request.trace, class, reason);
         let host = self.cast.processes[plan.process as usize].host;
         match self.player.setup.load.is_tracked(key.stream()) {
             true => self.facts.triggers.push(TriggerFact { key, host, class, at_us: self.now_us }),
