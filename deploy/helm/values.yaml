@@ -37,7 +37,7 @@ store:
   storageClass: ""
 
 # Whether coordinators and store nodes must spread evenly over the zones. Turn it off only if the nodes have no zone
-# labels, since their pods would then never be placed. A store whose disks were made without this rule is spread as far as they allow.
+# labels, since their pods would then never be placed. After the install, a store's pods are spread as far as their disks allow.
 zones: true
 
 # Whether to declare that the agents' nodes are the whole fleet, so that a deleted node is cleared with no person in the loop.

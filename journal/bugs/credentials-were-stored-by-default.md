@@ -13,6 +13,12 @@ So under the built-in patterns alone, a running visit's name can repeat a creden
 
 Searching every value for URLs would end the shortcut by which a template spares a span its decoding. So only keys that usually hold URLs are searched, and only if the span has a `=` or an `@`.
 
+**The tester of this fix** found three faults in it.
+
+- A URL's user with no password was taken for a token, so `postgresql://orders@db` hid the word "orders" in every name of the trace. It must now have 32 letters.
+- Splitting a URL into words missed a password with `&`, a list of brokers, JDBC's `;`, Go's JSON and Rails' brackets. Passwords and parameters are now found apart.
+- An agent whose `rules.toml` was deleted restarted without the operator's own keys, and no longer even warned. It now goes on with the last good rules: `an_agent_that_has_lost_its_rules_file_goes_on_with_the_last_good_one`.
+
 **Cost.** An agent with no rules now checks each flagged span's template, as one from `init` always did.
 
 **Test.** `credentials_stay_on_the_host_unless_the_rules_let_them_go`.

@@ -15,6 +15,8 @@
 **Fix.** `--revoke` replaces every token that lay beside the key, in any role's folder: a store node's revocation now replaces the API's tokens too. An enrolled host's key stands for the folder `agent/`.
 A node reads a token's file again when what it read is a second old, or when it is shown another token.
 
+The first fix looked in the folder to see which tokens it had. Its tester deleted a stolen store node's folder first, and the API's token stayed. The folder's role now decides: `revoking_a_folder_that_is_gone_replaces_its_tokens_too`.
+
 **Rejected.** Keeping only a hash of the tokens on hosts would spare Prometheus a new token. But 0.6.0's nodes read the same folders, and operators use `node.token` from the host's own folder.
 
 **Cost.** After a revocation Prometheus needs its new folder, and cannot scrape a node that lacks its own. A request with the read token or the metrics token costs one or two reads of a small file, on a blocking thread.

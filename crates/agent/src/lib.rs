@@ -12,7 +12,7 @@ pub use crate::core::{Agent, Batch, Feed, Now, Renewal, Settings};
 pub use backtrail_ring::Fired;
 pub use config::Config;
 pub use pool::{MIN_POOL_BYTES, Memory, Unusable};
-pub use shell::run;
+pub use shell::{has_had_rules, run};
 #[doc(hidden)] // For the codec benchmark and the fuzz target.
 pub use {
     crate::core::templates::templated,

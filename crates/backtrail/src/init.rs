@@ -190,9 +190,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 /// The originals of the tokens that these folders hold.
 fn exposed_tokens(dir: &Path, folders: &[String]) -> Vec<PathBuf> {
     let held = |folder: &String| {
-        let folder = dir.join(folder);
-        let own = folder.join(NODE_TOKEN);
-        let shared = [API_TOKEN, READ_TOKEN, METRICS_TOKEN].into_iter().filter(move |file| folder.join(file).exists());
+        let (own, is_store) = (dir.join(folder).join(NODE_TOKEN), folder.starts_with("store-"));
+        let shared = [API_TOKEN, READ_TOKEN].into_iter().filter(move |_| is_store).chain([METRICS_TOKEN]);
         shared.map(|file| dir.join("authority").join(file)).chain([own])
     };
     folders.iter().flat_map(held).collect()

@@ -135,7 +135,12 @@ impl Settings<'_> {
         let is_unset =
             |arg: &Arg| long(arg) == "rules" && self.source(arg).is_none() && !self.in_file.contains(&"rules");
         let rules = config.with_file_name(RULES_FILE);
-        if self.role.get_arguments().any(is_unset) && rules.symlink_metadata().is_ok() {
+        let was_there = || {
+            let given = self.given.get_one::<OsString>("host_key_dir").map(Path::new);
+            let in_file = || self.flags.iter().find_map(|flag| flag.to_str()?.strip_prefix("--host-key-dir="));
+            backtrail_agent::has_had_rules(&rules, given.or_else(|| in_file().map(Path::new)))
+        };
+        if self.role.get_arguments().any(is_unset) && (rules.symlink_metadata().is_ok() || was_there()) {
             self.flags.extend(["--rules".into(), rules.into()]);
         }
     }

@@ -115,9 +115,9 @@ pub(crate) fn parse_chain(pem: &str) -> anyhow::Result<Chain> {
     Ok(chain)
 }
 
-pub(crate) fn write_chain(path: &Path, chain: &Chain) -> anyhow::Result<()> {
+pub(crate) fn to_pem(chain: &Chain) -> String {
     let blocks: Vec<_> = chain.iter().map(|certificate| pem::Pem::new("CERTIFICATE", &certificate[..])).collect();
-    write_private(path, &pem::encode_many(&blocks))
+    pem::encode_many(&blocks)
 }
 
 pub(crate) fn read(path: &Path) -> anyhow::Result<String> {

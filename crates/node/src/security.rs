@@ -105,6 +105,16 @@ impl Security {
         self.keys.as_ref().is_some_and(|keys| keys.set_name_holders(holders, is_confirmed))
     }
 
+    /// The certificate of each open link's peer.
+    pub fn linked_certificates(&self) -> Vec<Vec<u8>> {
+        self.keys.as_ref().map(|keys| keys.linked_certificates()).unwrap_or_default()
+    }
+
+    /// How this store node lists a host's certificate, if it trusts it. It checks a signature.
+    pub fn listing_of(&self, certificate: &[u8]) -> Option<Issued> {
+        self.keys.as_ref()?.listing_of(&certificate.into())
+    }
+
     /// Whether this node's folder revokes the key with this ID.
     pub fn is_revoked(&self, key: &str) -> bool {
         self.keys.as_ref().is_some_and(|keys| keys.identity().folder.trust.revoked.contains(key))

@@ -2,6 +2,9 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_node::certificates::{Authority, DAY_SECONDS, ENROLMENT, LIFETIME_SECONDS, key_id_in};
@@ -21,7 +24,7 @@ struct Running {
 impl Running {
     /// It answers each byte with whether the dialer may be the host of that one-letter name.
     fn start(dir: &Path, role: Role, name: &str) -> Self {
-        Self::start_with(dir, role, name, Box::new(|_, _| Box::pin(async { Ok(()) })))
+        Self::start_with(dir, role, name, Box::new(|_| Box::pin(async { Ok(()) })))
     }
 
     fn start_with(dir: &Path, role: Role, name: &str, registrar: Registrar) -> Self {
@@ -155,7 +158,7 @@ async fn a_store_node_with_no_quorum_renews_a_coordinator_and_enrols_no_host() {
     let mut authority = Authority::open_or_create(cluster.path()).unwrap();
     authority.expiry_unix_s -= 100 * DAY_SECONDS;
     let [agent, coordinator, store] = Role::ALL.map(|role| {
-        let hanging = Box::new(|_, _| Box::pin(std::future::pending()) as _);
+        let hanging = Box::new(|_| Box::pin(std::future::pending()) as _);
         Running::start_with(&write(&authority, cluster.path(), role), role, "a", hanging)
     });
     coordinator.link(&store).await;
@@ -181,6 +184,31 @@ async fn nodes_link_and_renew_by_the_agreed_time_however_wrong_their_own_clocks_
             let error_s = || node.metric("certificate_expiry_timestamp_seconds").abs_diff(fresh_unix_s);
             eventually(async || (error_s() < DAY_SECONDS).then_some(())).await;
         }
+        let restart = |role: Role| Running::start(&cluster.path().join(role.name()), role, "a");
+        restart(Role::Agent).try_link(&restart(Role::Coordinator)).await.expect("a restart needs no store");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_got_a_misdated_certificate_takes_the_next_right_one() {
+    let now = UnixTime::now().as_secs();
+    for wrong_unix_s in [now + 100 * DAY_SECONDS, 0] {
+        let (cluster, time) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU64::new(wrong_unix_s)));
+        let (authority, [agent, coordinator, store]) = start_all(cluster.path(), 10);
+        let agreed = time.clone();
+        store.node.security.follow_time(Box::new(move || Some(agreed.load(Relaxed))));
+        let until_dated = async |node: &Running, is_meant: &dyn Fn(u64) -> bool| {
+            let dated = || node.metric("certificate_expiry_timestamp_seconds") - LIFETIME_SECONDS;
+            eventually(async || is_meant(dated()).then_some(())).await;
+        };
+        coordinator.link(&store).await;
+        until_dated(&coordinator, &|dated| dated >= wrong_unix_s).await;
+        time.store(now + 1, Relaxed);
+        // A changed folder has its node renew at once.
+        authority.revoke(&"0".repeat(32)).unwrap();
+        std::fs::copy(cluster.path().join("revoked"), cluster.path().join("coordinator/revoked")).unwrap();
+        until_dated(&coordinator, &|dated| dated == now + 1).await;
+        agent.link(&coordinator).await;
     }
 }
 

@@ -2,6 +2,13 @@
 
 use std::ops::Range;
 
+use memchr::memmem;
+
+/// A user's name that is this long, and has no password, is taken for a token.
+const SHORTEST_TOKEN: usize = 32;
+/// `&`, as Go writes it in JSON.
+const AND: &[u8] = br"\u0026";
+
 /// Patterns of keys. They match a key's end, so `gen_ai.usage.input_tokens` stays.
 pub const KEYS: [&str; 11] = [
     "*authorization",
@@ -19,7 +26,7 @@ pub const KEYS: [&str; 11] = [
 /// The ends of further names that are secret in a query, such as those of signed URLs.
 const PARAMETERS: [&str; 6] = ["sig", "signature", "credential", "accesskeyid", "jwt", "pwd"];
 /// The ends of the keys whose values are searched for URLs.
-const PLACES: [&str; 11] = [
+const PLACES: [&str; 13] = [
     "url",
     "uri",
     "url.full",
@@ -29,6 +36,8 @@ const PLACES: [&str; 11] = [
     "http.target",
     "referer",
     "location",
+    "error.message",
+    "otel.status_description",
     "exception.message",
     "exception.stacktrace",
 ];
@@ -49,25 +58,56 @@ pub fn may_have_secret(bytes: &[u8]) -> bool {
 
 /// Where the text has a URL's password, or the value of a secret parameter, in order and with no overlap.
 pub(crate) fn secrets_in(text: &[u8], is_hidden_key: impl Fn(&[u8]) -> bool) -> Vec<Range<usize>> {
-    let (mut secrets, mut start) = (Vec::new(), 0);
-    for word in text.split(|byte| b"?&#\"<>".contains(byte) || byte.is_ascii_whitespace()) {
-        let name = memchr::memchr(b'=', word).map(|len| &word[..len]);
-        let secret = match name.filter(|name| is_hidden_key(name) || ends_in_any(name, &PARAMETERS)) {
-            Some(name) => Some(name.len() + 1..word.len()),
-            None => password_in(word),
-        };
-        secrets.extend(secret.filter(|it| !it.is_empty()).map(|it| start + it.start..start + it.end));
-        start += word.len() + 1;
+    let mut secrets = Vec::from_iter(memmem::find_iter(text, b"://").filter_map(|at| password_at(text, at + 3)));
+    let mut read = 0;
+    while let Some(sign) = memchr::memchr(b'=', &text[read..]).map(|len| read + len) {
+        let start = text[read..sign].iter().rposition(|byte| ends_url(byte) || b"?&#;".contains(byte));
+        let start = start.map_or(read, |before| read + before + 1);
+        read = sign + 1;
+        let name = innermost_name(&text[start..sign]);
+        // A stack trace's `token=token` follows a space.
+        let is_in_url = !text[..start].last().is_some_and(ends_url);
+        if is_in_url && (is_hidden_key(name) || ends_in_any(name, &PARAMETERS)) {
+            // A semicolon parts values only where it began this one, as in JDBC's URLs.
+            let ends: &[u8] = if text[..start].ends_with(b";") { b";&#" } else { b"&#" };
+            let is_end = |&at: &usize| ends_url(&text[at]) || ends.contains(&text[at]) || text[at..].starts_with(AND);
+            read = (read..text.len()).find(is_end).unwrap_or(text.len());
+            secrets.push(sign + 1..read);
+        }
     }
+    secrets.retain(|secret| !secret.is_empty());
+    secrets.sort_by_key(|secret| secret.start);
+    secrets.dedup_by(|later, earlier| {
+        let overlaps = later.start <= earlier.end;
+        if overlaps {
+            earlier.end = earlier.end.max(later.end);
+        }
+        overlaps
+    });
     secrets
 }
 
-/// A user's name with no password is often a token.
-fn password_in(url: &[u8]) -> Option<Range<usize>> {
-    let start = memchr::memmem::find(url, b"://")? + 3;
-    let authority = url[start..].split(|&byte| byte == b'/').next()?;
+fn ends_url(byte: &u8) -> bool {
+    b"\"<>".contains(byte) || byte.is_ascii_whitespace()
+}
+
+/// `password` of `user[password]`, however that is escaped.
+fn innermost_name(mut name: &[u8]) -> &[u8] {
+    for closing in [&b"]"[..], b"%5D", b"%5d"] {
+        name = name.strip_suffix(closing).unwrap_or(name);
+    }
+    for opening in [AND, b"[", b"%5B", b"%5b"] {
+        name = memmem::rfind(name, opening).map_or(name, |at| &name[at + opening.len()..]);
+    }
+    name
+}
+
+/// Of the authority that begins at `start`.
+fn password_at(text: &[u8], start: usize) -> Option<Range<usize>> {
+    let authority = text[start..].split(|byte| ends_url(byte) || b"/?#".contains(byte)).next()?;
     let user = &authority[..memchr::memrchr(b'@', authority)?];
-    Some(start + memchr::memchr(b':', user).map_or(0, |colon| colon + 1)..start + user.len())
+    let secret = memchr::memchr(b':', user).map(|colon| colon + 1).or((user.len() >= SHORTEST_TOKEN).then_some(0))?;
+    Some(start + secret..start + user.len())
 }
 
 pub(crate) fn replace(text: &[u8], secrets: &[Range<usize>], mark: &str) -> Vec<u8> {

@@ -64,6 +64,9 @@ pub enum RequestOf<Inner> {
     DraftAnswer { client: u64, number: u64 },
     /// How often hosts' names have changed hands, and the `Issued` that hold those names. `None` if the caller knows.
     NameHolders { known_changes: u64 },
+    /// The certificates of a coordinator's peers, of which a restored store may not know: nothing.
+    #[serde(serialize_with = "Since::<11>::variant")]
+    Linked(Vec<Bytes>),
 }
 
 /// A [`Sync`] as it is sent. In a storm the statuses list nearly a million triggers a second, so those go without names.

@@ -1,6 +1,6 @@
 //! What store nodes ask each other. Each request's comment names its answer.
 
-use backtrail_model::version::{Since, Version};
+use backtrail_model::version::Version;
 use backtrail_model::{HostId, TraceId};
 use backtrail_pack::Extent;
 use backtrail_store_client::protocol::RequestOf;
@@ -127,9 +127,6 @@ pub enum Inner {
     Certify(Box<backtrail_node::Issued>),
     /// Each node's newest `Issued`.
     Certificates,
-    /// As `Certify`, for a key that has had a certificate for the name with this expiry.
-    #[serde(serialize_with = "Since::<11>::variant")]
-    Recertify((Box<backtrail_node::Issued>, u64)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

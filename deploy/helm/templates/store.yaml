@@ -6,13 +6,13 @@
 {{- $bytes := mulf $store.tracesPerSecond $store.bytesPerTrace (default 72 $store.retentionHours) 3600 1.6 }}
 {{- $disk := divf $bytes $store.replicas 1073741824 | ceil | int | printf "%dGi" }}
 {{- $class := "" }}
-{{- /* A disk cannot leave its zone, so an even spread can be required only of a store that has always had that rule. */}}
+{{- /* A disk cannot leave its zone, so an even spread is required only until the first disks are made. */}}
 {{- $mustSpread := not (lookup "v1" "PersistentVolumeClaim" .Release.Namespace "data-store-0") }}
 {{- with (lookup "apps/v1" "StatefulSet" .Release.Namespace "store").spec }}
 {{- $claim := (first .volumeClaimTemplates).spec }}
 {{- $disk = $claim.resources.requests.storage }}
 {{- $class = $claim.storageClassName }}
-{{- $mustSpread = contains "DoNotSchedule" (toJson .template.spec.topologySpreadConstraints) }}
+{{- $mustSpread = false }}
 {{- end }}
 {{ include "backtrail.tier" (dict "root" . "role" "store" "port" 7430 "flags" $flags "mounts" $mounts "mustSpread" $mustSpread) }}
   volumeClaimTemplates:

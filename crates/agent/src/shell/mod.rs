@@ -18,6 +18,8 @@ mod spools;
 mod tier_file;
 mod told;
 
+pub use rules_file::has_had_rules;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};

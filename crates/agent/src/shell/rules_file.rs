@@ -21,14 +21,28 @@ pub struct RulesFile {
     pub is_rejected: bool,
 }
 
+fn lasting_copy(path: &Path, state_dir: Option<&Path>) -> PathBuf {
+    state_dir.map_or_else(|| path.with_added_extension("last-good"), |dir| dir.join(COPY))
+}
+
+/// A copy stands only for the file that it was made of.
+fn heading(path: &Path) -> String {
+    format!("# {path:?}\n")
+}
+
+/// Whether an agent with this `--host-key-dir` has run with this rules file, which may be gone.
+pub fn has_had_rules(path: &Path, state_dir: Option<&Path>) -> bool {
+    std::fs::read_to_string(lasting_copy(path, state_dir)).is_ok_and(|copy| copy.starts_with(&heading(path)))
+}
+
 impl RulesFile {
     /// Returns the rules to start with.
     pub fn open(path: PathBuf, data_dir: &Path, state_dir: Option<&Path>) -> anyhow::Result<(Self, Rules)> {
-        let lasting = state_dir.map_or_else(|| path.with_added_extension("last-good"), |dir| dir.join(COPY));
+        let lasting = lasting_copy(&path, state_dir);
         let mut file = Self { path, copies: [data_dir.join(COPY), lasting], seen: None, is_rejected: false };
         let rules = file.reload().expect("it has not been read before").or_else(|error| {
             let copy = file.copies.iter().find_map(|copy| std::fs::read_to_string(copy).ok()).unwrap_or_default();
-            let Some(Ok(rules)) = copy.strip_prefix(&file.heading()).map(Rules::parse) else { return Err(error) };
+            let Some(Ok(rules)) = copy.strip_prefix(&heading(&file.path)).map(Rules::parse) else { return Err(error) };
             tracing::error!("the last good rules stay in force: {error:#}");
             Ok(rules)
         })?;
@@ -51,16 +65,11 @@ impl RulesFile {
         Some(rules.with_context(|| format!("--rules {}", self.path.display())))
     }
 
-    /// A copy stands only for the file that it was made of.
-    fn heading(&self) -> String {
-        format!("# {:?}\n", self.path)
-    }
-
     /// The old copy goes first: it may redact less, and must not outlive a failure to write the new one.
     fn save(&self, text: &str) {
         for copy in &self.copies {
             std::fs::remove_file(copy).ok();
-            if let Err(error) = write_private(copy, &(self.heading() + text)) {
+            if let Err(error) = write_private(copy, &(heading(&self.path) + text)) {
                 tracing::warn!(error = format!("{error:#}"), "cannot keep a copy of the rules");
             }
         }

@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use rustls::pki_types::UnixTime;
 
+/// Every certificate is valid from the start of 1975, and a machine with a dead battery starts in 1970.
+const EARLIEST_UNIX_S: u64 = 157_766_400;
+
 /// Gives the store's agreed time in Unix seconds, unless the node is stopping.
 pub type AgreedTime = Box<dyn Fn() -> Option<u64> + Send + Sync>;
 
@@ -25,18 +28,28 @@ impl Clock {
     }
 
     pub fn correct(&self, unix_s: u64) {
-        self.correction_s.store(unix_s as i64 - UnixTime::now().as_secs() as i64, Relaxed);
+        self.set_correction_s(unix_s as i64 - UnixTime::now().as_secs() as i64);
+    }
+
+    pub fn correction_s(&self) -> i64 {
+        self.correction_s.load(Relaxed)
+    }
+
+    pub fn set_correction_s(&self, seconds: i64) {
+        self.correction_s.store(seconds, Relaxed);
     }
 
     pub fn unix_s(&self) -> u64 {
         let corrected = || UnixTime::now().as_secs().saturating_add_signed(self.correction_s.load(Relaxed));
-        self.agreed.get().and_then(|agreed| agreed()).unwrap_or_else(corrected)
+        self.agreed.get().and_then(|agreed| agreed()).unwrap_or_else(corrected).max(EARLIEST_UNIX_S)
     }
 
     /// A peer's certificate has expired only if the machine's own clock says so too. So one misdated certificate
     /// cannot make a coordinator refuse the fleet.
     pub fn for_peers(&self) -> UnixTime {
-        UnixTime::since_unix_epoch(Duration::from_secs(self.unix_s().min(UnixTime::now().as_secs())))
+        UnixTime::since_unix_epoch(Duration::from_secs(
+            self.unix_s().min(UnixTime::now().as_secs()).max(EARLIEST_UNIX_S),
+        ))
     }
 }
 

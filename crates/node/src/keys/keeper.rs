@@ -11,10 +11,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::{Files, Folder};
 use super::host_key::HostKey;
-use super::renewal::{PATIENCE, Refusal, Renewed, Request};
+use super::renewal::{PATIENCE, Renewed, Request};
 use super::{Identity, Keys, Registrar};
 use crate::certificates::{
-    CERT_FILE, Chain, ENROLMENT, LIFETIME_SECONDS, SHARED, Subject, expiry, parse_chain, read, write_chain,
+    CERT_FILE, Chain, ENROLMENT, LIFETIME_SECONDS, SHARED, Subject, expiry, parse_chain, read, to_pem, write_private,
 };
 use crate::tls::Trust;
 use crate::{Backoff, Metrics, Role, blocking};
@@ -27,6 +27,8 @@ const RETRY: (Duration, Duration) = (Duration::from_millis(200), Duration::from_
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// The last renewal of a folder's own certificate.
 const RENEWED_FILE: &str = "renewed.pem";
+/// Follows a saved certificate.
+const CORRECTION: &str = "Seconds to add to this machine's clock: ";
 
 pub(crate) struct Gauges {
     expiry: IntGauge,
@@ -176,7 +178,14 @@ impl Keeper {
     }
 
     fn saved_chain(&self, folder: &Folder) -> Option<Chain> {
-        let mut chain = parse_chain(&read(&self.saved_file()).ok()?).ok()?;
+        let (text, clock) = (read(&self.saved_file()).ok()?, &folder.trust.clock);
+        let mut chain = parse_chain(&text).ok()?;
+        // A clock that has been mended since needs no correction.
+        if expiry(&chain[0]) < clock.unix_s()
+            && let Some(Ok(seconds @ ..0)) = text.split_once(CORRECTION).map(|(_, seconds)| seconds.trim().parse())
+        {
+            clock.set_correction_s(seconds);
+        }
         if self.host_key.is_some() {
             return Some(chain);
         }
@@ -192,13 +201,7 @@ impl Keeper {
             self.publish(Identity::of_folder(&present.folder)?);
             return self.keys.issue(&present.folder.chain[0], request(None), None).await;
         }
-        let host_key = self.host_key.as_ref().map(|key| &key.public);
-        match self.keys.ask(present, &request(host_key.cloned())).await {
-            Err(refusal) if refusal.is::<Refusal>() && host_key == Some(&present.subject.public_key) => {
-                self.keys.ask(present, &request(Some(present.chain[0].to_vec()))).await.or(Err(refusal))
-            }
-            answer => answer,
-        }
+        self.keys.ask(present, &request(self.host_key.as_ref().map(|key| key.public.clone()))).await
     }
 
     async fn renew(&self) -> anyhow::Result<()> {
@@ -211,14 +214,16 @@ impl Keeper {
             .check(&chain)
             .context("the new certificate is not valid by this node's folder")?;
         let identity = Identity::new(folder, chain, self.host_key.as_ref().map_or(&folder.key, |key| &key.private))?;
-        // An earlier certificate may be a replay, which must not set the time back.
-        if identity.expiry_unix_s >= present.expiry_unix_s || present.is_from_the_future() {
-            folder.trust.clock.correct(identity.expiry_unix_s.saturating_sub(LIFETIME_SECONDS));
-        }
+        // An earlier certificate may be a replay, which must not set back the time by which peers are judged.
+        let may_be_replay = identity.expiry_unix_s < present.expiry_unix_s && !present.is_from_the_future();
+        let clock = &folder.trust.clock;
+        let earliest_unix_s = if may_be_replay { clock.for_peers().as_secs() } else { 0 };
+        clock.correct(identity.expiry_unix_s.saturating_sub(LIFETIME_SECONDS).max(earliest_unix_s));
         ensure!(identity.opens_links(), "the new certificate has expired: the store's time is wrong");
-        let (file, chain) = (self.saved_file(), identity.chain.clone());
+        let (file, text) =
+            (self.saved_file(), format!("{}{CORRECTION}{}\n", to_pem(&identity.chain), clock.correction_s()));
         let is_kept = self.keys.role != Role::Store;
-        let saved = if is_kept { blocking(move || write_chain(&file, &chain)).await } else { Ok(()) };
+        let saved = if is_kept { blocking(move || write_private(&file, &text)).await } else { Ok(()) };
         self.publish(identity);
         match saved.context("--host-key-dir must be a folder that this node can write") {
             // This node can get its certificate again from a store that has no quorum.

@@ -34,6 +34,10 @@ impl Leases {
         stream.hold(Lease { leases: self.clone(), socket });
     }
 
+    pub fn peers(&self) -> impl Iterator<Item = Arc<Chain>> + use<> {
+        self.lock().clone().into_values().flatten()
+    }
+
     /// It checks each connection, so call it off the runtime's threads.
     pub fn end_untrusted(&self, check: impl Fn(&Chain) -> Result<(), rustls::Error>) {
         let open = self.lock().clone();

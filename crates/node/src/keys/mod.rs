@@ -171,6 +171,10 @@ impl Keys {
         was_misled
     }
 
+    pub fn linked_certificates(&self) -> Vec<Vec<u8>> {
+        self.leases.peers().map(|chain| chain[0].to_vec()).collect()
+    }
+
     pub fn note_if_refused(&self, error: &io::Error) {
         let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
         if let Some(rustls::Error::AlertReceived(CertificateRevoked | CertificateExpired)) = cause {

@@ -42,15 +42,14 @@ pub struct Issued {
     pub is_claim: bool,
 }
 
-/// Lists a certificate before it is handed out, or says why it may not be. A claim may come with the expiry of a
-/// certificate that its key has had for the name.
-pub type Registrar = Box<dyn Fn(Issued, Option<u64>) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
+/// Lists a certificate before it is handed out, or says why it may not be.
+pub type Registrar = Box<dyn Fn(Issued) -> BoxFuture<'static, anyhow::Result<()>> + Send + Sync>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Request {
     /// The node's `--name`.
     pub name: String,
-    /// The SubjectPublicKeyInfo of a host that enrols, or its last certificate, of which a restored store may not know.
+    /// The SubjectPublicKeyInfo of a host that enrols.
     pub host_key: Option<Vec<u8>>,
     /// From a coordinator: the certificate that an agent showed it, and that agent's address.
     pub on_behalf_of: Option<(Vec<u8>, String)>,
@@ -63,11 +62,6 @@ pub(super) struct Renewed {
     /// If not, its node asks again.
     pub is_listed: bool,
 }
-
-/// The reason that a node gave for issuing nothing.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(super) struct Refusal(String);
 
 impl Keys {
     /// Asks one of the nodes that this one dials.
@@ -89,7 +83,7 @@ impl Keys {
         let (theirs, answer) =
             stream.receive_greeting::<Answer>().await.with_context(|| format!("a {role} hung up"))?;
         let is_listed = theirs.newest < TELLS_IF_LISTED || stream.receive_greeting::<bool>().await?.1;
-        Ok(Renewed { leaf: answer.map_err(Refusal)?.into(), is_listed })
+        Ok(Renewed { leaf: answer.map_err(|refusal| anyhow!(refusal))?.into(), is_listed })
     }
 
     /// Answers one request of a peer with this role.
@@ -131,6 +125,20 @@ impl Keys {
         self.ask(&self.identity(), &Request { on_behalf_of: Some((shown, address)), ..request }).await
     }
 
+    /// How this store node would have listed a host's certificate, if it is one that it trusts.
+    pub fn listing_of(&self, certificate: &CertificateDer) -> Option<Issued> {
+        let (folder, subject) = (self.identity().folder.clone(), Subject::of(certificate)?);
+        folder.trust.check_revocation(certificate).ok()?;
+        Some(Issued {
+            role: Some(subject.role).filter(|&role| role == Role::Agent)?,
+            name: parse::name(&subject.name).ok()?,
+            key: key_id(&subject.public_key),
+            authority: folder.issuer_of(certificate).ok()?.id.clone(),
+            expiry_unix_s: expiry(certificate),
+            is_claim: subject.is_claim(),
+        })
+    }
+
     /// Signs and lists a certificate for the holder of `shown`, who is at `address` or else is this node.
     pub(super) async fn issue(
         &self,
@@ -142,17 +150,12 @@ impl Keys {
         folder.trust.check_revocation(shown).context("the folder's key is revoked")?;
         let issuer = folder.issuer_of(shown)?;
         let mut subject = Subject::of(shown).context("the certificate names no role")?;
-        let (role, is_claim, mut held_until_unix_s) = (subject.role, subject.is_claim(), None);
+        let (role, is_claim) = (subject.role, subject.is_claim());
         // The pods of a tier share one folder, and are listed by their own names.
         let name = if role == Role::Agent && !is_claim { &subject.name } else { &request.name };
         let name = parse::name(name).map_err(|advice| anyhow!("as --name, {advice}"))?;
         if subject.name == ENROLMENT {
-            let mut public_key = request.host_key.context("a host that enrols must give its key")?;
-            let last = CertificateDer::from(public_key.clone());
-            if let Some(held) = Subject::of(&last) {
-                let is_genuine = (held.role, &held.name) == (role, &name) && folder.issuer_of(&last).is_ok();
-                (public_key, held_until_unix_s) = (held.public_key, is_genuine.then(|| expiry(&last)));
-            }
+            let public_key = request.host_key.context("a host that enrols must give its key")?;
             subject = Subject { role, name: name.clone(), hosts: Vec::new(), public_key };
         }
         let (key, expiry_unix_s) = (key_id(&subject.public_key), folder.trust.clock.unix_s() + LIFETIME_SECONDS);
@@ -160,7 +163,7 @@ impl Keys {
         let leaf = issuer.sign(&subject, expiry_unix_s)?.into();
         let issued = Issued { role, name, key, authority: issuer.id.clone(), expiry_unix_s, is_claim };
         let registrar = self.registrar.get().context("this node issues no certificates")?;
-        let listing = registrar(issued.clone(), held_until_unix_s);
+        let listing = registrar(issued.clone());
         let is_listed = match is_claim {
             true => listing.await.map(|()| true)?,
             false => matches!(timeout(LISTING_PATIENCE, listing).await, Ok(Ok(()))),

@@ -3,18 +3,23 @@
 //! A coordinator takes links before it has that list, since traces must be pinned while the store is down. But it sends
 //! the store nothing until the fleet's leader has confirmed the list, and begins anew if it took a link that the list refuses.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backtrail_model::version::Version;
 use backtrail_node::{Issued, Security};
+use bytes::Bytes;
 use futures::future::join_all;
 
 use super::{PATIENCE, Shared};
+use crate::Group;
 use crate::beat::{self, BEAT};
 use crate::protocol::Request;
 use crate::rpc::Message;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
+const TAKES_LINKED: Version = Version(11);
 
 /// The number of changes of hands so far, and the names' holders. `None` if that number is the one that the caller knows.
 type List = Option<(u64, Vec<Issued>)>;
@@ -35,6 +40,7 @@ impl Shared {
             return self.misled.cancel();
         }
         self.spawn(self.clone().dispatch());
+        self.spawn(self.clone().report_links(fleet, security.clone()));
         let mut known = None;
         loop {
             tokio::time::sleep(ASK_EVERY).await;
@@ -45,6 +51,25 @@ impl Shared {
             if let Ok(Some((changes, holders))) = self.view.call_leader::<List>(fleet, &request, None, PATIENCE).await {
                 known = Some((cluster, changes));
                 security.set_name_holders(holders, true);
+            }
+        }
+    }
+
+    /// Shows each cluster each peer's certificate once.
+    async fn report_links(self: Arc<Self>, fleet: Group, security: Security) {
+        let (mut shown, mut shown_to) = (HashSet::new(), None);
+        loop {
+            tokio::time::sleep(ASK_EVERY).await;
+            let Some(layout) = self.view.layout().filter(|it| it.cluster_version >= TAKES_LINKED) else { continue };
+            if shown_to.replace(layout.cluster) != Some(layout.cluster) {
+                shown.clear();
+            }
+            let linked = HashSet::from_iter(security.linked_certificates().into_iter().map(Bytes::from));
+            let news = Vec::from_iter(linked.difference(&shown).cloned());
+            if news.is_empty()
+                || self.view.call_leader::<()>(fleet, &Request::Linked(news), None, PATIENCE).await.is_ok()
+            {
+                shown = linked;
             }
         }
     }

@@ -59,8 +59,13 @@ impl Fleet {
         *swept_clock_ms = self.clock_ms;
     }
 
+    /// The newest certificate for the same name.
+    pub fn listed(&self, issued: &Issued) -> Option<&Issued> {
+        self.certificates.newest.get(&(issued.role, issued.name.clone())).map(|(listed, _)| listed)
+    }
+
     pub fn is_certified(&self, issued: &Issued) -> bool {
-        self.certificates.newest.get(&(issued.role, issued.name.clone())).is_some_and(|(it, _)| it.key == issued.key)
+        self.listed(issued).is_some_and(|it| it.key == issued.key)
     }
 
     /// As `Request::NameHolders` answers.

@@ -80,6 +80,7 @@ impl Context {
             Request::NameHolders { known_changes } => {
                 plain(self.fleet_replica()?.fleet.lock().fleet.name_holders(known_changes))
             }
+            Request::Linked(certificates) => plain(Box::pin(self.list_linked(certificates)).await?),
             Request::Notes { refusals } => {
                 self.notes.add_refusals(&refusals);
                 plain(())
@@ -112,6 +113,7 @@ impl Context {
                             | Request::Rule(..)
                             | Request::Sync(..)
                             | Request::NameHolders { .. }
+                            | Request::Linked(_)
                             | Request::Watched { .. }
                     );
                 may_ask.then_some(()).ok_or_else(|| unavailable("cannot relay that"))?;
@@ -136,8 +138,7 @@ impl Context {
                 plain(replica.histories(traces).await?)
             }
             Inner::Glance(traces) => plain(self.glance_here(traces).await),
-            Inner::Certify(issued) => plain(Box::pin(self.certify(issued, 0)).await?),
-            Inner::Recertify((issued, held_until)) => plain(Box::pin(self.certify(issued, held_until)).await?),
+            Inner::Certify(issued) => plain(Box::pin(self.certify(issued)).await?),
             Inner::Certificates => {
                 let replica = self.fleet_replica()?;
                 replica.barrier().await?;

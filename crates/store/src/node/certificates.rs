@@ -10,7 +10,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use backtrail_api::Unavailable;
 use backtrail_node::certificates::{DAY_SECONDS, LIFETIME_SECONDS};
-use backtrail_node::{AgreedTime, Issued, Registrar};
+use backtrail_node::{AgreedTime, Issued, Registrar, blocking};
+use bytes::Bytes;
 use serde_json::{Value, json};
 
 use super::Context;
@@ -28,31 +29,41 @@ impl Context {
 
     pub(super) fn registrar(self: &Arc<Self>) -> Registrar {
         let context = Arc::downgrade(self);
-        Box::new(move |issued, held_until_unix_s| {
+        Box::new(move |issued| {
             let context = context.upgrade();
             Box::pin(async move {
                 let context = context.context("the store node is stopping")?;
-                let request = match held_until_unix_s {
-                    Some(unix_s) => Inner::Recertify((issued.into(), unix_s)),
-                    None => Inner::Certify(issued.into()),
-                };
-                let fleet = context.layout()?.fleet_group();
+                let (fleet, request) = (context.layout()?.fleet_group(), Inner::Certify(issued.into()));
                 context.at_leader::<Result<(), String>>(fleet, request).await?.map_err(|refusal| anyhow!(refusal))
             })
         })
     }
 
-    /// The inner error is a refusal. A key whose last certificate is later than the listed one took the name in a
-    /// change that a restore has undone.
-    pub(super) async fn certify(
-        &self,
-        issued: Box<Issued>,
-        held_until_unix_s: u64,
-    ) -> Result<Result<(), String>, Unavailable> {
+    /// Lists the keys that enrolled after the backup from which this store was restored.
+    pub(super) async fn list_linked(&self, certificates: Vec<Bytes>) -> Result<(), Unavailable> {
+        let (replica, security) = (self.fleet_replica()?, self.security.clone());
+        replica.barrier().await?;
+        let read = move || Vec::from_iter(certificates.iter().filter_map(|it| security.listing_of(it)));
+        for issued in blocking(read).await {
+            let listed = replica.fleet.lock().fleet.listed(&issued).cloned();
+            if listed.as_ref().is_none_or(|it| it.key != issued.key && it.expiry_unix_s < issued.expiry_unix_s) {
+                replica.propose(&Note::Certify { issued: issued.into(), revoked: listed.map(|it| it.key) }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The inner error is a refusal.
+    pub(super) async fn certify(&self, issued: Box<Issued>) -> Result<Result<(), String>, Unavailable> {
         let replica = self.fleet_replica()?;
         replica.barrier().await?;
+        // Of two keys' certificates for a name, the later one must be the holder's.
+        let is_tied = |it: &Issued| it.key != issued.key && it.expiry_unix_s == issued.expiry_unix_s;
+        if issued.is_claim && replica.fleet.lock().fleet.listed(&issued).is_some_and(is_tied) {
+            return Ok(Err(format!("another key got the name {} within this second", issued.name)));
+        }
         let rival = replica.fleet.lock().fleet.rival(&issued).cloned();
-        if rival.as_ref().is_none_or(|it| self.security.is_revoked(&it.key) || it.expiry_unix_s < held_until_unix_s) {
+        if rival.as_ref().is_none_or(|it| self.security.is_revoked(&it.key)) {
             replica.propose(&Note::Certify { issued: issued.clone(), revoked: rival.map(|it| it.key) }).await?;
         }
         let (fleet, name) = (&replica.fleet.lock().fleet, &issued.name);

@@ -540,6 +540,11 @@ fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
         ("http.target", "/#?password=xqzmarker", "?password=[redacted]"),
         ("db.url", "postgres://shop:xqzmarker@db/parcels", "postgres://shop:[redacted]@db/parcels"),
         ("exception.message", "no answer from /quote?token=xqzmarker in time", "token=[redacted] in time"),
+        ("db.url", "postgres://shop:a&xqzmarker@db", "shop:[redacted]@db"),
+        ("broker_url", "amqp://a:first@one//;amqp://b:xqzmarker@two", "a:[redacted]@one//;amqp://b:[redacted]@two"),
+        ("db.url", "jdbc:sqlserver://db;user=shop;password=xqzmarker;encrypt=true", "password=[redacted];encrypt=true"),
+        ("exception.message", r#"{"url":"/?a=b\u0026token=xqzmarker\u0026c=d"}"#, r"token=[redacted]\u0026c=d"),
+        ("url.query", "user%5Bpassword%5D=xqzmarker&user[token]=xqzmarker", "%5D=[redacted]&user[token]=[redacted]"),
         ("name", "GET /quote?token=xqzmarker", "GET /quote?token="),
         ("message", "cannot get /quote?token=xqzmarker", "[redacted]"),
     ] {
@@ -549,6 +554,8 @@ fn credentials_stay_on_the_host_unless_the_rules_let_them_go() {
         }
         assert!(sent_under(Some("redact_credentials = false"), key, value).contains("xqzmarker"), "{key} = {value}");
     }
+    assert!(sent_under(None, "db.url", "postgres://xqzmarker@db/parcels").contains("xqzmarker"));
+    assert!(sent_under(None, "exception.stacktrace", "  pay(card, token=xqzmarker)").contains("xqzmarker"));
     assert!(sent_under(None, "gen_ai.usage.input_tokens", "xqzmarker").contains("xqzmarker"));
     assert!(!sent_under(Some("redact = ['email']"), "url.query", "email=xqzmarker").contains("xqzmarker"));
 }
