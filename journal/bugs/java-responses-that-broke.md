@@ -12,13 +12,17 @@
 | A body shorter than its length | 200 | Tomcat's counts are read as the span ends. The JDK's server has an advice |
 | A unary gRPC handler gives no answer | `CANCELLED` | a stream tracer sees the server's own `INTERNAL` |
 | An unknown gRPC method | none | the tracer makes a failed span |
-| A client leaves an asynchronous download | an error | the listener does not get that event either |
+| A client leaves an asynchronous download | an error | the listener gets that event as a completion |
 
 **Rejected.** Failing every async timeout: a long poll answers 200 at its limit. A fallback registry for unknown methods would run the application's interceptors for them.
 
+**A race beneath the plug-in.** The row for a client that leaves failed once with `still_open`. If the write fails in another thread, as a `StreamingResponseBody`'s does, the stock span is now and then never ended.
+The first guess was that the fix had dropped the listener's only event, but 0.6.0 has it too, in 2 of 14,500 requests. It is not fixed. The row now writes in the container's thread, where 0 of 10,000 had it.
+
 **Also tried,** once, on Tomcat and Jetty under the Java agents 2.25 and 2.34: `HEAD`, static files, `sendError` and a client that leaves a large body fire nothing.
 
-**Still open.** A short body fires nothing in Undertow. Netty has no such hook either.
+**Still open.** A short body fires nothing in Netty or Undertow (`known_issue_a_short_body_in_netty_has_failed`). An advice on Undertow's fixed-length conduit had no effect, and why was not found out.
+A Netty stream that its client leaves is an error, as with a stock SDK (`known_issue_a_netty_stream_that_its_client_leaves_has_not_failed`). Its span does not show who closed the connection, so excusing it could hide a failure.
 
 **Tests.** Rows of `plugins/cases/test_failures.py`, and `the_jdks_server_passes_no_copied_trail_on_and_fails_a_short_body`.
 

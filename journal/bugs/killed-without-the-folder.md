@@ -27,4 +27,4 @@ The failure still fires, with a gap, and [the promises](../../docs/promises.md#w
 
 **Java and Go** did not inherit the fix, as a tester of those plug-ins showed: a failure only woke another thread. Both now write it to a new connection before the application goes on.
 They bound the unanswered connections, at 32, and not their rate, so the last failure of a burst leaves too. Test: `without_the_agents_folder_a_failure_just_before_an_exit_fires`.
-It failed on the old Go plug-in. On the old Java one the other thread won the race in the one run that was made, so only the tester's script has shown that half.
+Its first form passed on the old Java plug-in, whose thread won the race with the exit. The case now keeps that thread waiting.

@@ -16,7 +16,10 @@ the seals named those hosts, and came a second before the deadline.
 With both coordinators paused for 1.2 s early in the same run, the gap came in both runs before the fix, and in neither of two after it. Nor did it with a pause of 2.5 s, or on two shared cores.
 A further run after the fix had one such gap, but it had also lost two agents to the clash below, and was not examined.
 
-**Left over.** A visit whose End has no stamp, as from Java or Go, is still dated by its block. So is one that spans two pieces.
+**Java and Go** write no length in their Ends, and a new word there would make a 0.6.0 agent refuse the line. So the agent supplies it as it reads the spool: the visit had ended by then.
+That costs a map entry for each open visit. Test: `a_visit_is_dated_by_the_reading_of_its_end_and_not_by_later_records_of_other_traces`.
+
+**Left over.** A visit from a 0.5.0 Rust SDK is still dated by its block. So is one that spans two pieces, or two runs of its agent.
 
 **Also found.** Two runs that began in the same second on one machine shared their agents' folders, and both failed. The folder's name now has the machine's address.
 

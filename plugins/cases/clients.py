@@ -80,8 +80,13 @@ class Rpc:
         self._channel = grpc.insecure_channel(service.grpc, [("grpc.enable_http_proxy", 0)])
         headers = (("traceparent", f"00-{self.trace_id}-00000000000000aa-01"),)
         run = self._channel.unary_unary(f"/cases.Plans/{method}")
-        self._call = run.future(bytes([10, len(text)]) + text.encode(), PATIENCE_SECONDS, headers)
+        self._call = run.future(bytes([10, len(text)]) + text.encode(), metadata=headers)
 
     def outcome(self) -> Outcome:
         with self._channel:
-            return Outcome.FAILED if self._call.exception() else Outcome.SERVED
+            return Outcome.FAILED if self._call.exception(PATIENCE_SECONDS) else Outcome.SERVED
+
+
+class AwaitRpc(Rpc):
+    def outcome(self) -> Outcome:
+        return super().outcome() if self._call.done() else Outcome.WAITING

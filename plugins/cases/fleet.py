@@ -72,7 +72,7 @@ class Trace:
             for scope in group["scopeSpans"]
             for span in scope["spans"]
         ]
-        self.counts = Counter(span["service"] for span in self.spans)
+        self.counts = Counter(span["service"] for span in self.spans if not is_marker(span))
         self.names = {span["name"] for span in self.spans}
 
     def __repr__(self) -> str:
@@ -82,6 +82,11 @@ class Trace:
 
 def attributes(owner: dict[str, Any]) -> dict[str, Any]:
     return {pair["key"]: next(iter(pair["value"].values()), None) for pair in owner.get("attributes", [])}
+
+
+def is_marker(span: dict[str, Any]) -> bool:
+    """A plug-in adds these to a request that lasts a second, as any may on a busy machine."""
+    return span["name"] == "http send" or "backtrail.names_request" in attributes(span)
 
 
 class Fleet:

@@ -6,7 +6,7 @@ from functools import cache
 from typing import NamedTuple
 
 import pytest
-from clients import Client, Fetch, GiveUp, Leave, Listen, Outcome, Rpc
+from clients import AwaitRpc, Client, Fetch, GiveUp, Leave, Listen, Outcome, Rpc
 from conftest import NO_WAIT
 from fleet import Fleet, Request, get
 from services import COMMANDS, Service
@@ -26,6 +26,11 @@ class Way(NamedTuple):
 
 
 WAYS = {
+    # Streams come first, so that they have begun before the other rows keep a cold service busy.
+    "stream with only a head": Way(Listen, "stall", STREAMING, {"rust"}),
+    "stream": Way(Listen, "stream", STREAMING),
+    "client leaves a stream": Way(Leave, "stream", STREAMING),
+    "client leaves a download": Way(Leave, "endless", STREAMING, SPRING),
     "client gives up": Way(GiveUp, "hang", WAITING),
     "200": Way(Fetch, "ok", SERVED),
     "404": Way(Fetch, "missing", SERVED),
@@ -41,16 +46,14 @@ WAYS = {
     "body from another thread": Way(Fetch, "download", SERVED, SPRING),
     "hang": Way(Listen, "hang", WAITING),
     "hang after the status": Way(Listen, "stall", WAITING, HOOKED - {"rust"}),
-    "stream with only a head": Way(Listen, "stall", STREAMING, {"rust"}),
-    "stream": Way(Listen, "stream", STREAMING),
-    "client leaves a stream": Way(Leave, "stream", STREAMING),
-    "client leaves a download": Way(Leave, "endless", STREAMING, SPRING),
     "gRPC OK": Way(Rpc, "Run/ok", SERVED, GO | JAVA),
     "gRPC error": Way(Rpc, "Run/fail", FAILED, GO | JAVA),
     "gRPC unknown method": Way(Rpc, "Unknown", FAILED, GO | JAVA),
     # In Go this kills the server, as test_faults.py shows.
     "gRPC panic": Way(Rpc, "Run/panic", FAILED, JAVA),
     "gRPC end with no answer": Way(Rpc, "Run/silent", FAILED, JAVA),
+    "gRPC hang": Way(AwaitRpc, "Run/hang", WAITING, GO | JAVA),
+    "gRPC answer with no end": Way(AwaitRpc, "Run/unfinished", WAITING, JAVA),
 }
 
 
@@ -94,5 +97,10 @@ def test_a_request_fires_as_it_ended_for_its_client(try_all, language, way):
     elif outcome == FAILED:
         assert "failed" in rules
         fleet.latest(client, lambda trace: trace.is_complete)
+    elif outcome == SERVED:
+        # A cold service on a busy machine may truly be slow.
+        assert rules <= {"still_open"}
+        fleet.flag(client)
+        assert "failed" not in dict(fleet.latest(client, lambda trace: trace.is_complete and trace.spans).triggers)
     else:
         assert not rules

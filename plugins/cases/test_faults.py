@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import threading
 from contextlib import ExitStack, closing
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -70,8 +71,8 @@ def test_a_spool_that_is_harmed_is_replaced(own, tmp_path, language, harm):
     assert fleet.first(hung.finish()).triggers == {("crash", language)}
 
 
-def without_folder(own, fleet, language):
-    class Hider(FolderHider):
+def without_folder(own, fleet, language, hider=FolderHider):
+    class Hider(hider):
         agent = fleet.nodes["host-0"]["otlp_http"].removeprefix("http://")
 
     endpoint = f"http://{own(Outside(Hider))}"
@@ -81,10 +82,23 @@ def without_folder(own, fleet, language):
 @pytest.mark.parametrize("language", each("go", "java_sdk"))
 def test_without_the_agents_folder_a_failure_just_before_an_exit_fires(own, tmp_path, language):
     fleet = own(Fleet(tmp_path, 1, NO_WAIT))
-    service = without_folder(own, fleet, language)
+    holds, is_held = threading.Event(), threading.Event()
+
+    class Holder(FolderHider):
+        """Keeps the plug-in's own thread waiting, so that it cannot win the race with the exit."""
+
+        def do_GET(self):
+            if not holds.is_set():
+                return super().do_GET()
+            is_held.set()
+            return service.process.wait()
+
+    service = without_folder(own, fleet, language, Holder)
     # On a busy machine the first request for an introduction may time out.
     fleet.first(get(f"{service}/fail"))
     sender = get(f"{service}/publish")
+    holds.set()
+    wait_for(is_held.is_set)
     get(f"{service}/die/{sender.body}")
     assert service.process.wait() == 1
     assert fleet.first(sender).triggers == {("failed", language)}

@@ -193,3 +193,23 @@ def test_a_grpc_failure_has_its_trail_in_the_trailer_so_that_it_can_be_retried(r
 def test_known_issue_a_go_server_with_no_handler_and_no_span_is_not_an_outside_api(fleet, peer):
     with closing(Service(fleet, 0, "unwrapped", COMMANDS["go"], TRACING="unwrapped")) as unwrapped:
         assert not fleet.first(get(f"{peer}/call/{unwrapped}/fail")).is_complete
+
+
+def is_error_in_netty(fleet, java, plan):
+    request = Request(f"{get(f'{java}/netty').body}/{plan}")
+    with closing(request.connection):
+        request.connection.getresponse().close()
+    fleet.flag(request)
+    return "error.type" in str(fleet.latest(request, lambda trace: trace.is_complete and trace.spans).spans)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook counts the bytes in Netty or Undertow")
+@pytest.mark.xdist_group("java")
+def test_known_issue_a_short_body_in_netty_has_failed(fleet, running):
+    assert is_error_in_netty(fleet, running("java"), "short")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stock span does not show who closed the connection")
+@pytest.mark.xdist_group("java")
+def test_known_issue_a_netty_stream_that_its_client_leaves_has_not_failed(fleet, running):
+    assert not is_error_in_netty(fleet, running("java"), "stream")

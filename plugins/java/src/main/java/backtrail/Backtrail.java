@@ -50,7 +50,7 @@ public final class Backtrail {
      * begin.
      */
     public static Optional<String> replyTrail(Context request) {
-        return Optional.of(Replies.respond(request)).filter(trail -> !trail.isEmpty());
+        return Optional.of(Replies.respond(request, true)).filter(trail -> !trail.isEmpty());
     }
 
     /**

@@ -56,6 +56,7 @@ final class Plans {
             case "panic" -> throw new IllegalStateException("out of parcels");
             case "missing" -> new Answer(404, "");
             case "silent" -> new Answer(204, "");
+            case "unfinished" -> new Answer(206, "");
             case "call" -> client.apply(rest);
             case "retry" -> {
                 client.apply(rest);

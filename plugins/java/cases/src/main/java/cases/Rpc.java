@@ -62,6 +62,8 @@ record Rpc(List<ServerInterceptor> serving, List<ServerStreamTracer.Factory> tra
             response.onCompleted();
         } else if (answer.status() == 204) {
             response.onCompleted();
+        } else if (answer.status() == 206) {
+            response.onNext(StringValue.of(answer.body()));
         } else {
             response.onError(Status.UNAVAILABLE.asException());
         }

@@ -1,5 +1,6 @@
 package cases;
 
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+import reactor.core.publisher.Flux;
+import reactor.netty.http.server.HttpServer;
 
 /** The paths whose responses go wrong after their status is set, and their healthy neighbours. */
 @RestController
@@ -74,12 +77,29 @@ public class SpringFailures {
     }
 
     @GetMapping("/endless")
-    StreamingResponseBody endless() {
-        return out -> {
+    void endless(HttpServletRequest request, HttpServletResponse response) {
+        request.startAsync();
+        try {
             while (true) {
-                out.write(new byte[10_000]);
+                response.getOutputStream().write(new byte[10_000]);
             }
-        };
+        } catch (IOException left) {
+            System.out.println("left");
+        }
+    }
+
+    @GetMapping("/netty")
+    String startNetty() {
+        HttpServer server = HttpServer.create()
+                .host("127.0.0.1")
+                .route(routes -> routes.get(
+                                "/short",
+                                (request, response) ->
+                                        response.header("content-length", "2").sendString(Flux.just(".")))
+                        .get(
+                                "/stream",
+                                (request, response) -> response.sendHeaders().neverComplete()));
+        return "127.0.0.1:" + server.bindNow().port();
     }
 
     @GetMapping("/download")

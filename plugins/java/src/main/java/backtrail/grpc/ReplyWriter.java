@@ -8,7 +8,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.opentelemetry.context.Context;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Gives a response its trail. One with no header has it in the trailer, since a header would stop the client from
@@ -17,9 +17,9 @@ import java.util.function.Function;
 final class ReplyWriter implements ServerInterceptor {
     static final Metadata.Key<String> TRAIL = Metadata.Key.of(Replies.HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
-    private final Function<Context, String> respond;
+    private final BiFunction<Context, Boolean, String> respond;
 
-    ReplyWriter(Function<Context, String> respond) {
+    ReplyWriter(BiFunction<Context, Boolean, String> respond) {
         this.respond = respond;
     }
 
@@ -32,30 +32,32 @@ final class ReplyWriter implements ServerInterceptor {
 
     static final class Call<Q, A> extends SimpleForwardingServerCall<Q, A> {
         private final Context request = Context.current();
-        private final Function<Context, String> respond;
+        private final BiFunction<Context, Boolean, String> respond;
         private boolean hasReplied;
 
-        Call(ServerCall<Q, A> call, Function<Context, String> respond) {
+        Call(ServerCall<Q, A> call, BiFunction<Context, Boolean, String> respond) {
             super(call);
             this.respond = respond;
         }
 
         @Override
         public void sendHeaders(Metadata headers) {
-            super.sendHeaders(withTrail(headers));
+            // A client that awaits one message gets nothing until the call is closed.
+            super.sendHeaders(
+                    withTrail(headers, !getMethodDescriptor().getType().serverSendsOneMessage()));
         }
 
         @Override
         public void close(Status status, Metadata trailers) {
-            super.close(status, withTrail(trailers));
+            super.close(status, withTrail(trailers, true));
         }
 
-        private Metadata withTrail(Metadata given) {
-            String trail = hasReplied || isCancelled() ? "" : respond.apply(request);
-            hasReplied = true;
-            if (trail.isEmpty() || given == null) {
+        private Metadata withTrail(Metadata given, boolean isSent) {
+            String trail = isCancelled() ? "" : respond.apply(request, isSent);
+            if (hasReplied || trail.isEmpty() || given == null) {
                 return given;
             }
+            hasReplied = true;
             // The application may use its own metadata for other calls too.
             Metadata copy = new Metadata();
             copy.merge(given);

@@ -58,7 +58,7 @@ public final class Outcomes {
         }
     }
 
-    private static boolean hasBegun(Place request) {
+    static boolean hasBegun(Place request) {
         return request != null && request.response != null && request.response.hasBegun();
     }
 

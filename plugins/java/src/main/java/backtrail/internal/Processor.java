@@ -314,10 +314,10 @@ public final class Processor implements SpanProcessor {
     /** Only gRPC shows that a client has given up before the response. */
     private static boolean isCancelled(Place ended, Attributes attributes) {
         return ended.role == Visit.Role.ENTRY
-                && ended.response == null
                 && ended.takesRequest()
                 && (Objects.equals(attributes.get(AttributeKey.longKey("rpc.grpc.status_code")), 1L)
-                        || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code"))));
+                        || "CANCELLED".equals(attributes.get(AttributeKey.stringKey("rpc.response.status_code"))))
+                && !Outcomes.hasBegun(ended);
     }
 
     private Source sourceOf(InstrumentationScopeInfo scope) {

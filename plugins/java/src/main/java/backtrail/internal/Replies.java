@@ -25,9 +25,9 @@ public final class Replies {
 
     private Replies() {}
 
-    /** The trail, or nothing, for a response that begins now. */
-    public static String respond(Context context) {
-        return prepare(context, () -> true);
+    /** The trail, or nothing, for a response whose header is fixed now, and may be sent now. */
+    public static String respond(Context context, boolean isSent) {
+        return prepare(context, () -> isSent);
     }
 
     /** The same for a response that may begin later. Only a caller inside the fleet is told of hosts. */

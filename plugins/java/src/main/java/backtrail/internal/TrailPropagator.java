@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** W3C Trace Context with trails. Each {@link #inject} is a call, unless it is known to be none. */
@@ -28,7 +28,7 @@ public final class TrailPropagator implements TextMapPropagator {
     public static final String ASKS_FOR_HOOKS = "backtrail hooks";
 
     private static final Map<String, Object> HOOKS = Map.of(
-            "respond", (Function<Context, String>) Replies::respond,
+            "respond", (BiFunction<Context, Boolean, String>) Replies::respond,
             "restore", (Consumer<Context>) Replies::restore,
             "replied", (BiConsumer<Context, String>) Replies::repliedToClient,
             "fail", (BiConsumer<Context, String>) Outcomes::fail,

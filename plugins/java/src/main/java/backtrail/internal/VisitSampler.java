@@ -30,6 +30,7 @@ record VisitSampler(Sampler own, Processor processor) implements Sampler {
         Map<String, String> vendors = Headers.vendors(result.getUpdatedTraceState(parent.getTraceState()));
         Attributes added = result.getAttributes();
         if (processor.link().state().delivers()) {
+            AttributeRoom.makeForOne(attributes);
             added = added.isEmpty() ? COPY : added.toBuilder().putAll(COPY).build();
         }
         SamplingDecision decision =

@@ -68,7 +68,7 @@ final class Watcher {
         if (open.role != Visit.Role.ENTRY && !open.takesRequest()) {
             recordIfForgotten(open);
         } else if (open.role == Visit.Role.ENTRY && open.takesRequest() && !open.isStream) {
-            open.isStream = open.response != null && open.response.hasBegun();
+            open.isStream = Outcomes.hasBegun(open);
             if (open.isStream) {
                 addChild(open, "http send", STREAMING);
             } else if (!open.span.getName().equals(open.name)) {

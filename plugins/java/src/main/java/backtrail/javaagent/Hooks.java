@@ -5,8 +5,8 @@ import io.opentelemetry.api.GlobalOpenTelemetry;
 import io.opentelemetry.context.Context;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 public final class Hooks {
     private static final Map<?, ?> BY_NAME = ask();
 
-    public static final Function<Context, String> RESPOND = named("respond", request -> "");
+    public static final BiFunction<Context, Boolean, String> RESPOND = named("respond", (request, isSent) -> "");
     public static final Consumer<Context> RESTORE = named("restore", request -> {});
     public static final BiConsumer<Context, String> REPLIED = named("replied", (call, trail) -> {});
     public static final BiConsumer<Context, String> FAIL = named("fail", (request, message) -> {});

@@ -7,9 +7,9 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 
 /**
- * Keeps two events from the Java agent's {@code AsyncListener}, so that it ends the request's span only when the
- * request completes. At a timeout it would end the span before the application has set the status. It would take a
- * client that leaves for an error. Not for applications.
+ * Stands before the Java agent's {@code AsyncListener}. At a timeout that would end the request's span before the
+ * application has set the status, so it is left to wait for the completion. It would also take a client that leaves for
+ * an error. Not for applications.
  */
 public final class PatientListener implements InvocationHandler {
     private final Context request = Context.current();
@@ -34,13 +34,14 @@ public final class PatientListener implements InvocationHandler {
             Hooks.TIMED_OUT.accept(request);
             return null;
         }
-        if (method.getName().equals("onError")
+        boolean hasClientLeft = method.getName().equals("onError")
                 && Hooks.HAS_CLIENT_LEFT.test((Throwable)
-                        method.getParameterTypes()[0].getMethod("getThrowable").invoke(arguments[0]))) {
-            return null;
-        }
+                        method.getParameterTypes()[0].getMethod("getThrowable").invoke(arguments[0]));
+        // Tomcat does not always complete a request after its error.
+        Method told =
+                hasClientLeft ? method.getDeclaringClass().getMethod("onComplete", method.getParameterTypes()) : method;
         try {
-            return method.invoke(stock, arguments);
+            return told.invoke(stock, arguments);
         } catch (InvocationTargetException thrown) {
             throw thrown.getCause();
         }

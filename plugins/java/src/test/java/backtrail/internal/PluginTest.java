@@ -202,6 +202,14 @@ class PluginTest {
     }
 
     @Test
+    void aSpanThatStartsFullOfAttributesIsStillMarkedAsACopy() {
+        start(Map.of("otel.span.attribute.count.limit", "1"));
+        tracer.spanBuilder("work").setAttribute("parcel", 7).startSpan().end();
+        assertTrue(flush());
+        assertEquals(List.of(), agent.posts);
+    }
+
+    @Test
     void onlyTheRootThatMadeATraceIdTakesItsVisitIdFromThat() throws Exception {
         start(Map.of());
         Span root = span(SpanKind.SERVER);
