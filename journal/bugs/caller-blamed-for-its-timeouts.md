@@ -9,8 +9,8 @@ A reduction keeps the first and the last try, and keeps the open calls of kept s
 
 **On the way.** Blaming the callee for every 504 is wrong: a deadline that a slow query has used up also cancels the next call.
 
-**Left.** A stock SDK records no calls, so its cancelled call with no error looks like one that succeeded.
+A stock SDK records no calls, so its HTTP span with neither a status nor an error stands for a cancelled one. A span that was made by hand may look the same, so it explains only a timeout.
 
-**Cost.** Up to two more spans in the digest of a piece with over three unanswered calls.
+**Cost.** Up to two more spans in the digest of a piece with over three unanswered calls. One more scan of each stock client span in a collected trace.
 
-**Test.** The first three in `crates/digest/tests/digest/blame.rs`.
+**Test.** `crates/digest/tests/digest/blame.rs`.

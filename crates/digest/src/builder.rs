@@ -83,6 +83,11 @@ impl Builder {
                 let head = SpanHead::scan_timing(span);
                 if head.id != 0 {
                     let failure = failure_of(span, &head, header.flags, redactor);
+                    let is_stock_call = header.visit == LOOSE_VISIT && head.kind == CLIENT;
+                    if is_stock_call && failure.is_none() && Callee::has_answered(span) == Some(false) {
+                        let callee = Callee::of(span, redactor).name;
+                        self.digest.calls.push(Call { key: Call::WITHOUT_STATUS, span: head.id, callee });
+                    }
                     self.add_node(
                         header.flags,
                         &head,

@@ -3,8 +3,8 @@
 use backtrail_model::conceal::plainest;
 use backtrail_model::{Basis, Class, Gap, GapReason, RootCause, Site, Text, TriggerNote};
 
-use crate::Digest;
 use crate::node::{self, Failure, Node, role};
+use crate::{Call, Digest};
 
 /// The label that an agent's `crash` trigger has too.
 const DIED: &str = "the process died";
@@ -194,14 +194,16 @@ impl<'a> Inquiry<'a> {
     /// take as long as the call. The loser of a hedge is no such call: its caller had an answer, and failed for another reason.
     ///
     /// The call explains the failure if it took half of the span's time, counted from its first try. A quarter is enough if
-    /// the span's error gives no reason of its own.
+    /// the span's error gives no reason of its own. A call that merely lacks a status explains only a timeout.
     fn abandoned_callee(&self, failed: &Node) -> Option<Abandoned> {
         let failure = failed.failure.as_deref()?;
         let is_timeout = || RootCause::names_timeout(&failure.label);
         let is_call = |call: &&Node| call.is(role::CALLS) && !call.is(role::TOP) && call.is_part_of(failed);
         let was_outrun =
             |call: &Node| self.nodes().iter().any(|twin| twin.may_have_outrun(call) && self.digest.is_answered(twin));
-        let calls = self.nodes().iter().filter(is_call).filter_map(|call| Some((call, self.missing_callee(call)?)));
+        let without_status = |call: &Node| self.digest.unanswered(call).next().and_then(|_| self.callee(call, None));
+        let calls = self.nodes().iter().filter(is_call);
+        let calls = calls.filter_map(|call| Some((call, self.missing_callee(call).or_else(|| without_status(call))?)));
         let given_up = Vec::from_iter(calls.filter(|(call, _)| !self.has_had_answer(call) && !was_outrun(call)));
         let was_last = |(call, _): &&(&Node, Site)| {
             let after_ns = failed.end_unix_ns().saturating_sub(call.end_unix_ns());
@@ -213,10 +215,11 @@ impl<'a> Inquiry<'a> {
         };
         let longest @ (call, callee) = given_up.iter().filter(was_last).max_by_key(waited_ns)?;
         let has_own_reason = !failure.is_bare() && !failure.reports_a_call() && !is_timeout();
+        let is_long = waited_ns(&longest)? >= failed.duration_ns / if has_own_reason { 2 } else { 4 };
         Some(Abandoned {
             // The call names the operation, so that an outage is of one kind whether or not the callee got to its requests.
             callee: Site { operation: call.name.to_text(), ..callee.clone() },
-            explains_failure: waited_ns(&longest)? >= failed.duration_ns / if has_own_reason { 2 } else { 4 },
+            explains_failure: is_long && (is_timeout() || self.missing_callee(call).is_some()),
         })
     }
 
@@ -227,11 +230,17 @@ impl<'a> Inquiry<'a> {
         let gaps =
             self.gaps.iter().filter(is_lost).filter(|gap| gap.reason != GapReason::Evicted || caller.is(role::CLIENT));
         let gap = gaps.filter(|_| !caller.is_running()).find(|gap| gap.parent_span == caller.id);
-        let call = self.digest.unanswered(caller).max();
+        let call = self.digest.unanswered(caller).find(|call| call.key != Call::WITHOUT_STATUS);
         let failure = caller.failure.as_deref();
         if gap.is_none() && failure.and_then(|failure| failure.is_answered).unwrap_or(call.is_none()) {
             return None;
         }
+        self.callee(caller, gap)
+    }
+
+    /// The service that this span called, by the best name that is known.
+    fn callee(&self, caller: &Node, gap: Option<&Gap>) -> Option<Site> {
+        let (call, failure) = (self.digest.unanswered(caller).max(), caller.failure.as_deref());
         // Only a client span's child is sure to be the visit that it called.
         let children = &self.nodes()[node::children(self.nodes(), caller.id)];
         if let Some(callee) = children.iter().find(|child| caller.is(role::CLIENT) && child.is(role::TOP)) {

@@ -86,6 +86,12 @@ struct Call {
     callee: Text,
 }
 
+impl Call {
+    /// The key of a stock SDK's HTTP request that ended with neither a status nor an error. It was most likely cancelled, but a
+    /// span that was made by hand looks the same.
+    const WITHOUT_STATUS: u32 = u32::MAX;
+}
+
 impl Digest {
     /// Adds what another digest of the same trace knows.
     pub fn merge(&mut self, mut other: Self) {

@@ -45,13 +45,17 @@ impl Callee {
         let name = plainest(
             names.map(|(name, is_hidden)| if is_hidden { redactor.cluster_key.conceal_address(&name) } else { name }),
         );
+        Self { name: operations::name(name.unwrap_or_default().as_bytes()), has_answered: Self::has_answered(span) }
+    }
 
+    /// The field of this name alone, which costs less.
+    pub fn has_answered(span: &[u8]) -> Option<bool> {
+        let find = |key: &str| attribute::find(span, field::SPAN_ATTRIBUTES, key);
         let Outcome { http, grpc, .. } = Outcome::scan(span);
-        let has_answered = match grpc {
+        match grpc {
             Some(code) => Some(![DEADLINE_EXCEEDED, UNAVAILABLE].contains(&code)),
             None if http.is_some() => Some(true),
             None => find("http.request.method").or_else(|| find("http.method")).map(|_| false),
-        };
-        Self { name: operations::name(name.unwrap_or_default().as_bytes()), has_answered }
+        }
     }
 }

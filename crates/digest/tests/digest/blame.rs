@@ -72,3 +72,17 @@ fn a_service_that_answered_is_not_missing_though_its_spans_are() {
         .counted_only()
         .blames(Basis::Wait, "rates-1 GET: ");
 }
+
+#[test]
+fn a_stock_sdks_request_with_no_status_explains_only_a_timeout() {
+    let get = || client("GET", 1, 201).with("http.method", "GET").with("http.url", "http://depots/");
+    route("HTTP 504", 203, [get()]).stock_only().blames(Basis::Missing, "depots GET: HTTP 504");
+    route("HTTP 504", 203, [get().with("http.status_code", "200")]).blames(Basis::Failure, "routing route: HTTP 504");
+    // A span that was made by hand may just leave the status out.
+    route("KeyError", 203, [get()])
+        .stock_only()
+        .blames(Basis::Failure, "routing route: KeyError")
+        .gives(true, is_approximate);
+    kept(Class::Slow, "routing", "route", server("routing", "route", 0, 203).over([get()]))
+        .blames(Basis::Wait, "routing GET: ");
+}

@@ -52,6 +52,10 @@ impl Case {
         digest.finish(&self.gaps, std::slice::from_ref(&self.trigger), &self.clocks)
     }
 
+    fn stock_only(self) -> Self {
+        Self { sdks: &[true], ..self }
+    }
+
     fn counted_only(self) -> Self {
         Self { sdks: &[false], ..self }
     }
