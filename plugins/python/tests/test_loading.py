@@ -129,3 +129,7 @@ def test_known_issue_late_work_under_a_copy_of_a_spans_context_names_its_visit(s
     assert outlines(sdk)[1:3] == [["span"], ["entry", "end 2"]]
     if outlines(sdk)[3] != ["note", "begin inner"]:
         raise KnownIssue
+
+
+def test_install_works_in_a_process_that_can_no_longer_read_the_plug_ins_files(sdk):
+    run("import backtrail_opentelemetry\nbacktrail_opentelemetry.__path__.clear()\nassert install(provider)")

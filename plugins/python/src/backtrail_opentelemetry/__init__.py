@@ -12,6 +12,10 @@ if TYPE_CHECKING:
 
 __all__ = ["install"]
 
+# Importing the rest uses the native classes, which belong to the interpreter that has claimed them.
+if _is_first_interpreter := _native.claim_interpreter():
+    from . import plugin
+
 
 def install(provider: TracerProvider) -> "Processor | None":
     """Records `provider`'s spans in Backtrail. Call it before libraries are instrumented.
@@ -19,7 +23,7 @@ def install(provider: TracerProvider) -> "Processor | None":
     An SDK that is disabled, that the plug-in does not fit, or that is in a process's second interpreter keeps its own
     spans. They then count as stock spans.
     """
-    if not _native.claim_interpreter():
+    if not _is_first_interpreter:
         logging.getLogger("backtrail").warning(
             "Backtrail's plug-in runs in only one interpreter of a process, so this one's spans are unverified. "
             "Use uWSGI's --single-interpreter, or mod_wsgi's WSGIApplicationGroup %{GLOBAL}."
@@ -27,7 +31,4 @@ def install(provider: TracerProvider) -> "Processor | None":
         with patches.fitting(patches.SDK):
             decisions.sample_all(provider)
         return None
-    # Importing this uses the native classes, which belong to the interpreter that has claimed them.
-    from . import plugin
-
     return plugin.install(provider)
