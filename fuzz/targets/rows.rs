@@ -41,6 +41,7 @@ libfuzzer_sys::fuzz_target!(|input: (&[u8], Vec<&[u8]>, Damage)| {
         headline,
         round,
         filing,
+        is_correction: false,
     };
     let pack = Packer::default().pack(&[Item::Seal(&seal)], Effort::Fast);
     let location = Directory::verify(&pack).unwrap().entries[0].location;

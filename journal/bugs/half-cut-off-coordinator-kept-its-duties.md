@@ -20,3 +20,12 @@ and each succession reads minutes of its seals. So the store asks why the weight
 A new process gets 10 s to be dialled, or each restart would cause two successions.
 
 **Tests.** `a_process_that_syncs_and_hears_no_host_gets_an_heir_and_is_none`, `late_work_does_not_wait_for_a_subscriber_that_has_no_weight`.
+
+## Why the simulator found none of it
+
+- It judged late work only after every fault had healed, by when the coordinator had made up for its absence.
+- It cut one host from one coordinator at a time, and a relay mended that. No fault cut a coordinator from all its hosts.
+- A host either joined or left, and never did both.
+- Its check for lost late work passed over a host that had joined after the seal or had left, and no store was ever quite full.
+
+`cut_tests.rs` now has those faults, and the check has no such exceptions.

@@ -8,6 +8,8 @@
 
 **Rejected.** Raising the SDK's limit for exporters too would change what other backends get. Counting dropped links as a loss of records would give `evicted` as the reason for unrelated gaps on that host.
 
-**Cost.** While any stock consumer drops links, no message in the fleet is `unanswered`, since nothing tells which ones it took. The agent keeps that time in memory alone, so a restart forgets it.
+**Cost.** While any stock consumer drops links, no message in the fleet is `unanswered`, since nothing tells which ones it took.
 
 **Tests.** `each_linked_trace_fires_once_and_is_refused_past_the_bound`, `a_message_is_only_in_doubt_if_a_consumer_has_dropped_links_since_it_was_sent`, and "the agent gets every link of a batch" in both plug-ins.
+
+**An agent's restart forgot the drop,** as an audit of the code found, so those messages became `unanswered`. The time is now in the pool's journal: `a_restarted_agent_remembers_that_a_consumer_dropped_links`.

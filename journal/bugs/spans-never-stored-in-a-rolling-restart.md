@@ -2,7 +2,7 @@
 
 **Seen** once: `coordinator-rolling --hosts 40` reported 7 "spans of a live host never stored", at a load average of 141. The same seed passed later, and we found no log of that run.
 
-**No cause was found, and nothing was changed.** The likeliest one is that the lab stopped looking before the spans were stored.
+**No cause was found.** The likeliest one is that the lab stopped looking before the spans were stored.
 
 - The lab's last look is 30 s after the load ends.
 - A stopping coordinator takes no offers, so late work goes to its peer. That answers `Unflagged` until the first revision is committed, and the host tries again after 1, 3, 7, 15 and 31 s. The revision then has its own wait of 5 s.
@@ -22,5 +22,6 @@
 | The next coordinator refuses that offer. | A host that another coordinator has asked or called keeps the pin, and offers it as late work. |
 | A host gives up after 31 s of `Unflagged`. | It has noted no stored revision, so it claims the records at the next roll call or closing round. A seal that took over 10 s to commit has the roll called again. |
 
-**Not ruled out:** that last revisit lives only in the sealer's memory, and a stopping coordinator makes none. A loss would need a record after the closing round, then a commit that takes over 31 s, and the sealer's exit before the revisit.
-The heir's last look is skipped for a host that has kept its watches. No run has shown this.
+**One loss was possible.** That last revisit lived only in the sealer's memory, and a stopping coordinator makes none. A loss would need a record after the closing round, then a commit that takes over 31 s, and the sealer's exit before the revisit.
+The heir's last look is skipped for a host that has kept its watches. No run has shown this, but a scripted test did.
+The store now tells an heir when each first revision was committed, and the heir makes that revisit unless the sealer lived for 20 s more: `an_heir_looks_for_the_work_that_hosts_gave_up_while_a_first_revision_took_long_to_commit`.

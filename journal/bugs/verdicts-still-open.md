@@ -12,10 +12,6 @@ A review tried removing it all, which cured the waits but took the seeds with an
 Keeping it only while some host answers slowly was tried too. That cured the test, and failed two others that give the coordinator the very same inputs: a low weight, prompt hosts, and one that sends nothing, whose answer is only queued.
 In 3,000 `--slow` seeds, with two small fixes beside it, the waits went from 3 to 2 and the untrue `unreachable` from 5 to 8. So this wait and the untrue `unreachable` above are two sides of one choice.
 
-**Calls that share a span are matched by count, where their receivers have no trail.** Found by reading. Two bare links to one message pass for links to two.
-A bare link holds only the trace and the span, which the span's messages share, so a second delivery and a second message leave the same records. Doubting every such count would leave no such batch `complete`.
-The verdict itself stays true: the roll call finds every visit that has begun, and a message that is still queued has none.
-
 **Two spans of a giant trace can share an ID.** See [the schemes that were tried](../unique-span-ids.md).
 
 **An outside parent can have the fleet's mark.** One in 65,536 does, and nothing tells it from a caller inside whose trail was stripped. A longer mark would leave fewer random bits in each span ID.
@@ -47,6 +43,7 @@ A host [offers such visits again](running-after-a-reboot.md) whenever a link ope
 What is left is a host that goes down with its coordinator. Only the store then knows of the visit, and it has no index of running visits. Reading back millions of seals at each lost pool would cost most just after a zone's loss, so that was not built.
 
 **A gap for a silent host can outlast its return.** Found by the simulator (harsh seeds 813730382, 812410655 and 813370511 at 81b6128f). In the first, the store committed a seal 15 s late, after its coordinator had been replaced, so no heir read it.
-In the second, a flaky store that was full took the seal on a repeat. The third was not read. The gap hides nothing. No fix was tried.
+An heir now looks for such seals 20 s after its succession (`a_seal_that_commits_late_loses_its_gap_for_a_host_that_is_back`).
+In the second, a flaky store that was full took the seal on a repeat. The third was not read. The gap hides nothing.
 
 **A lost first pool can read as `joined`.** Found by the simulator (seeds 811680063 and 812701088). By reading, a seal that loses its race takes the doubt from the stored revision, and its cause from the lost pool's answer. One scripted test did not reproduce it, and no fix was tried.

@@ -89,6 +89,7 @@ fn seal(number: u64, source: &Arc<Source>) -> Seal {
         stored_by: None,
         round: None,
         filing: Default::default(),
+        is_correction: false,
         headline: Headline {
             service: source.service.clone(),
             operation: "quote".into(),

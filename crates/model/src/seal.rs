@@ -255,6 +255,8 @@ pub struct Seal {
     /// The sealer's latest round of roll calls that told the fleet to watch the trace, if any did. It may have [`Watch::BY_NOTES`].
     pub round: Option<u64>,
     pub filing: Filing,
+    /// It adds no span, and a gap that its base lacks. Even a full store takes it, or the base would pass for the truth.
+    pub is_correction: bool,
     /// The evidence behind the verdict, which only coordinators read, to make the next revision.
     pub skeleton: Vec<u8>,
 }

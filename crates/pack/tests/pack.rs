@@ -152,6 +152,7 @@ fn seal(trace: u64, spans: impl Into<SpanBuffer>) -> Seal {
         stored_by: None,
         round: None,
         filing: Default::default(),
+        is_correction: false,
         skeleton: trace.to_le_bytes().into(),
     }
 }

@@ -60,6 +60,7 @@ fn seal(link: &mut Compactor, random: &mut StdRng) -> Seal {
         watched_until_unix_us: 7_000_000,
         round: Some(number()).filter(|&round| round < 2),
         filing: Filing { cohort: (cohort.batch < 2).then_some(cohort), heeded: 0 },
+        is_correction: false,
         spans,
         gaps,
         triggers,

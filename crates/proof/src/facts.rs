@@ -311,6 +311,22 @@ impl Facts {
         self.best_visits().iter().map(Visit::weight).chain(loose).sum()
     }
 
+    /// The hosts of the records that no stored revision has. Sorted.
+    pub fn hosts_with_news(&self) -> Vec<HostId> {
+        let visits = self.visits.iter().filter(|visit| visit.layer != FRESH).copied().collect();
+        let stored = Self { visits, ..Self::default() };
+        let stored = stored.best_visits();
+        let has_grown = |visit: &&Visit| {
+            !stored.binary_search_by_key(&visit.id, |it| it.id).is_ok_and(|at| stored[at].weight() >= visit.weight())
+        };
+        let exported = self.loose().filter(|mark| mark.layer == FRESH).map(|mark| mark.visit.host);
+        let mut hosts =
+            Vec::from_iter(self.best_visits().iter().filter(has_grown).map(|it| it.id.host).chain(exported));
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+
     /// As many as a read gives: a span that an exporter has sent to two hosts is one.
     pub fn spans(&self) -> u64 {
         let counted = self.visits.chunk_by(|a, b| a.id == b.id).map(|streams| self.spans_of(streams));

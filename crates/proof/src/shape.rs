@@ -122,7 +122,8 @@ impl<'a> Shape<'a> {
         self.consumed_parents().any(|parent| self.outside_parents.binary_search(&parent).is_ok())
     }
 
-    /// Matches messages to the consumers that link to them: by the link's trail, or else one for each link to their span.
+    /// Matches messages to the consumers that link to them: by the link's trail, or else by its span. A link with no trail proves
+    /// only that one of the span's messages arrived, since any further link may be a redelivery.
     /// A receipt never closes an edge, since a second consumer may have joined the trace.
     fn match_receipts(&mut self) {
         let begins = self.visits.iter().filter_map(|visit| visit.begin);
@@ -145,9 +146,14 @@ impl<'a> Shape<'a> {
                 }
             }
         }
-        for edge in self.edges.iter_mut().inspect(step).filter(|edge| edge.sent.is_message && !edge.is_matched) {
-            if let Some(left @ 1..) = bare_receipts.get_mut(&edge.id.span) {
-                (*left, edge.is_matched) = (*left - 1, true);
+        let mut unproven = Vec::new();
+        for siblings in self.edges.chunk_by_mut(|a, b| a.id.span == b.id.span) {
+            let mut has_arrived = siblings.iter().any(|edge| edge.sent.is_message && edge.is_matched);
+            for edge in siblings.iter_mut().inspect(step).filter(|edge| edge.sent.is_message && !edge.is_matched) {
+                if let Some(left @ 1..) = bare_receipts.get_mut(&edge.id.span) {
+                    (*left, edge.is_matched) = (*left - 1, true);
+                    unproven.extend(std::mem::replace(&mut has_arrived, true).then_some(edge.id));
+                }
             }
         }
         for edge in self.edges.iter_mut().filter(|edge| edge.sent.is_message && edge.is_guessed) {
@@ -160,6 +166,9 @@ impl<'a> Shape<'a> {
             let guesses = siblings.iter().filter(|edge| edge.is_ambiguous).count();
             let open = siblings.iter_mut().filter(|edge| !edge.is_matched && edge.call.reply.is_none());
             open.take(guesses).for_each(|edge| edge.is_ambiguous = true);
+        }
+        for edge in self.edges.iter_mut().filter(|edge| unproven.binary_search(&edge.id).is_ok()) {
+            (edge.is_matched, edge.is_ambiguous) = (false, true);
         }
     }
 
@@ -364,15 +373,16 @@ mod tests {
     #[test]
     fn a_receipt_answers_for_one_message_and_for_nothing_else() {
         assert_eq!(matched(&[(7, Some(2)), (7, Some(2))]), [2], "a second delivery");
-        assert_eq!(matched(&[(7, None), (7, Some(1))]), [1, 2]);
-        assert_eq!(matched(&[(7, None); 3]), [1, 2]);
+        assert_eq!(matched(&[(7, None), (7, Some(1))]), [1]);
+        assert_eq!(matched(&[(7, Some(2)), (7, Some(1))]), [1, 2]);
         assert_eq!(matched(&[(7, Some(3)), (8, None)]), [0; 0]);
     }
 
     /// A redelivery and a second message leave the same records.
     #[test]
-    fn links_with_no_trail_are_matched_to_messages_by_count() {
-        assert_eq!(matched(&[(7, None), (7, None)]), [1, 2]);
+    fn two_links_with_no_trail_do_not_prove_that_two_messages_arrived() {
+        assert_eq!(matched(&[(7, None), (7, None)]), [1]);
+        assert_eq!(matched_among(1, &[(7, None), (7, None)]), [1]);
     }
 
     #[test]
@@ -421,7 +431,7 @@ mod tests {
     fn matching_receipts_takes_work_in_proportion_to_their_number() {
         let [small, large] = [200, 2_000].map(|messages| {
             let receipts: Vec<_> = (1..=messages).map(|number| (7, (number % 2 == 0).then_some(number))).collect();
-            backtrail_model::work::steps_of(|| assert_eq!(matched_among(messages, &receipts).len(), receipts.len()))
+            backtrail_model::work::steps_of(|| assert_eq!(matched_among(messages, &receipts).len(), receipts.len() / 2))
         });
         assert!(large <= 12 * small, "{small} steps grew to {large}");
     }

@@ -6,6 +6,8 @@ mod application;
 mod bug;
 mod cost;
 #[cfg(test)]
+mod cut_tests;
+#[cfg(test)]
 mod failover_tests;
 #[cfg(test)]
 mod hang_tests;

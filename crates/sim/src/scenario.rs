@@ -80,6 +80,9 @@ pub enum FaultKind {
     LoseCoordinator,
     PauseCoordinator,
     DrainCoordinator,
+    /// Nothing that hosts send reaches the coordinator, or nothing that it sends reaches them, even through a relay.
+    DeafenCoordinator,
+    MuteCoordinator,
     StopStore,
     CutOffStore,
     /// Store requests are applied twice, late, and out of order.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use backtrail_api::{Docket, Entered, Revision};
 use backtrail_model::proto::{Fields, SpanHead, Value};
 use backtrail_model::ruling::Decree;
-use backtrail_model::{Attempt, Class, Gap, HostId, Seal, SpanBuffer, TraceId, Watch};
+use backtrail_model::{Attempt, Class, Gap, HostId, RefusalReason, Seal, SpanBuffer, TraceId, Watch};
 use backtrail_pack::{Entry, Item};
 use backtrail_store::fleet::{Dispatcher, Fleet, MemoryShard};
 use backtrail_store::shard::{self, Horizon, Key, MemoryCatalog, Placed};
@@ -97,6 +97,13 @@ impl Store {
 
     fn seal<'a>(&mut self, seal: &'a Seal, now: Time) -> (SealResult, Option<Commit<'a>>) {
         let entry = Item::Seal(seal).entry(<_>::default());
+        // The store's client makes this refusal.
+        if self.full.is_some_and(|(class, until)| class == Class::Manual && now < until)
+            && seal.base > 0
+            && !seal.is_correction
+        {
+            return (SealResult::Refused(RefusalReason::StoreFull), None);
+        }
         let (result, is_written) = self.write(entry, now);
         if !is_written {
             return (result, None);
@@ -173,8 +180,8 @@ impl Store {
             }
             StoreRequest::Watched { live, during_unix_us } => {
                 let recent = self.watched.iter().filter(|(at, ..)| during_unix_us.contains(&(crate::UNIX_US + at)));
-                let seals = recent.map(|(_, position, entry, watch)| {
-                    shard::watched(&self.docket, entry, *watch, *position).expect(IN_MEMORY)
+                let seals = recent.map(|(at, position, entry, watch)| {
+                    shard::watched(&self.docket, entry, *watch, (*position, crate::UNIX_US + at)).expect(IN_MEMORY)
                 });
                 StoreReply::Watched(seals.filter(|seal| !live.contains(&seal.sealer)).collect())
             }

@@ -255,15 +255,19 @@ impl Shared {
     }
 
     async fn write(self: Arc<Self>, shard: Group, writes: Vec<Write>, effort: Effort, _flight: OwnedSemaphorePermit) {
-        let is_crowded_out = |write: &Write| write.is_only_related() && !self.view.has_room_to_spare(shard);
+        let admits = self.view.lead(shard).map_or(Some(Class::Slow), |lead| lead.admits);
+        // A pack does not show which traces are only related, or which later revisions are corrections.
+        let is_crowded_out = |write: &Write| {
+            (write.is_only_related() && !self.view.has_room_to_spare(shard))
+                || (write.is_later_revision() && !write.fits(admits))
+        };
         let (crowded_out, writes): (Vec<_>, Vec<_>) = writes.into_iter().partition(is_crowded_out);
         if !crowded_out.is_empty() {
             let refuse = |write: &Write| reply(write.receipt(), SealResult::Refused(RefusalReason::StoreFull));
             self.replies.send(crowded_out.iter().map(refuse).collect()).ok();
         }
         // What a filling disk will refuse goes in a pack of its own, which is then never written.
-        let admits = self.view.lead(shard).map_or(Some(Class::Slow), |lead| lead.admits);
-        let (wanted, unwanted) = writes.into_iter().partition(|write| admits.is_some_and(|low| write.class() >= low));
+        let (wanted, unwanted) = writes.into_iter().partition(|write| write.fits(admits));
         tokio::join!(self.write_pack(shard, wanted, effort), self.write_pack(shard, unwanted, Effort::Fast));
     }
 

@@ -63,6 +63,18 @@ impl Write {
             && seal.triggers.iter().all(|note| note.cause.related_to.is_some() || note.cause.is_baseline())
     }
 
+    /// Whether disks that have room for this class and the higher ones will take it.
+    pub fn fits(&self, admits: Option<Class>) -> bool {
+        match self {
+            Self::Seal(seal) if seal.base > 0 => admits.is_some() || seal.is_correction,
+            _ => admits.is_some_and(|lowest| self.class() >= lowest),
+        }
+    }
+
+    pub fn is_later_revision(&self) -> bool {
+        matches!(self, Self::Seal(seal) if seal.base > 0)
+    }
+
     /// Its attempt, and its index if it is a chunk.
     pub fn receipt(&self) -> (Attempt, Option<u32>) {
         match self {
@@ -185,6 +197,7 @@ mod tests {
                 stored_by: None,
                 round: None,
                 filing: Default::default(),
+                is_correction: false,
                 skeleton,
             };
             lane.push(Write::Seal(seal.into()), PACK_BYTES / 2, since, UNIX_US);

@@ -10,6 +10,7 @@ mod books;
 mod certificates;
 mod dispatcher;
 mod format_3;
+mod goodbyes;
 mod inventory;
 #[cfg(test)]
 mod ledger_tests;
@@ -30,7 +31,7 @@ use backtrail_model::{
     RosterEntry, Text, TraceId, Trigger, TriggerId,
 };
 pub use backtrail_wire::store::EXPIRE_MS;
-use backtrail_wire::store::{HostReport, ManualOutcome, Sync};
+use backtrail_wire::store::{HostReport, ManualOutcome, SettledGoodbye, Sync};
 use serde::{Deserialize, Serialize};
 
 use self::absences::Absences;
@@ -102,6 +103,9 @@ struct Host {
     /// As of its last goodbye.
     #[serde(default, with = "backtrail_model::version::Since::<10>")]
     has_left_for_good: bool,
+    /// At most one for each of its pools, with its time of day.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    goodbyes_unix_ms: Vec<(SettledGoodbye, u64)>,
 }
 
 impl Host {
@@ -148,6 +152,7 @@ impl Fleet {
             self.deregister(id);
             self.hosts.entry(id).and_modify(|host| host.has_left_for_good = sync.left_for_good.contains(&id));
         }
+        sync.settled_goodbyes.iter().for_each(|settled| self.settle_goodbye(settled));
         sync.manual_outcomes.iter().for_each(|(id, outcome)| self.settle(id.sequence, *outcome));
         self.lessons.save(&sync.lessons, unix_ms.saturating_mul(1000));
         if self.clock_ms / 1000 != second {
@@ -193,7 +198,7 @@ impl Fleet {
     /// Whether [`Fleet::sync`] would do more than move the clock by under a second.
     pub fn is_news(&self, sync: &Sync, unix_ms: u64) -> bool {
         let items = sync.registered.len() + sync.departed.len() + sync.statuses.len() + sync.manual_outcomes.len();
-        items + sync.lessons.len() > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
+        items + sync.lessons.len() + sync.settled_goodbyes.len() > 0 || unix_ms.abs_diff(self.synced_unix_ms) >= 1000
     }
 
     /// Whether the sync registers a pool that is not its host's present one.

@@ -129,15 +129,21 @@ pub fn with_rulings(mut prior: Prior, latest: &Revision) -> Prior {
     prior
 }
 
-/// What an heir needs of the seal at a position, after the rulings on it.
-pub fn watched(docket: &Docket, entry: &Entry, mut watch: Watch, position: u64) -> io::Result<Watched> {
+/// What an heir needs of the seal that was committed at a position and a time, after the rulings on it.
+pub fn watched(
+    docket: &Docket,
+    entry: &Entry,
+    mut watch: Watch,
+    (position, unix_us): (u64, u64),
+) -> io::Result<Watched> {
     let (Entry { trace, class, .. }, sealer, cohort) = (*entry, entry.attempt.sealer, entry.filing.cohort);
     let case = cohort.map(|cohort| docket.case(trace, sealer, cohort, position)).transpose()?;
     if watch.awaits == Awaits::Host && case.as_ref().is_some_and(Case::is_cleared) {
         watch.awaits = Awaits::Nothing;
     }
     let gone = case.as_ref().map(Case::gone).unwrap_or_default();
-    Ok(Watched { trace, class, sealer, watch, batch: cohort.map(|cohort| cohort.batch), gone })
+    let stored_unix_ms = if matches!(entry.part, Part::Seal { base: 0, .. }) { unix_us / 1000 } else { 0 };
+    Ok(Watched { trace, class, sealer, watch, batch: cohort.map(|cohort| cohort.batch), gone, stored_unix_ms })
 }
 
 /// The trace's seals alone.
@@ -195,6 +201,9 @@ pub struct Decision {
 
 /// Decides a pack's entries in order. `admits` is the lowest class for which the disks have room.
 ///
+/// A later revision needs only room for some class. With no room at all, a pack is written only if it may be one of
+/// [corrections](backtrail_model::Seal::is_correction) alone, since its refused entries would take their space too.
+///
 /// No other pack with a seal of the same trace may be decided until this one is in the catalog or abandoned.
 pub fn decide<C: Catalog>(
     catalog: &C,
@@ -204,10 +213,17 @@ pub fn decide<C: Catalog>(
 ) -> Result<Decision, C::Error> {
     let mut ahead = Ahead { catalog, written: HashMap::with_capacity_and_hasher(entries.len(), <_>::default()) };
     let mut decision = Decision::default();
+    let may_correct = |entry: &Entry| matches!(entry.part, Part::Seal { base: 1.., chunks: 0 }) && !entry.complete;
+    let are_corrections = entries.iter().all(may_correct);
+    let has_room = |entry: &Entry| {
+        admits.map_or(are_corrections, |lowest| {
+            entry.class >= lowest || matches!(entry.part, Part::Seal { base: 1.., .. })
+        })
+    };
     for (entry, place) in entries.iter().zip(0..) {
         decision.results.push(match settled(&ahead, entry, horizon)? {
             Some(result) => result,
-            None if admits.is_none_or(|lowest| entry.class < lowest) => SealResult::Refused(RefusalReason::StoreFull),
+            None if !has_room(entry) => SealResult::Refused(RefusalReason::StoreFull),
             None => {
                 ahead.written.insert(Key::of(entry), Placed::of(entry, u64::MAX, u64::MAX));
                 decision.written.push(place);
@@ -332,6 +348,16 @@ mod tests {
         assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Manual)), [Refused(RefusalReason::StoreFull)]);
         assert_eq!(shard.write(&[seal(1, 0, 0)], Some(Class::Error)), [Committed]);
         assert_eq!(shard.write(&[seal(1, 0, 0), seal(1, 1, 0)], None), [Committed, Refused(RefusalReason::StoreFull)]);
+    }
+
+    #[test]
+    fn a_filling_disk_takes_later_revisions_and_a_full_one_takes_corrections() {
+        let (mut shard, full) = (Shard::default(), Refused(RefusalReason::StoreFull));
+        shard.write(&[seal(1, 0, 0)], ALL);
+        assert_eq!(shard.write(&[seal(2, 1, 0)], Some(Class::Manual)), [Committed]);
+        let [complete, partial] = [true, false].map(|complete| Entry { complete, ..seal(3, 2, 0) });
+        assert_eq!(shard.write(&[complete, partial], None), [full; 2]);
+        assert_eq!(shard.write(&[partial], None), [Committed]);
     }
 
     #[test]

@@ -50,6 +50,7 @@ fn seal(number: u64) -> StoreRequest {
         stored_by: None,
         round: None,
         filing: Default::default(),
+        is_correction: false,
         skeleton: Vec::new(),
     };
     StoreRequest::Seal(seal.into())

@@ -350,6 +350,9 @@ pub struct RollAnswer {
     pub dropped_links_at_ms: Option<u64>,
     /// Given only for a round that is [inherited](RollCall::INHERITED).
     pub cursors: Vec<Cursor>,
+    /// When the oldest late work came that the host has yet to see stored. It would be lost with the pool, even after its watch.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub unstored_at_ms: Option<u64>,
 }
 
 /// The last moments at which a record may have been written that the host neither holds nor remembers.

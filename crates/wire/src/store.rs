@@ -160,9 +160,21 @@ pub struct Sync {
     /// A status in it does not undo its host's removal. Entries from before version 11 are applied as they always were.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub keeps_removals: bool,
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub settled_goodbyes: Vec<SettledGoodbye>,
     /// It travels beside the rest, and is left out of the fleet's log.
     #[serde(skip)]
     pub vitals: Vitals,
+}
+
+/// A pool's goodbye, and the coordinator processes whose watches it is known to have kept until then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettledGoodbye {
+    pub host: HostId,
+    pub epoch: Epoch,
+    /// That of the pool's last status.
+    pub status_sequence: u64,
+    pub sealers: Vec<u64>,
 }
 
 /// What the fleet's leader weighs a coordinator by, and screens its sync with.
@@ -184,6 +196,9 @@ pub struct Vitals {
     pub thresholds: ThresholdsToSave,
     /// The version up to which it has read the lessons about routes.
     pub lessons_read: u64,
+    /// The hosts that have yet to answer for one of its watches that has ended, each with the time at which that began.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub awaited_since_unix_ms: Vec<(HostId, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,6 +253,9 @@ pub struct Succession {
     pub away_since_unix_ms: Vec<(HostId, u64)>,
     /// Some of the other processes, each with the last sync at which this leader found it in touch.
     pub last_syncs_unix_ms: Vec<(u64, u64)>,
+    /// The goodbyes since `since_unix_ms`, each with its time.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub goodbyes_unix_ms: Vec<(SettledGoodbye, u64)>,
 }
 
 /// A seal whose trace the fleet was told to watch.
@@ -251,6 +269,9 @@ pub struct Watched {
     pub batch: Option<u64>,
     /// The hosts that rulings have since put in doubt for leaving the roster.
     pub gone: Box<[HostId]>,
+    /// When it was committed, if it is a first revision. Otherwise zero.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub stored_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -210,7 +210,7 @@ impl Agent {
                     if header.flags & flag::LINKS != 0 {
                         related::append_receipts(header, span, self.now, &mut receipts);
                         if backtrail_rules::has_dropped_received_links(span) {
-                            self.dropped_links_ms = Some(now_ms);
+                            self.totals.dropped_links_ms = Some(now_ms);
                         }
                     }
                     if self.judge.wants(flags) {

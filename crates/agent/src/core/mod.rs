@@ -200,8 +200,8 @@ pub struct Agent {
     /// Each of these halves what one `advance` sends, so that a host which is short of CPU is soon back at its triggers and pins.
     pub slice_halvings: u32,
     pub piece_buffers: backtrail_wire::uplink::Buffers,
-    /// When a consumer's span last came without some of its links.
-    dropped_links_ms: Option<u64>,
+    /// No later than the oldest late work came that is not stored yet.
+    unstored_ms: Option<u64>,
     /// When it may last have overlooked late work of a trace whose watch it had accepted.
     overlooked_ms: Option<u64>,
     /// It has had room to watch every round since.
@@ -260,7 +260,7 @@ impl Agent {
             is_in_a_hurry: false,
             slice_halvings: 0,
             piece_buffers: Default::default(),
-            dropped_links_ms: None,
+            unstored_ms: None,
             overlooked_ms: None,
             declined_ms: None,
             carried_read_ms: 0,
@@ -410,6 +410,7 @@ impl Agent {
         self.relieve_coordinators();
         self.expire_watches();
         self.retry_late_work();
+        self.date_late_work();
         self.sweep_refused();
         self.expire_sources();
         self.retire_templates();

@@ -8,7 +8,6 @@ use backtrail_model::{Class, HostInfo, HostStatus, OpenTriggers, PendingTrigger,
 use backtrail_wire::link::{FormerStatus, Goodbye, Hello, ToCoordinator};
 
 use super::pin::Pending;
-use super::pin::Pin;
 use super::watch::Ending;
 use super::{Agent, Now};
 
@@ -151,12 +150,8 @@ impl Agent {
     /// Whether a goodbye would lose nothing unseen: no trigger is pending, and no stored trace lacks work from here, unless it
     /// has the gap of a visit that is still running.
     pub fn may_say_goodbye(&self) -> bool {
-        let is_late = |hash, pin: &Pin| {
-            let has_gap = pin.revisions.shows_running && self.visits.is_running(pin.trace);
-            pin.revisions.unstored && !has_gap && (pin.revisions.may_exist || self.is_watched(hash))
-        };
-        let has_late_work =
-            !self.pins.put_off.is_empty() || self.pins.all.iter().any(|(&hash, pin)| is_late(hash, pin));
+        let has_late_work = !self.pins.put_off.is_empty()
+            || self.pins.all.iter().any(|(&hash, pin)| self.is_owed_to_a_revision(hash, pin));
         !has_late_work && self.pins.all.values().all(|pin| pin.pending.is_empty())
     }
 
@@ -203,7 +198,7 @@ impl Agent {
             export_delay_ms: self.totals.exporter.map_or(0, |(delay_ms, _)| delay_ms),
             uncounted: self.totals.loose_ms.is_some(),
         };
-        let stock_services = if info.uncounted { self.sources.ownerless_services() } else { Vec::new() };
+        let stock_services = if info.uncounted { self.sources.exported_services() } else { Vec::new() };
         let hello = Hello {
             info,
             key_check: self.settings.key.check(),

@@ -8,7 +8,7 @@ use super::Agent;
 use super::links::Owed;
 use super::pin::Hold;
 use super::triggers::{LATER_RETRY_MS, UNFLAGGED_RETRIES};
-use super::watch::Ending;
+use super::watch::{Ending, earliest};
 
 /// Enough for a tier of 40 coordinators that has been restarted twice.
 const MOST_CURSORS: usize = 128;
@@ -64,8 +64,12 @@ impl Agent {
         let cursors = if call.round >= RollCall::INHERITED { self.cursors.clone() } else { Vec::new() };
         let (losses, is_short_of_pins) = (self.losses(), self.is_in_a_hurry || !self.pins.has_room_to_wait());
         let answer = RollAnswer { losses, watch_ms, has_kept_watches, is_short_of_pins, cursors, ..answer };
-        let answer =
-            RollAnswer { dropped_links_at_ms: self.dropped_links_ms, is_crowded: self.pins.is_crowded(), ..answer };
+        let answer = RollAnswer {
+            unstored_at_ms: self.unstored_ms,
+            dropped_links_at_ms: self.totals.dropped_links_ms,
+            is_crowded: self.pins.is_crowded(),
+            ..answer
+        };
         self.links[link].out.push(ToCoordinator::RollAnswer(answer));
         before as usize * Fingerprint::BYTES
     }
@@ -114,6 +118,9 @@ impl Agent {
 
     /// Pins the trace for the `Ask` that should follow. If none does, the pin is offered as late work.
     fn pin_hit(&mut self, trace: TraceId, hash: u64, rank: Rank, is_last_look: bool) {
+        if is_last_look {
+            self.unstored_ms = earliest(self.unstored_ms, self.oldest_record_ms(hash));
+        }
         if !self.pin(trace, hash, rank, 0) {
             return self.put_off(trace, None);
         }

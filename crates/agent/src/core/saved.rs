@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::long_visits::Key;
 use super::open_counts::OpenCount;
 use super::pin::{Asked, AskedPin, Bookmark, Doubts, Pending, Pin, SavedPin};
+use super::sources::Held;
 use super::steps::Steps;
 use super::visits::Visit;
 use super::{Agent, new_map};
@@ -49,6 +50,9 @@ pub struct Totals {
     pub steps: Box<Steps>,
     /// When the oldest request came that waits for its slow threshold.
     pub waiting_since_ms: Option<u64>,
+    /// When a consumer's span last came without some of its links.
+    #[serde(default, with = "backtrail_model::version::Since::<11>")]
+    pub dropped_links_ms: Option<u64>,
 }
 
 impl Totals {
@@ -87,6 +91,8 @@ enum Entry<'a> {
         process: Option<u64>,
         source: Cow<'a, Source>,
         since_ms: u64,
+        #[serde(default, with = "backtrail_model::version::Since::<11>")]
+        has_died: bool,
     },
     SourceGone {
         number: u32,
@@ -225,6 +231,7 @@ impl Agent {
             process: held.process,
             source: Cow::Borrowed(&held.source),
             since_ms: held.since_ms,
+            has_died: held.has_died,
         })
     }
 
@@ -243,8 +250,10 @@ impl Agent {
             (entry, rest) = version.scope(|| postcard::take_from_bytes(rest)).map_err(|_| Unusable::Corrupt)?;
             match entry {
                 Entry::Totals { transaction, totals } => (committed, self.totals) = (transaction, totals.into_owned()),
-                Entry::Source { number, process, source, since_ms } => {
-                    self.sources.restore(number, Some((process, source.into_owned(), since_ms)), now.ms)?;
+                Entry::Source { number, process, source, since_ms, has_died } => {
+                    let held =
+                        Held { source: source.into_owned().into(), process, has_died, since_ms, ..Held::default() };
+                    self.sources.restore(number, Some(held), now.ms)?;
                 }
                 Entry::SourceGone { number } => self.sources.restore(number, None, now.ms)?,
                 Entry::FlaggedPin { trace, doubts, pending } => {

@@ -29,12 +29,14 @@ const SPARE_SHARE: usize = 8;
 /// For the same reason, it waits this long after it has found too much pinned.
 const RETRY_MS: u64 = 1_000;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Held {
     /// As its feed gave it, without the host.
     pub source: Arc<Source>,
     /// The live process that records under it.
     pub process: Option<u64>,
+    /// It was a process's, which has died. With no process and without this, it is an exporter's.
+    pub has_died: bool,
     /// Tells it from earlier sources of the same number. Never zero.
     pub generation: u32,
     /// When it got its number.
@@ -126,9 +128,8 @@ impl Sources {
         self.numbers.get(&Some(process))?.keys().map(|source| &source.service).min()
     }
 
-    /// Those of exporters, and of processes that have died.
-    pub fn ownerless_services(&self) -> Vec<Text> {
-        self.services_where(|held| held.process.is_none())
+    pub fn exported_services(&self) -> Vec<Text> {
+        self.services_where(|held| held.process.is_none() && !held.has_died)
     }
 
     fn services_where(&self, is_wanted: impl Fn(&Held) -> bool) -> Vec<Text> {
@@ -157,12 +158,13 @@ impl Sources {
         self.reach(number, now_ms).then_some(number)
     }
 
-    fn put(&mut self, number: u32, process: Option<u64>, source: Arc<Source>, since_ms: u64, used_ms: u64) {
-        self.bytes += charge(&source);
+    fn put(&mut self, number: u32, held: Held) {
+        self.bytes += charge(&held.source);
         self.generation = self.generation.wrapping_add(1).max(1);
-        self.numbers.entry(process).or_insert_with(|| new_map(self.key)).insert(source.clone(), number);
-        self.table[number as usize] =
-            Slot::Held(Held { source, process, generation: self.generation, since_ms, used_ms });
+        if !held.has_died {
+            self.numbers.entry(held.process).or_insert_with(|| new_map(self.key)).insert(held.source.clone(), number);
+        }
+        self.table[number as usize] = Slot::Held(Held { generation: self.generation, ..held });
     }
 
     fn take(&mut self, number: u32, now_ms: u64) -> Option<Held> {
@@ -181,19 +183,14 @@ impl Sources {
         Some(held)
     }
 
-    /// Replays a journal entry: the number's process, source and `since_ms`, or that it is vacant.
-    pub fn restore(
-        &mut self,
-        number: u32,
-        held: Option<(Option<u64>, Source, u64)>,
-        now_ms: u64,
-    ) -> Result<(), Unusable> {
+    /// Replays a journal entry: what the number holds, or that it is vacant.
+    pub fn restore(&mut self, number: u32, held: Option<Held>, now_ms: u64) -> Result<(), Unusable> {
         if !self.reach(number, now_ms) {
             return Err(Unusable::Corrupt);
         }
         self.take(number, now_ms);
-        if let Some((process, source, since_ms)) = held {
-            self.put(number, process, Arc::new(source), since_ms, now_ms);
+        if let Some(held) = held {
+            self.put(number, Held { used_ms: now_ms, ..held });
         }
         Ok(())
     }
@@ -204,7 +201,7 @@ impl Sources {
         let numbers: Vec<u32> = self.numbers.get(&Some(process)).into_iter().flat_map(Map::values).copied().collect();
         for number in numbers {
             let held = self.take(number, now_ms).expect("the number was listed");
-            self.put(number, None, held.source, held.since_ms, held.used_ms);
+            self.put(number, Held { process: None, has_died: true, ..held });
             self.unsaved.push(number);
         }
     }
@@ -286,7 +283,8 @@ impl Agent {
 
     fn insert_source(&mut self, process: Option<u64>, source: &Source) -> Option<u32> {
         let number = self.sources.free_number(self.now.ms)?;
-        self.sources.put(number, process, Arc::new(source.clone()), self.now.ms, self.now.ms);
+        let (source, now_ms) = (Arc::new(source.clone()), self.now.ms);
+        self.sources.put(number, Held { source, process, since_ms: now_ms, used_ms: now_ms, ..Held::default() });
         self.sources.unsaved.push(number);
         self.reports.info_stale = true;
         Some(number)
@@ -312,7 +310,7 @@ impl Agent {
             return None;
         }
         victims.sort_unstable();
-        let (mut freed, named) = (0, self.sources.ownerless_services());
+        let (mut freed, named) = (0, self.sources.exported_services());
         for (_, number, bytes) in victims {
             if freed >= excess + spare {
                 break;
@@ -320,7 +318,7 @@ impl Agent {
             self.forget_source(number);
             freed += bytes;
         }
-        if self.exported_ms().is_some() && self.sources.ownerless_services() != named {
+        if self.exported_ms().is_some() && self.sources.exported_services() != named {
             self.note_unnamed_exporters();
         }
         Some(())
@@ -346,10 +344,12 @@ impl Agent {
         }
         let unnamed = self.sources.unused(week_ago).find(|(_, held)| held.source.service == UNNAMED_EXPORTERS);
         unnamed.map(|(number, _)| number).into_iter().for_each(|number| self.forget_source(number));
-        // While there is an exporter, the sources that no process owns are what names its services.
-        if self.totals.loose_ms.is_none() && self.sources.unused(long_ago).next().is_some() {
+        // While there is an exporter, its sources are what names its services.
+        let has_exporter = self.totals.loose_ms.is_some();
+        let may_go = |(_, held): &(u32, &Held)| held.has_died || !has_exporter;
+        if self.sources.unused(long_ago).any(|source| may_go(&source)) {
             let unnamed = self.sources.unused(long_ago.min(self.pool.log.oldest_ms().unwrap_or(u64::MAX)));
-            let unnamed: Vec<u32> = unnamed.map(|(number, _)| number).collect();
+            let unnamed: Vec<u32> = unnamed.filter(may_go).map(|(number, _)| number).collect();
             unnamed.into_iter().for_each(|number| self.forget_source(number));
         }
     }

@@ -229,11 +229,15 @@ impl Agent {
             None if !was_called && !self.pins.put_off.contains_key(&hash) => return false,
             Some(Ending::Unsure) | None => Class::Slow,
         };
+        self.unstored_ms.get_or_insert(self.now.ms);
         // Late work never takes the place of a flagged trace that has no revision yet.
         let is_pinned = self.pin(trace, hash, Rank::Slow, 0);
         self.doubt_ending(hash);
         match is_pinned {
-            true => self.pins.raise(hash, class.into()),
+            true => {
+                self.pins.get_mut(hash).expect("it was just pinned").late.was_watched = true;
+                self.pins.raise(hash, class.into());
+            }
             false => self.put_off(trace, Some(self.now.ms)),
         }
         is_pinned
@@ -277,6 +281,30 @@ impl Agent {
         }
     }
 
+    /// Coordinators keep a watch open for as long as this host may hold the only sign of its late work.
+    pub(super) fn date_late_work(&mut self) {
+        let is_late = |(_, pin): &(&u64, &Pin)| {
+            pin.is_late_work() || pin.late.is_origin || pin.revisions.unstored_at_ms.is_some()
+        };
+        let pins = self.pins.all.iter().map(|(hash, pin)| (hash, &**pin)).filter(is_late);
+        let pins = pins.filter(|&(&hash, pin)| self.is_owed_to_a_revision(hash, pin));
+        let put_off = self.pins.put_off.iter().map(|(&hash, put_off)| (hash, put_off.unstored_at_ms));
+        let all = pins.map(|(&hash, pin)| (hash, pin.revisions.unstored_at_ms)).chain(put_off);
+        self.unstored_ms = all.filter_map(|(hash, at_ms)| at_ms.or_else(|| self.oldest_record_ms(hash))).min();
+    }
+
+    /// Whether a stored trace may lack records of the pin, and have no gap for a visit here that is still running.
+    pub(super) fn is_owed_to_a_revision(&self, hash: u64, pin: &Pin) -> bool {
+        let has_gap = pin.revisions.shows_running && self.visits.is_running(pin.trace);
+        let is_late =
+            pin.late.was_watched || pin.late.is_origin || (pin.is_late_work() && pin.held.is_none() && !pin.ending);
+        pin.revisions.unstored && !has_gap && (is_late || pin.revisions.may_exist || self.is_watched(hash))
+    }
+
+    pub(super) fn oldest_record_ms(&self, hash: u64) -> Option<u64> {
+        self.pool.log.matches(fingerprint(hash)).map(|(number, _)| self.pool.log.extent_ms(number)).min()
+    }
+
     /// An exporter tells of a span only after its end, however long ago it began. So a host that has one keeps each
     /// watch until a new round needs its room.
     pub(super) fn expire_watches(&mut self) {
@@ -293,6 +321,6 @@ fn is_caller(pool: &Pool, watch: u64, link: &Link) -> bool {
     pool.callers.has(&pool.memory, (watch >> CALLER_SHIFT) as u8, link.id)
 }
 
-fn earliest(one_ms: Option<u64>, other_ms: Option<u64>) -> Option<u64> {
+pub fn earliest(one_ms: Option<u64>, other_ms: Option<u64>) -> Option<u64> {
     one_ms.into_iter().chain(other_ms).min()
 }

@@ -166,6 +166,7 @@ pub fn seal(trace: u64, base: u32, spans: Vec<SpanGroup>) -> Seal {
         stored_by: None,
         round: None,
         filing: Default::default(),
+        is_correction: false,
         skeleton: Vec::new(),
     }
 }

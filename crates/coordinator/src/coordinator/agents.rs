@@ -98,7 +98,7 @@ impl Coordinator {
     }
 
     fn handle_message(&mut self, host: HostIndex, message: ToCoordinator) {
-        let Common { fleet, rounds, store_clock, now, .. } = &mut self.common;
+        let Common { settings, fleet, rounds, store_clock, now, .. } = &mut self.common;
         match message {
             ToCoordinator::RollAnswer(_) | ToCoordinator::Goodbye(_) if fleet[host].is_rewound() => {}
             ToCoordinator::RollAnswer(mut answer) => {
@@ -146,7 +146,9 @@ impl Coordinator {
             ToCoordinator::Goodbye(goodbye) => {
                 self.report.goodbyes.push((fleet[host].id, fleet[host].info.epoch, goodbye.status_sequence));
                 fleet.depart(host, goodbye, *now);
-                rounds.doubt_overlooked(&fleet[host]);
+                let own = rounds.review_duty(&mut fleet[host]).then_some(settings.sealer);
+                let sealers = own.into_iter().chain(self.inherited.finished_sealers()).collect();
+                self.report.settled_goodbyes.extend(fleet[host].settled_goodbye(sealers));
                 rounds.catch_up(fleet, host, *now);
             }
             ToCoordinator::Hello(_)

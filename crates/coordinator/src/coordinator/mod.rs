@@ -228,7 +228,7 @@ impl Coordinator {
             self.common.fleet.broadcast(&ToAgent::ClusterVersion(cluster_version));
         }
         self.merger.load(thresholds, unix_ms);
-        self.to_store.extend(self.inherited.succeed(succession));
+        self.to_store.extend(self.inherited.succeed(succession, self.report.sent_at()..self.common.now));
         if tier.version > self.tier.version {
             self.common.fleet.broadcast(&ToAgent::Tier(tier.clone()));
             (self.weight, self.tier) = (tier.weight(self.common.settings.identity.id()), tier);

@@ -7,7 +7,7 @@ use backtrail_model::tier::Tier;
 use backtrail_model::version::Version;
 use backtrail_model::{Epoch, HostId, Refusal, ThresholdsToSave, TriggerId};
 use backtrail_wire::link::ToAgent;
-use backtrail_wire::store::{HostReport, Manual, ManualOutcome, StoreRequest, Sync, Vitals};
+use backtrail_wire::store::{HostReport, Manual, ManualOutcome, SettledGoodbye, StoreRequest, Sync, Vitals};
 
 use super::delay::Delay;
 use crate::fleet::{Fleet, Host};
@@ -32,6 +32,7 @@ pub(crate) struct Report {
     refusals: Vec<Refusal>,
     /// As in [`Vitals::goodbyes`].
     pub goodbyes: Vec<(HostId, Epoch, u64)>,
+    pub settled_goodbyes: Vec<SettledGoodbye>,
     pub manual_outcomes: Vec<(TriggerId, ManualOutcome)>,
     /// The API triggers that the store has handed over and still shows as pending.
     manual_taken: BTreeSet<TriggerId>,
@@ -81,7 +82,11 @@ impl Report {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        !self.is_in_flight && self.statuses.is_empty() && self.manual_outcomes.is_empty() && self.goodbyes.is_empty()
+        !self.is_in_flight
+            && self.statuses.is_empty()
+            && self.manual_outcomes.is_empty()
+            && self.goodbyes.is_empty()
+            && self.settled_goodbyes.is_empty()
     }
 
     pub(super) fn tick(
@@ -127,22 +132,25 @@ impl Report {
         self.former.extend(former.map(|report| (report.host, report.epoch, report.status.sequence)));
         let hosts = fleet.answering(common.now);
         let identity = common.settings.identity.clone();
+        let dated = |(id, since)| (id, common.store_clock.remote_us(since, common.now) / 1000);
+        let may_leave = |id| fleet.get(id).is_none_or(|host| !host.has_left_unregistered());
         let vitals = Vitals {
             identity,
             sealer: common.settings.sealer,
             hosts: hosts as u32,
             delay_ms: (delay.for_weighing(common.settings.export_delay.into()).0 / 1000) as u32,
             traces_per_s: delay.traces_per_s(),
-            goodbyes: std::mem::take(&mut self.goodbyes),
+            goodbyes: self.goodbyes.extract_if(.., |&mut (id, ..)| may_leave(id)).collect(),
             tier: tier.clone(),
             thresholds: thresholds(),
             lessons_read: self.lessons_read,
+            awaited_since_unix_ms: common.rounds.awaited_hosts(fleet).map(dated).collect(),
         };
         let has_left_for_good =
             |&id: &HostId| fleet.get(id).and_then(|host| host.departure.as_ref()).is_some_and(|it| !it.is_powering_off);
         Some(StoreRequest::Sync(Box::new(Sync {
             coordinator: common.settings.identity.name.clone(),
-            roster_version: common.fleet.roster_version,
+            roster_version: common.fleet.settled_roster_version(common.now),
             registered: unregistered.map(|host| host.info.clone()).collect(),
             departed: vitals.goodbyes.iter().map(|&(id, ..)| id).collect(),
             statuses,
@@ -152,6 +160,7 @@ impl Report {
             keeps_removals: common.cluster_version > Version::FIRST,
             lessons: common.routes.take_unsaved(),
             left_for_good: vitals.goodbyes.iter().map(|&(id, ..)| id).filter(has_left_for_good).collect(),
+            settled_goodbyes: self.settled_goodbyes.extract_if(.., |settled| may_leave(settled.host)).collect(),
             vitals,
         })))
     }

@@ -78,6 +78,7 @@ impl Coordinator {
         rounds.review_pace(fleet, settings, self.stats.settling, *now);
         rounds.review_notes(fleet, settings, &self.tier, *now);
         self.inherited.tick(fleet, &mut rounds.rulings, settings.cluster_key, *now);
+        self.report.settled_goodbyes.append(&mut self.inherited.settled_goodbyes);
         if let Some(decree) = rounds.rule(fleet, *store_clock, *now) {
             self.absences.note_decree(&decree);
             self.to_store.push(StoreRequest::Rule(decree));

@@ -6,6 +6,7 @@ use backtrail_model::{Epoch, HostId, HostInfo, RosterEntry, Text};
 use backtrail_proof::Answer;
 use backtrail_wire::link::{Goodbye, Losses, OFFER_WINDOW, RollAnswer, ToAgent};
 use backtrail_wire::repeats::Abridger;
+use backtrail_wire::store::SettledGoodbye;
 
 use super::PROMPT;
 use super::clock::RemoteClock;
@@ -13,6 +14,7 @@ use super::closing::{Alerts, Standing};
 use super::inherited::Replay;
 use super::looks::Watching;
 use super::narrowing::Scope;
+use super::unkept::Duty;
 use crate::ids::LinkId;
 use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, SILENCE, STALL, millis};
 
@@ -20,6 +22,8 @@ use crate::time::{DEADLINE, DELIVERY, Instant, LONG_AGO, Micros, NEVER, SILENCE,
 /// until its machine is off. That takes up to two minutes, and a trigger may come a [`HORIZON`](crate::time::HORIZON) later.
 const AFTER_GOODBYE: Micros = millis(180_000);
 
+/// An operator can remove only a host that has been silent for longer than this.
+const REMOVED_IF_UNHEARD_FOR: Micros = millis(5_000);
 const LOST_EPOCHS_KEPT: usize = 8;
 /// A boot clock may stand still for this long, as in a live migration. Restoring a snapshot takes longer.
 const LONGEST_STANDSTILL: Micros = millis(2000);
@@ -87,6 +91,10 @@ impl Link {
         (quarters(self.offers) > quarters(before)).then_some(ToAgent::OffersRead(self.offers))
     }
 
+    pub(super) fn is_long_unheard(&self, now: Instant) -> bool {
+        now - self.heard_at > REMOVED_IF_UNHEARD_FOR
+    }
+
     /// Whether the host has lately been slow to answer, or has been heard while it was.
     pub(super) fn is_heard_slowly(&self, now: Instant) -> bool {
         let is_behind = self.pings.front().is_some_and(|&sent| self.heard_at - sent >= PROMPT);
@@ -99,6 +107,8 @@ impl Link {
 pub(crate) struct Departure {
     /// [`NEVER`](crate::time::NEVER) while nothing but silence says that it has left, so that every request is in doubt.
     pub at: Instant,
+    /// When this coordinator learnt of it.
+    pub(super) known_at: Instant,
     /// From its goodbye, if this coordinator had one.
     pub farewell: Option<Box<Goodbye>>,
     /// It said goodbye, though perhaps to another coordinator.
@@ -107,6 +117,8 @@ pub(crate) struct Departure {
     pub is_powering_off: bool,
     /// That of its pool's last status before it left.
     pub(super) status_sequence: u64,
+    /// The store has yet to learn of the stay that it ends, and would take the goodbye for a stale one.
+    pub(super) is_unregistered: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -123,12 +135,19 @@ pub(crate) struct Host {
     /// The pools that the store's roster shows as lost, which never come back, and the one that it shows as live.
     pub barred_epochs: Vec<Epoch>,
     pub(super) stored_epoch: Option<Epoch>,
+    /// The roster shows that it has left or been removed.
+    pub(super) is_listed_as_left: bool,
     /// Epochs have no order. Once this many more pings are answered, `info`'s pool is known to have outlived the
-    /// stored one.
+    /// stored one, or its departure.
     pub(super) pongs_wanted: usize,
     pub departure: Option<Departure>,
     /// A pool whose predecessor said goodbye, and the latest that an earlier one can have been lost without.
     pub(super) after_goodbye: Option<(Epoch, Option<Instant>)>,
+    /// A pool whose predecessor was still in the fleet, as far as this coordinator knew.
+    pub(super) abrupt_epoch: Option<Epoch>,
+    /// The services of the lost pools that this coordinator knew, and when it last learnt of one that it never knew.
+    pub lost_services: BTreeSet<Text>,
+    pub unknown_pool_at: Option<Instant>,
     /// When it was last heard before it expired, until the traces of that time have been read back.
     pub(super) silent_since: Option<Instant>,
     /// The store's roster has `info`.
@@ -156,6 +175,9 @@ pub(crate) struct Host {
     pub(super) pool_heard_at: Option<(Epoch, Instant)>,
     /// No earlier than the last drop that any of its answers has told of.
     pub(super) dropped_at: Option<Instant>,
+    /// As its last answer's [`RollAnswer::unstored_at_ms`], and the same of the pool that it last lost.
+    pub(super) unstored_at: Option<Instant>,
+    pub(super) lost_unstored_at: Option<Instant>,
     /// By its last answer.
     pub is_short_of_pins: bool,
     /// No earlier than a consumer there last dropped links to messages that it took.
@@ -225,6 +247,7 @@ impl Host {
     /// The store's roster is the newer word.
     pub(super) fn take_back_departure(&mut self) {
         (self.departure, self.linked_epoch, self.is_registered) = (None, None, true);
+        self.watching.duty = Duty::Present;
     }
 
     pub(crate) fn has_lost(&self, epoch_tag: u32) -> bool {
@@ -274,21 +297,31 @@ impl Host {
 
     /// Whether the store has yet to take the pool that is on the link, and would drop its reports.
     pub(crate) fn is_joining(&self) -> bool {
-        self.link.is_some()
+        (self.link.is_some() || self.has_left_unregistered())
             && self.stored_epoch != Some(self.info.epoch)
             && !self.barred_epochs.contains(&self.info.epoch)
     }
 
     pub(crate) fn should_register(&self) -> bool {
-        !self.is_registered && self.departure.is_none() && self.pongs_wanted == 0
+        (!self.is_registered && self.departure.is_none() && self.pongs_wanted == 0) || self.has_left_unregistered()
     }
 
-    pub(super) fn lose(&mut self, epoch: Epoch) {
-        if epoch != self.info.epoch && epoch != Epoch::default() && !self.lost_epochs.contains(&epoch) {
+    /// Whether its goodbye waits for its registration. A pool that may be older than the stored one can only follow one that has left.
+    pub(crate) fn has_left_unregistered(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| departure.is_unregistered)
+            && (self.pongs_wanted == 0 || self.is_listed_as_left)
+            && !self.barred_epochs.contains(&self.info.epoch)
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn lose(&mut self, epoch: Epoch) -> bool {
+        let is_news = epoch != self.info.epoch && epoch != Epoch::default() && !self.lost_epochs.contains(&epoch);
+        if is_news {
             self.lost_epochs.push(epoch);
             self.after_goodbye = None;
             self.lost_epochs.drain(..self.lost_epochs.len().saturating_sub(LOST_EPOCHS_KEPT));
         }
+        is_news
     }
 
     /// No earlier than it last lost a pool that may have had late work. One that says goodbye has handed that over.
@@ -309,6 +342,7 @@ impl Host {
 
     pub(crate) fn note_answer(&mut self, answer: &RollAnswer, now: Instant) {
         self.is_short_of_pins = answer.is_short_of_pins;
+        self.unstored_at = answer.unstored_at_ms.map(|at_ms| self.clock.earliest(at_ms, now).instant());
         self.dropped_links_at = answer.dropped_links_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
         self.dropped_at = answer.losses.dropped_at_ms.map(|at_ms| self.clock.latest(at_ms, now).instant());
     }
@@ -336,6 +370,12 @@ impl Host {
     /// Its goodbye, if that lists traces whose late work it may have overlooked.
     pub(crate) fn careless_goodbye(&self) -> Option<&Goodbye> {
         self.departure.as_ref()?.farewell.as_deref().filter(|goodbye| !goodbye.has_kept_watches)
+    }
+
+    /// Its goodbye, as one that has kept the watches of these processes.
+    pub(crate) fn settled_goodbye(&self, sealers: Vec<u64>) -> Option<SettledGoodbye> {
+        let status_sequence = self.departure.as_ref()?.status_sequence;
+        Some(SettledGoodbye { host: self.id, epoch: self.info.epoch, status_sequence, sealers })
     }
 
     /// When it left the roster, if it did so without a goodbye.

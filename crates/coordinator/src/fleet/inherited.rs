@@ -1,4 +1,4 @@
-//! The watch of coordinators that have died.
+//! The watch of coordinators that have died. One that has been relieved counts as dead here.
 //!
 //! A coordinator's log of roll calls dies with it, but each seal names its round in the store, and each host knows how
 //! far it got in each log. After a death one live coordinator reads those seals back, and sends each host the ones that
@@ -18,6 +18,7 @@
 //! A succession reads only the last few minutes in which coordinators ran. When a host returns after longer, the heir also reads the dead ones'
 //! seals from its silence, oldest first, for those that wait for it.
 
+mod goodbyes;
 mod recall;
 mod sorting;
 
@@ -27,10 +28,11 @@ use std::ops::Range;
 use backtrail_model::{Class, ClusterKey, Epoch, HostId, TraceId};
 use backtrail_wire::fingerprints::Fingerprints;
 use backtrail_wire::link::{RollAnswer, RollCall, ToAgent};
-use backtrail_wire::store::{EXPIRE_MS, StoreRequest, Succession};
+use backtrail_wire::store::{EXPIRE_MS, SettledGoodbye, StoreRequest, Succession};
 use foldhash::HashMap;
 
 use super::looks::TIME_TO_VOUCH;
+use super::unkept::TIME_TO_ANSWER;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::rulings::{self, Loss, Lost, Rulings};
@@ -61,8 +63,8 @@ struct Batch {
     is_doubted: bool,
     /// When a loss last had them handed over, during their watch. That verdict takes in every earlier loss.
     judged_at: Option<Instant>,
-    /// The sealer outlived the watch, so it has dealt with every host that was there and lost nothing by then.
-    is_outlived: bool,
+    /// The sealer kept its watches until then at least.
+    kept_until: Instant,
 }
 
 impl Batch {
@@ -73,7 +75,7 @@ impl Batch {
 
     /// Whether its sealer may not have finished with a host that it had not heard since then.
     fn is_unfinished(&self, unheard_since: Instant) -> bool {
-        !self.is_outlived || unheard_since <= self.watched_until + OUTLIVED_BY
+        unheard_since.min(self.kept_until) <= self.watched_until + OUTLIVED_BY
     }
 }
 
@@ -95,21 +97,29 @@ struct Looks {
     next: usize,
     /// The link's generation and the round of a call that has no answer yet, and the batch that follows its last.
     asked: Option<(u32, u64, usize)>,
-    /// Its goodbye has been dealt with.
-    has_left: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reading {
     Succession,
     Slot,
+    /// What has been committed since the succession's reading. Only a process that started later has sealed after that time.
+    Stragglers {
+        sealed_by_unix_ms: u64,
+    },
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Inherited {
     /// The latest succession that this coordinator was given.
     succession: Option<Succession>,
+    /// The sync that brought it: from when that was sent until it was answered.
+    succeeded: Range<Instant>,
     reading: Option<Reading>,
+    /// When to look for seals that were still on their way at the succession.
+    stragglers_at: Option<Instant>,
+    /// There were some, so the succession is read again.
+    is_outdated: bool,
     sorting: Option<sorting::Sorting>,
     /// By their start, the slots in which a host that has returned was silent.
     slots_unread: BTreeSet<Instant>,
@@ -117,6 +127,9 @@ pub(crate) struct Inherited {
     seals_read: usize,
     /// Oldest first, so that a host whose table overflows forgets the oldest.
     batches: Vec<Batch>,
+    /// Those of the batches. They are kept when the batches are done with.
+    sealers: BTreeSet<u64>,
+    goodbyes: goodbyes::Goodbyes,
     looks: HashMap<HostId, Looks>,
     /// The batches before this place have been ruled on for that loss, where they need it.
     ruled: HashMap<(HostId, Lost), usize>,
@@ -127,21 +140,32 @@ pub(crate) struct Inherited {
     calls: u64,
     /// The traces whose late work a host may have lost, for the caller to take.
     pub doubted: Vec<TraceId>,
+    /// Likewise, for the store.
+    pub settled_goodbyes: Vec<SettledGoodbye>,
 }
 
 impl Inherited {
     /// Takes what a sync's answer says. One reading is in flight at a time, and the next sync starts the next.
-    pub(crate) fn succeed(&mut self, succession: Option<Succession>) -> Option<StoreRequest> {
+    pub(crate) fn succeed(&mut self, succession: Option<Succession>, sync: Range<Instant>) -> Option<StoreRequest> {
         let last = self.succession.as_ref().map(|last| last.id);
-        let succession = succession.filter(|new| self.reading.is_none() && Some(new.id) != last)?;
+        let succession =
+            succession.filter(|new| self.reading.is_none() && (Some(new.id) != last || self.is_outdated))?;
+        if Some(succession.id) != last {
+            (self.stragglers_at, self.succeeded) = (Some(sync.end + OUTLIVED_BY), sync);
+        }
         let Succession { live, since_unix_ms, .. } = self.succession.insert(succession);
-        self.reading = Some(Reading::Succession);
+        (self.reading, self.is_outdated) = (Some(Reading::Succession), false);
         Some(StoreRequest::Watched { live: live.clone(), during_unix_us: *since_unix_ms * 1000..u64::MAX })
     }
 
-    /// Reads the next slot in which a host that has returned was silent.
+    /// Looks for stragglers, or reads the next slot in which a host that has returned was silent.
     pub(crate) fn read_back(&mut self, fleet: &mut Fleet, clock: RemoteClock, now: Instant) -> Option<StoreRequest> {
         let live = self.succession.as_ref().filter(|_| self.reading.is_none())?.live.clone();
+        if self.stragglers_at.take_if(|at| *at <= now).is_some() {
+            let since_unix_us = clock.remote_us(self.succeeded.start, now);
+            self.reading = Some(Reading::Stragglers { sealed_by_unix_ms: since_unix_us / 1000 });
+            return Some(StoreRequest::Watched { live, during_unix_us: since_unix_us..u64::MAX });
+        }
         let returned = fleet.hosts.iter_mut().filter(|host| host.link.is_some());
         for since in returned.filter_map(|host| host.silent_since.take()) {
             // The roster's clock stands still while no coordinator reports, so its date may be late.
@@ -170,10 +194,14 @@ impl Inherited {
             return;
         }
         let ended = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_VOUCH < now);
+        let overdue = self.batches.partition_point(|batch| batch.watched_until + TIME_TO_ANSWER < now);
+        self.judge_listed_goodbyes(fleet, rulings, now);
         for index in fleet.indices() {
             self.rule_on_losses(&fleet[index], rulings, now);
+            self.give_up_on(&fleet[index], overdue, rulings, now);
+            self.judge_goodbye(&fleet[index], rulings, key, now);
             self.rule_on_unheard_goodbye(&fleet[index], rulings, now);
-            self.take_last_look(fleet, index, ended, key, now);
+            self.take_last_look(fleet, index, ended, now);
             self.recall(fleet, index, key, now);
             let host = &fleet[index];
             let is_due = match host.replay {
@@ -213,14 +241,45 @@ impl Inherited {
             None => [(Lost::Pool, crashed_at), (Lost::Dropped, dropped_at.max(host.dropped_at))],
         };
         for (lost, at) in losses.into_iter().filter_map(|(lost, at)| Some((lost, at?))) {
-            let unvouched = self.looks.get(&host.id).map_or(0, |looks| looks.next);
+            let unstored_at = if lost == Lost::Pool { host.lost_unstored_at } else { host.unstored_at };
+            let unstored = unstored_at.filter(|_| lost != Lost::Dropped).map(|at| self.first_watched_at(at));
+            let unvouched = self.looked_until(host).min(unstored.unwrap_or(usize::MAX));
             let ruled = self.ruled.entry((host.id, lost)).or_default();
             let from = unvouched.max(*ruled);
             *ruled = from.max(self.batches.partition_point(|batch| batch.began_at() <= at));
             let batches = from..*ruled;
-            self.rule(batches.clone(), host, (lost, at), rulings);
-            self.judge_unfiled(batches, host, at, now);
+            self.cast_doubt(batches, host, (lost, at), rulings, now);
         }
+    }
+
+    /// Rules on the first `overdue` batches, where a host in the roster has yet to answer for their watch.
+    fn give_up_on(&mut self, host: &Host, overdue: usize, rulings: &mut Rulings, now: Instant) {
+        let unvouched = self.looked_until(host);
+        if unvouched < overdue && host.departure.is_none() && now - self.read_at > OUTLIVED_BY {
+            let ruled = self.ruled.insert((host.id, Lost::Contact), overdue).unwrap_or_default();
+            self.cast_doubt(unvouched.max(ruled)..overdue, host, (Lost::Contact, now), rulings, now);
+        }
+    }
+
+    /// The host needs no last look at the batches before this place.
+    fn looked_until(&self, host: &Host) -> usize {
+        self.looks.get(&host.id).map_or(0, |looks| looks.next)
+    }
+
+    fn first_watched_at(&self, time: Instant) -> usize {
+        self.batches.partition_point(|batch| batch.watched_until < time)
+    }
+
+    fn cast_doubt(
+        &mut self,
+        batches: Range<usize>,
+        host: &Host,
+        loss: (Lost, Instant),
+        rulings: &mut Rulings,
+        now: Instant,
+    ) {
+        self.rule(batches.clone(), host, loss, rulings);
+        self.judge_unfiled(batches, host, loss.1, now);
     }
 
     /// Hands over the seals that the loss concerns and no ruling can name, such as those of version 0.5.0.
@@ -243,28 +302,11 @@ impl Inherited {
     }
 
     /// Asks about the first `ended` batches once more, unless the pool was there for their watch and has vouched for it.
-    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, key: ClusterKey, now: Instant) {
+    fn take_last_look(&mut self, fleet: &mut Fleet, index: HostIndex, ended: usize, now: Instant) {
         let host = &fleet[index];
         let mut looks = self.looks.get(&host.id).copied().unwrap_or_default();
-        if let Some(departure) = host.departure.as_ref().filter(|departure| departure.is_orderly) {
-            // It will answer no last look, so what it had lost before its goodbye counts now, and what it has left with.
-            if !std::mem::replace(&mut looks.has_left, true) {
-                let dropped_at_ms = departure.farewell.as_ref().and_then(|goodbye| goodbye.losses.dropped_at_ms);
-                let owed = self.owed(looks.next..self.batches.len(), host, dropped_at_ms, now);
-                // Their watch may go on, so another host's loss may have them judged once more.
-                let unfiled = owed.into_iter().map(|place| &self.batches[place]).filter(|it| it.filed_under.is_none());
-                self.doubted.extend(unfiled.flat_map(|batch| &batch.traces));
-                if let Some(goodbye) = departure.farewell.as_ref().filter(|it| it.was_followed || !it.has_kept_watches)
-                {
-                    let watched = self.batches[looks.next..].iter().flat_map(|batch| &batch.traces);
-                    self.doubted.extend(watched.filter(|&&trace| goodbye.lists(key.fingerprint(trace))));
-                }
-                self.looks.insert(host.id, looks);
-            }
+        if host.departure.as_ref().is_some_and(|departure| departure.is_orderly) {
             return;
-        }
-        if std::mem::take(&mut looks.has_left) {
-            self.looks.insert(host.id, looks);
         }
         let is_asked = looks.asked.is_some_and(|(generation, ..)| generation == host.generation);
         if looks.next >= ended || is_asked || (host.link.is_none() && host.vanished_at().is_none()) {
@@ -330,7 +372,8 @@ impl Inherited {
 
     /// The places of those of the batches that a loss at that time concerns, and whose sealer may not have dealt with it.
     fn owed_for(&self, batches: Range<usize>, host: &Host, lost_at: Instant) -> impl Iterator<Item = usize> {
-        let unheard_since = self.away_since.get(&host.id).map_or(lost_at, |&since| since.min(lost_at));
+        let doubts = [self.away_since.get(&host.id).copied(), host.unstored_at, host.lost_unstored_at];
+        let unheard_since = doubts.into_iter().flatten().fold(lost_at, Instant::min);
         let watched = batches.take_while(move |&place| self.batches[place].began_at() <= lost_at);
         watched.filter(move |&place| self.batches[place].is_unfinished(unheard_since))
     }

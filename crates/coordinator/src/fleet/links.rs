@@ -23,8 +23,6 @@ const LINKS_IN_A_STEP: i64 = 128;
 const AWAIT_ANSWER: Micros = millis(150);
 /// A link that owes an answer for this long is closed, which bounds what is queued for it.
 const CLOSE_AFTER: Micros = millis(30_000);
-/// An operator can remove only a host that has been silent for longer than this.
-const REMOVED_IF_UNHEARD_FOR: Micros = millis(5_000);
 
 /// A pool keeps its host's name for this long without a link, so that a restart does not hand it to an earlier one.
 const NAME_KEPT: Micros = millis(5_000);
@@ -138,10 +136,8 @@ impl Links {
     pub(crate) fn close_removed(&mut self, roster: &[RosterEntry], fleet: &mut Fleet, now: Instant) {
         for entry in roster {
             let Some(host) = fleet.get(HostId::of(&entry.info.name)) else { continue };
-            let is_removed = entry.departed && !entry.may_be_serving && host.is_registered;
-            let is_stale = |link: &&Link| {
-                host.has_been_back(entry) || (is_removed && now - link.heard_at > REMOVED_IF_UNHEARD_FOR)
-            };
+            let is_removed = entry.departed && !entry.may_be_serving && (host.is_registered || host.pongs_wanted > 0);
+            let is_stale = |link: &&Link| host.has_been_back(entry) || (is_removed && link.is_long_unheard(now));
             if let Some(id) = host.link.as_deref().filter(is_stale).map(|link| link.id) {
                 self.close(id, fleet, now);
             }

@@ -8,8 +8,8 @@
 //! | never had room to watch a round, or did not say after its watch that it had kept those that it accepted | A last look, whenever it is back |
 //! | has dropped records or lost its pool during a round's watch, or forgotten records between two looks | A [ruling](crate::rulings) that gives the round's traces its doubt |
 //! | has not kept all its watches | A look at each round with traces that had no roll call, which it then watches like the rest |
-//! | says goodbye while it is owed a look | Its gap in each watched trace that it still held |
-//! | is taken out of the roster before it has vouched for a round's watch | A ruling that gives the round's traces its doubt |
+//!
+//! A host that will answer no look has [not kept the watch](super::unkept).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +19,7 @@ use backtrail_wire::link::RollAnswer;
 use super::host::SentRound;
 use super::narrowing::{Proxy, Scope};
 use super::rounds::{ROUND_BYTES, Round};
+use super::unkept::Duty;
 use super::{Fleet, Host, Rounds};
 use crate::ids::HostIndex;
 use crate::rulings::{Batch, Loss, Lost};
@@ -36,7 +37,7 @@ pub(super) const TIME_TO_VOUCH: Micros = millis(3000);
 pub(crate) struct Watching {
     pub(super) looks_unsent: BTreeSet<u64>,
     /// The rounds that it had no room to watch, and when it was last asked about each.
-    unwatched: BTreeMap<u64, Instant>,
+    pub(super) unwatched: BTreeMap<u64, Instant>,
     /// When it last said that of a round.
     pub(super) declined_at: Instant,
     looked_at: Instant,
@@ -55,6 +56,12 @@ pub(crate) struct Watching {
     /// It has been sent the traces that the rounds before this number only watch.
     named_until: u64,
     pub(super) proxy: Proxy,
+    /// The seals of the rounds before this number were made without waiting for this pool, so none has a gap for its silence.
+    pub(super) unawaited_until: u64,
+    /// It may hold late work of the rounds from this one on, which is not stored yet.
+    pub(super) unstored_from: Option<u64>,
+    /// The host's duty when it was last [reviewed](Rounds::review_duty).
+    pub(super) duty: Duty,
 }
 
 impl Default for Watching {
@@ -72,6 +79,9 @@ impl Default for Watching {
             doubted_until: 0,
             named_until: 0,
             proxy: Proxy::default(),
+            unawaited_until: 0,
+            unstored_from: None,
+            duty: Duty::Present,
         }
     }
 }
@@ -144,7 +154,8 @@ impl Rounds {
     /// Takes what an answer says of the host's watch.
     pub(super) fn note_watch(&mut self, host: &mut Host, sent: SentRound, answer: &RollAnswer, now: Instant) {
         let pool_lost_at = host.crashed_at(now);
-        let Host { watching, clock, id, info, .. } = host;
+        let Host { watching, clock, id, info, unstored_at, .. } = host;
+        watching.unstored_from = unstored_at.map(|at| self.first_asked_after(at - WATCH));
         let loss = |lost, at| Loss { host: info.name.clone(), lost, at };
         if answer.has_kept_watches {
             watching.vouched_at = sent.at;
@@ -193,37 +204,6 @@ impl Rounds {
             self.doubt(from..watching.doubted_until, *id, &loss(Lost::Dropped, dropped_at));
         }
         (watching.answered_at, watching.dropped_at_ms) = (sent.at, answer.losses.dropped_at_ms);
-    }
-
-    /// A host that has just said goodbye will answer no look, so the traces that one would have found are judged again.
-    pub(crate) fn doubt_overlooked(&mut self, host: &Host) {
-        let is_owed_looks = host.watching.oldest_round().is_some() || host.may_owe_notes();
-        let goodbye = host.departure.as_ref().and_then(|departure| departure.farewell.as_deref());
-        let Some(goodbye) = goodbye.filter(|goodbye| is_owed_looks || !goodbye.has_kept_watches) else { return };
-        let from = host.watching.oldest_round().unwrap_or(u64::MAX).min(self.watched_from);
-        let watched = (from..self.next_number()).filter_map(|number| self.get(number)).flat_map(Round::watched);
-        let held: Vec<_> = watched.filter(|&(it, _)| goodbye.lists(it)).map(|(_, trace)| trace).collect();
-        self.evicted.extend(held);
-    }
-
-    /// Ends the watch of a host that is out of the roster. Unless its goodbye tells of no new drop, late work may have gone with it.
-    pub(super) fn end_watch_of(&mut self, host: &mut Host) {
-        if let Some(unheard) = host.departure.as_ref().filter(|it| it.is_orderly && it.farewell.is_none()) {
-            self.doubt_narrowed(host, Lost::Host, unheard.at);
-        }
-        let Watching { mut looks_unsent, answered_at, dropped_at_ms, proxy, .. } = std::mem::take(&mut host.watching);
-        looks_unsent.extend(proxy.rounds());
-        let farewell = host.departure.as_ref().and_then(|departure| departure.farewell.as_ref());
-        let dropped_at_ms = farewell.and_then(|it| it.losses.dropped_at_ms).filter(|&it| Some(it) != dropped_at_ms);
-        let dropped =
-            dropped_at_ms.zip(host.departure.as_ref()).map(|(ms, left)| host.clock.latest(ms, left.at).instant());
-        let loss = host.vanished_at().map(|at| (Lost::Host, at)).or(dropped.map(|at| (Lost::Dropped, at)));
-        if let Some((lost, at)) = loss.filter(|_| answered_at > LONG_AGO) {
-            let unvouched = looks_unsent.into_iter().chain(self.watched_from.max(self.first)..self.next_number());
-            // The traces of a round that it never answered list it already.
-            let answered = unvouched.filter(|number| !host.rounds_unsent.contains(number));
-            self.doubt(answered, host.id, &Loss { host: host.info.name.clone(), lost, at });
-        }
     }
 
     /// Gives the traces of these rounds the doubt of a loss that came during their watch.

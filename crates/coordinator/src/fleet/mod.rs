@@ -16,6 +16,7 @@ mod repeats;
 mod roster;
 mod rounds;
 mod services;
+mod unkept;
 
 use backtrail_model::conceal::without_port;
 use backtrail_model::tier::FULL_WEIGHT;

@@ -5,6 +5,7 @@ use backtrail_wire::link::{Goodbye, Hello, ToAgent, UNNAMED_EXPORTERS};
 use foldhash::HashSet;
 
 use super::clock::RemoteClock;
+use super::unkept::Duty;
 use super::{Departure, Fleet, Host};
 use crate::ids::HostIndex;
 use crate::time::{HORIZON, Instant, LONG_AGO, Micros, NEVER, SILENCE, millis};
@@ -33,6 +34,9 @@ impl Fleet {
                 });
                 let info = HostInfo { name: name.clone(), ..HostInfo::default() };
                 self[index] = Host { id, info, down_since: now, admitted_at: now, ..Host::default() };
+                // It may be one of the many that were expected.
+                let owed = self.get(HostId::of(RosterEntry::OTHERS)).map(|others| others.watching.looks_unsent.clone());
+                self[index].watching.looks_unsent = owed.unwrap_or_default();
                 self.by_id.insert(id, index);
                 Ok(index)
             }
@@ -47,6 +51,9 @@ impl Fleet {
         let has_said_goodbye = host.departure.take().is_some_and(|departure| departure.is_orderly);
         let after_goodbye =
             (has_said_goodbye && host.info.epoch != info.epoch).then(|| (info.epoch, host.crashed_at(now)));
+        if !has_said_goodbye && ![info.epoch, Epoch::default()].contains(&host.info.epoch) {
+            host.abrupt_epoch = Some(info.epoch);
+        }
         host.is_forgotten = false;
         let is_known = |&(epoch, _): &(Epoch, Instant)| epoch == info.epoch && host.pool_made_at_ms == pool_made_at_ms;
         host.pool_heard_at = host.pool_heard_at.filter(is_known).or(Some((info.epoch, now)));
@@ -83,7 +90,8 @@ impl Fleet {
     /// can be read late, so only the answer to a ping that is sent from now on will do.
     fn challenge(&mut self, index: HostIndex) {
         let host = &mut self[index];
-        if host.stored_epoch.is_none_or(|stored| stored == host.info.epoch) {
+        let may_have_left = host.is_listed_as_left && host.link.is_some() && host.departure.is_none();
+        if host.stored_epoch.is_none_or(|stored| stored == host.info.epoch) && !may_have_left {
             host.pongs_wanted = 0;
         } else {
             host.pongs_wanted = 1 + host.link.as_ref().map_or(0, |link| link.pings.len());
@@ -96,8 +104,9 @@ impl Fleet {
         let is_first = std::mem::replace(&mut self.roster_version, version) == 0;
         let listed: HashSet<HostId> = roster.iter().map(|entry| HostId::of(&entry.info.name)).collect();
         for host in self.hosts.iter_mut().filter(|host| host.id != HostId::API && !listed.contains(&host.id)) {
+            host.is_listed_as_left = false;
             let was_listed = std::mem::take(&mut host.is_registered);
-            if host.link.is_none() && (was_listed || now - host.down_since > HORIZON) {
+            if host.link.is_none() && !host.has_left_unregistered() && (was_listed || now - host.down_since > HORIZON) {
                 let departure = host.departure.get_or_insert(Departure { at: now, ..Departure::default() });
                 departure.at = departure.at.min(now);
                 host.is_forgotten = true;
@@ -112,6 +121,15 @@ impl Fleet {
         if is_first && !self.is_gathered() {
             self.excuse_until(now + REDIAL);
         }
+    }
+
+    /// The version that a sync names. An older one has the roster sent again, for a host that has failed to outlive its departure.
+    pub(crate) fn settled_roster_version(&self, now: Instant) -> u64 {
+        let has_left = |(_, host): (_, &Host)| {
+            let is_challenged = host.is_listed_as_left && host.pongs_wanted > 0 && host.departure.is_none();
+            is_challenged && host.link.as_ref().is_none_or(|link| link.is_long_unheard(now))
+        };
+        self.roster_version - u64::from(self.iter().any(has_left))
     }
 
     pub(crate) fn date_founding(&mut self, now: Instant) {
@@ -131,7 +149,9 @@ impl Fleet {
         let host = &mut self[index];
         let stored_epoch = entry.info.epoch;
         let is_replaced = host.stored_epoch.replace(stored_epoch) != Some(stored_epoch);
-        host.stored_sequence = entry.status_sequence;
+        let has_left = entry.departed && !entry.may_be_serving;
+        let is_same_departure = has_left && host.is_listed_as_left && host.stored_sequence == entry.status_sequence;
+        (host.stored_sequence, host.is_listed_as_left) = (entry.status_sequence, has_left);
         if let Some(report) = host.last_report(host.info.epoch).filter(|_| is_replaced) {
             self.send(index, report);
         }
@@ -140,6 +160,9 @@ impl Fleet {
         host.is_forgotten = false;
         if entry.may_be_serving && !entry.is_declared && host.link.is_none() {
             host.silent_since = Some(now - millis(entry.departed_ms_ago));
+        }
+        if let Some(departure) = host.departure.as_mut().filter(|_| host.info.epoch == stored_epoch) {
+            departure.is_unregistered &= entry.departed && entry.status_sequence < departure.status_sequence;
         }
         if host.has_been_back(&entry) {
             host.take_back_departure();
@@ -158,6 +181,12 @@ impl Fleet {
                 self.pass_on_exporters(index, &entry.info);
             }
         } else if host.link.is_none() {
+            if ![stored_epoch, Epoch::default()].contains(&host.info.epoch) {
+                let follows_known_departure =
+                    host.departure.is_some() && entry.lost_epochs.last() == Some(&host.info.epoch);
+                (host.abrupt_epoch, host.watching.duty) =
+                    ((!follows_known_departure).then_some(stored_epoch), Duty::Present);
+            }
             // For a moment, the roster may be older than the goodbye.
             let stays = entry.departed || (has_said_goodbye && !is_replaced && now - host.down_since < REDIAL);
             let at = if entry.may_be_serving { NEVER } else { now - millis(entry.departed_ms_ago) };
@@ -167,6 +196,7 @@ impl Fleet {
             let known = known.filter(|_| entry.info.name != RosterEntry::LEFT && !entry.is_declared);
             let listed = Departure {
                 at,
+                known_at: now,
                 is_orderly: entry.has_said_goodbye,
                 is_powering_off: entry.has_said_goodbye && !entry.has_left_for_good,
                 status_sequence: entry.status_sequence,
@@ -179,11 +209,17 @@ impl Fleet {
             self.describe(index, entry.info);
         }
         let lost = entry.lost_epochs.into_iter().chain((!is_ours_lost).then_some(stored_epoch));
-        lost.for_each(|epoch| self[index].lose(epoch));
-        if entry.follows_goodbye && self[index].info.epoch == stored_epoch {
+        if lost.filter(|&epoch| self[index].lose(epoch)).count() > 0 {
+            self[index].unknown_pool_at = Some(now);
+        }
+        // A goodbye that only others heard says nothing of this coordinator's watches.
+        if entry.follows_goodbye
+            && self[index].info.epoch == stored_epoch
+            && self[index].abrupt_epoch != Some(stored_epoch)
+        {
             self[index].after_goodbye = Some((stored_epoch, None));
         }
-        if is_replaced || self[index].info.epoch == stored_epoch {
+        if is_replaced || (self[index].info.epoch == stored_epoch && !is_same_departure) {
             self.challenge(index);
         }
     }
@@ -192,9 +228,11 @@ impl Fleet {
         let host = &mut self.hosts[index as usize];
         self.has_changed |= host.info != info;
         host.lost_epochs.retain(|&epoch| epoch != info.epoch);
-        let former = std::mem::replace(&mut host.info, info).epoch;
-        if former != host.info.epoch && former != Epoch::default() {
-            host.lose(former);
+        let former = std::mem::replace(&mut host.info, info);
+        if former.epoch != host.info.epoch && former.epoch != Epoch::default() {
+            host.lose(former.epoch);
+            host.lost_services.extend(former.services);
+            host.lost_unstored_at = host.unstored_at.take();
             host.clock = RemoteClock::default();
         }
     }
@@ -208,11 +246,16 @@ impl Fleet {
         if !self[index].clock.is_measured() {
             self[index].clock.note_pong(LONG_AGO, goodbye.sent_at_ms, now);
         }
+        let host = &self[index];
+        let has_rejoined =
+            host.is_listed_as_left && host.pongs_wanted == 0 && host.stored_sequence < goodbye.status_sequence;
         let departure = Departure {
             at: now,
+            known_at: now,
             is_orderly: true,
             is_powering_off: goodbye.is_powering_off,
             status_sequence: goodbye.status_sequence,
+            is_unregistered: !host.is_registered && (host.stored_epoch != Some(host.info.epoch) || has_rejoined),
             farewell: Some(goodbye),
         };
         (self[index].departure, self.has_changed) = (Some(departure), true);

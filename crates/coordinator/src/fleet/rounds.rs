@@ -18,13 +18,14 @@ use super::closing::{Alert, Standing};
 use super::host::SentRound;
 use super::narrowing::Scope;
 use super::repeats::RecentRounds;
+use super::unkept::TIME_TO_ANSWER;
 use super::{Fleet, Host, RemoteClock};
 use crate::ids::HostIndex;
 use crate::notes::{Candidate, Notebook};
 use crate::rulings::{Batch, Lost, Rulings};
 use crate::settings::Settings;
 use crate::snapshot::{Cow, Private};
-use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, halved_to, millis, next_beat};
+use crate::time::{DELIVERY, HORIZON, Instant, LONGEST_ROUND_INTERVAL, Micros, WATCH, halved_to, millis, next_beat};
 
 /// A round costs a round trip to every host, so the interval grows by 100 µs a host, between these bounds. Rounds
 /// that are more frequent than frames would only travel together.
@@ -174,6 +175,8 @@ pub(crate) struct Rounds {
     unsettled_from: u64,
     /// The watch of the rounds before this number has ended.
     pub(super) watched_from: u64,
+    /// Each host has answered for the watch of the rounds before this number, or has had its gap.
+    pub(super) awaited_from: u64,
     pub(super) next_look_at: Instant,
     pub(super) pace: Option<Pace>,
     pub rulings: Private<Rulings>,
@@ -341,20 +344,27 @@ impl Rounds {
             (round.tally, round.tickets, round.named_in) = Default::default();
             self.tallied_from += 1;
         }
-        fleet.hosts.iter_mut().filter(|host| host.departure.is_some()).for_each(|host| self.end_watch_of(host));
+        for host in fleet.hosts.iter_mut().filter(|host| host.duty() != host.watching.duty) {
+            self.review_duty(host);
+        }
         self.end_watches(fleet, now);
         self.look_again(fleet, now);
         let oldest = |host: &Host| {
             let unanswered = host.link.iter().flat_map(|link| &link.rounds).map(|sent| sent.number);
-            unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round()).min()
+            let owed = unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round());
+            owed.chain(host.watching.unstored_from).min()
         };
         let cursors = fleet.iter().filter_map(|(_, host)| oldest(host));
         let needed_from = cursors.fold(self.watched_from, u64::min);
+        self.give_up_before(self.first_asked_after(now - WATCH - TIME_TO_ANSWER), fleet, now);
         while let Some(round) = self.log.front()
             && self.first < self.tallied_from
             && (self.bytes > MOST_LOGGED_BYTES || self.first < needed_from)
         {
             self.bytes -= round.bytes();
+            if needed_from <= self.first {
+                self.give_up_before(self.first + 1, fleet, now);
+            }
             self.log.pop_front();
             self.first += 1;
         }
@@ -370,9 +380,9 @@ impl Rounds {
     /// that is still watched, and every round for which the last pool was owed a look.
     pub(super) fn rewind(&mut self, host: &mut Host, now: Instant) {
         self.doubt_narrowed(host, Lost::Pool, now);
-        let watched = self.watched_from.max(self.first)..self.next_number();
-        let former = std::mem::take(&mut host.watching);
-        host.rounds_unsent.extend(former.proxy.rounds().chain(former.looks_unsent).chain(watched));
+        host.rounds_unsent.extend(self.unvouched(host));
+        host.watching = Default::default();
+        host.watching.unawaited_until = self.next_number();
     }
 
     /// Sends a host the rounds that it has not had, or answers them for one that has left.
@@ -433,7 +443,7 @@ impl Rounds {
 
     fn answer_in_absence(&mut self, fleet: &mut Fleet, index: HostIndex) {
         let host = &mut fleet[index];
-        self.end_watch_of(host);
+        self.review_duty(host);
         let unanswered = host.link.iter_mut().flat_map(|link| link.rounds.drain(..)).map(|sent| sent.number);
         let numbers: Vec<u64> = unanswered.chain(std::mem::take(&mut host.rounds_unsent)).collect();
         let Some(departure) = &host.departure else { return };

@@ -21,7 +21,11 @@ impl Turn<'_> {
                     collection.spool.acknowledge(index, shared);
                 }
             }
-            StoreReply::Chunk { attempt, result: Err(reason), .. } => self.handle_unwritten(attempt.ticket, reason),
+            StoreReply::Chunk { attempt, result: Err(reason), .. } => {
+                if self.table.get(attempt.ticket).is_some_and(|collection| !collection.has_dropped_chunks()) {
+                    self.handle_unwritten(attempt.ticket, reason);
+                }
+            }
             StoreReply::Seal { attempt, result } => self.handle_sealed(attempt.ticket, result),
             StoreReply::Prior { ticket, prior } => self.handle_prior(ticket, prior),
             StoreReply::PriorLost(ticket) => self.finish(ticket, |_, _| Outcome::Closed),
@@ -113,7 +117,11 @@ impl Turn<'_> {
             Some(found) if found.history.written_as.is_some_and(|rank| found.has_risen_above(rank)) => {
                 self.restart(ticket)
             }
-            _ => self.refuse(ticket, reason),
+            Some(found) => match found.correct(&mut self.shared) {
+                true => _ = self.table.touch(ticket),
+                false => self.refuse(ticket, reason),
+            },
+            None => {}
         }
     }
 

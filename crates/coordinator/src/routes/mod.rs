@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::deliveries::Delivery;
 use self::directory::Directory;
 use self::lessons::Unsaved;
-use self::route::{Census, Copies, Route};
+use self::route::{Census, Copies, LATELY, Route};
 use self::table::Table;
 use crate::fleet::Fleet;
 use crate::time::{Instant, Micros};
@@ -177,8 +177,11 @@ impl<'a> Survey<'a> {
         let lacking: SmallVec<[&Text; 2]> = route.receivers.beyond(received).collect();
         if !may_reach_any_host {
             let unheard = route.unheard().filter(|_| is_short);
-            let doubted = self.trace.doubts().map(|(host, _)| host).take_while(|_| !lacking.is_empty());
-            hosts.extend(unheard.chain(doubted.filter(|&host| self.has_unknown_services(host))).map(HostTag::from));
+            let doubted = self.trace.doubts().take_while(|_| !lacking.is_empty());
+            let may_have_served = |&(host, cause): &(HostId, Doubt)| {
+                self.has_unknown_services(host) || (cause == Doubt::Crashed && self.may_have_lost(host, &lacking))
+            };
+            hosts.extend(unheard.chain(doubted.filter(may_have_served).map(|(host, _)| host)).map(HostTag::from));
             if hosts.is_empty() && lacking.is_empty() {
                 return;
             }
@@ -232,6 +235,13 @@ impl<'a> Survey<'a> {
     fn has_unknown_services(&self, host: HostId) -> bool {
         let host = self.fleet.get(host);
         host.is_none_or(|it| it.info.services.is_empty() || it.info.uncounted && it.all_stock_services().is_empty())
+    }
+
+    /// Whether a pool that the host has lost may have had one of these services, which need not be back yet.
+    fn may_have_lost(&self, host: HostId, services: &[&Text]) -> bool {
+        self.fleet.get(host).is_some_and(|host| {
+            host.unknown_pool_at > Some(self.now - LATELY) || services.iter().any(|&it| host.lost_services.contains(it))
+        })
     }
 
     fn is_partly_unseen(&self, service: &str) -> bool {

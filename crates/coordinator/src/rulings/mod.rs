@@ -59,6 +59,10 @@ pub(crate) enum Lost {
     Forgotten,
     /// It is out of the roster, and said no goodbye.
     Host,
+    /// It has left, and no coordinator that kept the watch has read its goodbye.
+    Goodbye,
+    /// It is in the roster, and has not been heard since the watch.
+    Contact,
 }
 
 /// Traces to judge again once all of these hosts are back.
@@ -86,7 +90,8 @@ impl Rulings {
 
     /// Adds the loss to each seal of the batch. `traces` are read only if the host is gone, since only its return ends that doubt.
     pub(crate) fn doubt(&mut self, batch: Batch, loss: &Loss, traces: impl Iterator<Item = TraceId>) {
-        let traces = if loss.lost == Lost::Host { traces.collect() } else { Vec::new() };
+        let is_gone = matches!(loss.lost, Lost::Host | Lost::Goodbye | Lost::Contact);
+        let traces = if is_gone { traces.collect() } else { Vec::new() };
         self.doubts.push((batch, loss.clone(), traces));
     }
 
@@ -182,6 +187,13 @@ impl Loss {
             Lost::Host => (
                 Doubt::Unreachable,
                 "is out of the roster with no goodbye, so it may hold spans that this trace lacks".into(),
+            ),
+            Lost::Goodbye => {
+                (Doubt::Unreachable, "left the fleet unheard, so it may have had spans that this trace lacks".into())
+            }
+            Lost::Contact => (
+                Doubt::Unreachable,
+                "has not answered for the watch, so it may hold spans that this trace lacks".into(),
             ),
         };
         Change::Add { host: self.host.clone(), cause, detail }

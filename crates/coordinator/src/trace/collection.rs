@@ -107,6 +107,8 @@ pub(crate) struct Evidence {
     pub(super) has_stale_whole: bool,
     /// The hosts that have evicted work which no revision has.
     pub(super) lost_late_work: Vec<HostIndex>,
+    /// The hosts whose new records were dropped for a [correction](super::correction). Sorted.
+    pub(super) dropped_hosts: Vec<HostId>,
     /// The trace takes no further piece.
     pub is_over_limit: bool,
 }
@@ -128,6 +130,8 @@ pub(crate) struct History {
     pub next_revisit: Option<Revisit>,
     /// The search is being extended for a trigger that came after the watch.
     pub(super) is_sought_after_watch: bool,
+    /// The store has refused late work, so the collection takes no records and only makes a [correction](super::correction).
+    pub(super) lacks_room: bool,
 }
 
 /// What the collection's part keeps of it.

@@ -83,6 +83,7 @@ impl Collection {
         if self.phase.is_collecting() && self.history.is_known_stored && self.history.read_at.is_none() {
             self.read_store(shared);
         }
+        self.want_links(shared);
         self.ask_wanted(shared);
         let step = match self.phase {
             Phase::Reading { .. } => Break(Next::Work(self.keep_pinned(shared))),
@@ -309,6 +310,9 @@ impl Collection {
     /// A host has given up its pin. Seals the late work that has arrived, if the revision was only waiting for more.
     /// Otherwise its hosts offer it again.
     fn salvage(&mut self, shared: &mut Shared) -> Next {
+        if self.history.lacks_room {
+            return self.seal_correction(shared);
+        }
         let common = shared.common();
         self.skip_export_wait(Skip::LostPin, shared);
         self.weigh();

@@ -12,6 +12,7 @@
 mod batch;
 mod clocks;
 mod collection;
+mod correction;
 mod dates;
 mod decide;
 mod exports;

@@ -150,6 +150,15 @@ impl Collection {
         }
     }
 
+    /// A host follows a span's links only as it sends that span for a flagged trace. So when a trace that is stored as related
+    /// is flagged itself, all its hosts send their pieces again.
+    pub(super) fn want_links(&mut self, shared: &Shared) {
+        let Some(base) = self.base.as_ref().filter(|_| self.triggers.is_newly_flagged()) else { return };
+        for index in Vec::from_iter(base.hosts.iter().filter_map(|&id| shared.fleet.find(id))) {
+            self.stream(index, shared).is_wanted = true;
+        }
+    }
+
     pub(crate) fn follow(&mut self, crumbs: &[Crumb], shared: &mut Shared) {
         for &crumb in crumbs {
             if self.walk.has_followed(crumb) {

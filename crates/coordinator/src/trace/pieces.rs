@@ -65,7 +65,7 @@ impl Collection {
             return false;
         }
         // An ask that crossed the loss of the pin has begun the stream again, and its records would be counted twice.
-        if stream.has_lost_pin {
+        if stream.has_lost_pin || self.history.lacks_room {
             stream.lose_pin();
             stream.lead.claim(host.info.epoch.tag());
             stream.has_evicted |= arrival.label.evicted;

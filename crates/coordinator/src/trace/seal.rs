@@ -360,6 +360,7 @@ impl Collection {
             attempt: self.attempt,
             base,
             class: self.triggers.class,
+            is_correction: base > 0 && self.spool.total == 0 && super::correction::is_worse(&gaps, self.stored_gaps()),
             chunks: self.spool.chunks,
             spans,
             headline: Headline { open_calls, ..self.complete_headline(headline, blames_callee, common) },

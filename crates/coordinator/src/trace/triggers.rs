@@ -40,6 +40,10 @@ pub(crate) struct Triggers {
     pub manual: Vec<TriggerId>,
 }
 
+fn is_own(note: &TriggerNote) -> bool {
+    note.cause.related_to.is_none() && (note.class > Class::Slow || !note.cause.rule.is_empty())
+}
+
 impl Triggers {
     pub(crate) fn new() -> Self {
         Self {
@@ -116,7 +120,6 @@ impl Triggers {
     pub(crate) fn for_asks(&self) -> Option<Trigger> {
         let first = self.first?;
         let first = self.highest.filter(|highest| highest.rank() > first.rank()).unwrap_or(first);
-        let is_own = |note: &TriggerNote| note.cause.related_to.is_none() && !note.cause.rule.is_empty();
         Some(if first.is_related() && self.notes.iter().any(is_own) { Trigger { kind: 0, ..first } } else { first })
     }
 
@@ -147,6 +150,12 @@ impl Triggers {
         self.is_count_unstored
             || self.has_found_a_cause
             || self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
+    }
+
+    /// Whether the stored revision is only related, and the trace now has a trigger of its own.
+    pub(crate) fn is_newly_flagged(&self) -> bool {
+        let (stored, new) = self.notes.split_at(self.stored);
+        self.first.is_some_and(|first| first.is_related()) && !stored.iter().any(is_own) && new.iter().any(is_own)
     }
 
     /// Goes on from the count of a stored revision.

@@ -90,3 +90,21 @@ fn a_host_that_is_named_after_its_goodbye_is_in_doubt_again() {
     rig.pair(Via::Proxy);
     assert_eq!(rig.collect(0, 7100), ["2 spans, host-2 unverified"]);
 }
+
+#[test]
+fn a_host_that_is_named_during_a_watch_answers_for_it_however_late_its_agent_comes() {
+    for (has_agent, verdict) in [(true, "2 spans"), (false, "2 spans, host-2 unverified")] {
+        let (mut rig, mut fleet) = with_an_unknown_host(inventory(2));
+        rig.run(5000);
+        rig.pair(Via::Queue);
+        assert_eq!(rig.collect(0, 10_000), ["2 spans"]);
+        declare(&mut rig, &mut fleet, inventory(3));
+        rig.run(100_000);
+        match has_agent {
+            true => rig.start(2),
+            false => declare(&mut rig, &mut fleet, inventory(2)),
+        }
+        rig.run(2000);
+        assert_eq!((rig.hosts[2].rolls_heard > 0, &*rig.verdicts().pop().unwrap()), (has_agent, verdict));
+    }
+}

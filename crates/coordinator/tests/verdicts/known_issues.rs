@@ -125,30 +125,3 @@ fn known_issue_hosts_that_stall_in_turn_hold_up_a_seal_only_once() {
     assert_eq!(rig.verdicts(), ["3 spans, host-3 unverified, host-4 unverified"]);
     assert!(!on_time.is_empty(), "KNOWN ISSUE: a needless wait of over 2.5 s");
 }
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: no heir reads a seal")]
-fn known_issue_a_seal_that_commits_late_loses_its_gap_for_a_host_that_is_back() {
-    let last_verdict = |is_late: bool| {
-        let mut rig = Rig::new(4);
-        rig.pair(Via::Queue);
-        rig.kill(3);
-        rig.held_seals = Some(Vec::new());
-        rig.collect(0, 7000);
-        let mut held = rig.held_seals.take().unwrap();
-        let mut commit = |rig: &mut Rig| held.drain(..).for_each(|seal| rig.store(seal));
-        rig.replace_coordinator();
-        if !is_late {
-            commit(&mut rig);
-        }
-        rig.inherit(&[]);
-        rig.run(15_000);
-        commit(&mut rig);
-        assert_eq!(rig.verdicts(), ["2 spans, host-3 unverified"]);
-        rig.start(3);
-        rig.run(100_000);
-        rig.verdicts().pop().unwrap()
-    };
-    assert_eq!(last_verdict(false), "2 spans");
-    assert_eq!(last_verdict(true), "2 spans", "KNOWN ISSUE: no heir reads a seal that commits after its succession");
-}

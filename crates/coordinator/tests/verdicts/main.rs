@@ -8,6 +8,7 @@ mod doubts;
 mod duties;
 mod exports;
 mod flow;
+mod full_store;
 mod giants;
 mod goodbyes;
 mod headlines;

@@ -142,3 +142,21 @@ fn a_failure_that_a_baseline_took_first_counts_as_stored_once() {
         assert_eq!(Vec::from_iter(counted), [(HostId::of("host-0"), Class::Error)], "after {after_ms} ms");
     }
 }
+
+#[test]
+fn the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself() {
+    let mut rig = Rig::new(4);
+    rig.pair(crate::rig::Via::Direct);
+    let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
+    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
+    rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
+    rig.run(1000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+    for asked_as in [Some(Class::Manual), None] {
+        rig.hosts.iter_mut().for_each(|host| (host.believes_stored, host.asked_as) = (true, None));
+        rig.fire(3, Class::Manual);
+        rig.run(1000);
+        assert_eq!([rig.hosts[0].asked_as, rig.hosts[1].asked_as], [asked_as; 2]);
+    }
+    assert_eq!(rig.verdicts(), ["2 spans"; 3]);
+}

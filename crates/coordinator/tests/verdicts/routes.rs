@@ -206,3 +206,22 @@ fn a_saved_route_stays_near_to_the_dead_host_that_it_led_to() {
         assert_eq!(doubts, [&*format!("near, service-{service} on host-{dead}"); 5]);
     }
 }
+
+#[test]
+fn a_rebooted_host_may_have_run_any_service_if_the_coordinator_never_knew_its_lost_pool() {
+    for (has_restarted, host, expected) in [(true, 5, "near, service-1 on host-5"), (false, 6, "remote")] {
+        let mut rig = Rig::new(8);
+        assert_eq!(dial(&mut rig, "balancer", &[1]), "complete");
+        let found = request(&mut rig, |rig, entry| {
+            rig.dial(entry, "balancer");
+            rig.run(500);
+            rig.hosts[host].info.services = vec!["logs".into()];
+            rig.lose_pool(host);
+            rig.run(1000);
+            if has_restarted {
+                rig.replace_coordinator();
+            }
+        });
+        assert_eq!(found, expected);
+    }
+}

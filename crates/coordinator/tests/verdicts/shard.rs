@@ -39,7 +39,15 @@ impl Rig {
         let seals = own.chain(self.other_seals.iter().map(|other| (0, other)));
         let watched = |(position, (at_ms, seal)): (u64, &(u64, Seal))| {
             let watch = seal.watch().filter(|_| during_unix_us.contains(&(at_ms * 1000)))?;
-            Some(shard::watched(&self.shard.docket, &Item::Seal(seal).entry(<_>::default()), watch, position).unwrap())
+            Some(
+                shard::watched(
+                    &self.shard.docket,
+                    &Item::Seal(seal).entry(<_>::default()),
+                    watch,
+                    (position, at_ms * 1000),
+                )
+                .unwrap(),
+            )
         };
         seals.filter_map(watched).collect()
     }

@@ -268,3 +268,44 @@ fn an_heir_doubts_a_trace_for_a_pool_that_was_lost_after_its_watch_only_if_its_s
         assert_eq!(rig.verdicts()[1..], *later);
     }
 }
+
+#[test]
+fn a_seal_that_commits_late_loses_its_gap_for_a_host_that_is_back() {
+    let last_verdict = |is_late: bool| {
+        let mut rig = Rig::new(4);
+        rig.pair(Via::Queue);
+        rig.kill(3);
+        rig.held_seals = Some(Vec::new());
+        rig.collect(0, 7000);
+        let mut held = rig.held_seals.take().unwrap();
+        let mut commit = |rig: &mut Rig| held.drain(..).for_each(|seal| rig.store(seal));
+        rig.replace_coordinator();
+        if !is_late {
+            commit(&mut rig);
+        }
+        rig.inherit(&[]);
+        rig.run(15_000);
+        commit(&mut rig);
+        assert_eq!(rig.verdicts(), ["2 spans, host-3 unverified"]);
+        rig.start(3);
+        rig.run(100_000);
+        rig.verdicts().pop().unwrap()
+    };
+    assert_eq!(last_verdict(false), "2 spans");
+    assert_eq!(last_verdict(true), "2 spans");
+}
+
+#[test]
+fn an_heir_looks_for_the_work_that_hosts_gave_up_while_a_first_revision_took_long_to_commit() {
+    let mut rig = Rig::new(4);
+    let (entry, trail) = rig.pair(Via::Queue);
+    rig.held_seals = Some(Vec::new());
+    rig.collect(0, 7000);
+    rig.visit(3, entry, &trail);
+    rig.run(37_000);
+    rig.held_seals.take().unwrap().into_iter().for_each(|seal| rig.store(seal));
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+}

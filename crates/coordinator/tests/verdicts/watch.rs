@@ -6,7 +6,7 @@ use backtrail_wire::link::{Losses, OfferReason};
 use crate::rig::{Rig, Via};
 
 /// A complete trace whose message can be delivered again.
-fn watched(rig: &mut Rig) -> (u64, String) {
+pub fn watched(rig: &mut Rig) -> (u64, String) {
     let message = rig.pair(Via::Queue);
     assert_eq!(rig.collect(0, 200), ["2 spans"]);
     message

@@ -92,6 +92,7 @@ impl Workload {
             stored_by: None,
             round: None,
             filing: Default::default(),
+            is_correction: false,
             skeleton,
         }
     }

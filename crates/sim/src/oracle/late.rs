@@ -35,8 +35,9 @@ impl Case<'_> {
         let is_untold = |visit: &Visit| {
             let history = &self.truth.hosts[visit.host];
             (first.as_of..watched_until.saturating_sub(SECOND)).contains(&visit.begun)
-                && history.joined.is_some_and(|joined| joined + ROSTER_LAG < first.as_of)
-                && (is_up(visit.host) && history.lost_pool(visit.begun, now))
+                && history.joined.is_some_and(|joined| joined + ROSTER_LAG < visit.begun)
+                && (is_up(visit.host) || history.left.is_some() && !visit.exported)
+                && history.lost_pool(visit.begun, now)
                 && !self.has_every_span(visit)
                 && self.gaps_on(visit.host).next().is_none()
         };

@@ -31,6 +31,8 @@ pub struct Sealer {
     /// The machine is off, so it does not even reset connections.
     pub off_until: Time,
     pub store_cut_until: Time,
+    pub deaf_until: Time,
+    pub mute_until: Time,
     pub bottleneck: Bottleneck,
     /// What each message costs it.
     pub cpu: Drag,

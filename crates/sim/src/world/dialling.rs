@@ -39,7 +39,8 @@ impl World<'_> {
         let Link { host, coordinator, via, .. } = self.links[link];
         let route = self.routes[host][via.unwrap_or(coordinator)];
         let relay = via.map_or(0, |via| self.coordinators[via].paused_until.max(self.coordinators[via].off_until));
-        (route.up_blocked_until.max(relay), route.down_blocked_until.max(relay))
+        let far = &self.coordinators[coordinator];
+        (route.up_blocked_until.max(relay).max(far.deaf_until), route.down_blocked_until.max(relay).max(far.mute_until))
     }
 
     fn is_stalled(&self, link: usize) -> bool {
@@ -65,7 +66,7 @@ impl World<'_> {
     /// Whether the coordinator would answer a connection that got to it.
     fn is_serving(&self, coordinator: usize) -> bool {
         let state = &self.coordinators[coordinator];
-        state.core.is_some() && self.now >= state.paused_until
+        state.core.is_some() && self.now >= state.paused_until.max(state.deaf_until).max(state.mute_until)
     }
 
     /// A coordinator with a sound direct link, whose table lists `coordinator` as the agent's does.

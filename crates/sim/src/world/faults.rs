@@ -59,6 +59,10 @@ impl World<'_> {
             KillCoordinator | PauseCoordinator | SlowCoordinatorLink { .. } | SlowCoordinatorCpu { .. } => {
                 self.truth.coordinators[coordinator].add(now, end + RECOVERY)
             }
+            DeafenCoordinator | MuteCoordinator => {
+                self.truth.coordinators[coordinator].add(now, end + RECOVERY);
+                self.truth.hosts.iter_mut().for_each(|history| history.links[coordinator].add(now, end + RECOVERY));
+            }
             DrainCoordinator => self.truth.coordinators[coordinator].add(now, end + DRAIN_LIMIT + RECOVERY),
             StopStore | CutOffStore | FillStore(_) => self.truth.store.add(now, end + RECOVERY),
             FlakyStore => self.truth.store.add(now, end + 4 * SECOND),
@@ -102,6 +106,8 @@ impl World<'_> {
                 extend(&mut self.coordinators[coordinator].off_until, end);
                 self.kill_coordinator(coordinator, end);
             }
+            DeafenCoordinator => extend(&mut self.coordinators[coordinator].deaf_until, end),
+            MuteCoordinator => extend(&mut self.coordinators[coordinator].mute_until, end),
             PauseCoordinator => extend(&mut self.coordinators[coordinator].paused_until, end),
             DrainCoordinator => {
                 let state = &mut self.coordinators[coordinator];

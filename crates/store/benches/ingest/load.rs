@@ -85,6 +85,7 @@ impl Load {
             stored_by: None,
             round: None,
             filing: Default::default(),
+            is_correction: false,
             skeleton: Vec::new(),
         };
         self.clients[self.sent as usize % self.clients.len()].0.send(StoreRequest::Seal(seal.into()));

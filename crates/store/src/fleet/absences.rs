@@ -57,7 +57,7 @@ impl Host {
         !self.deregistered && clock_ms - self.heard_clock_ms >= AWAY_MS
     }
 
-    fn heard_unix_ms(&self, clock_ms: u64, unix_ms: u64) -> u64 {
+    pub(super) fn heard_unix_ms(&self, clock_ms: u64, unix_ms: u64) -> u64 {
         self.reported_unix_ms.unwrap_or(unix_ms.saturating_sub(clock_ms - self.heard_clock_ms))
     }
 }
@@ -79,7 +79,11 @@ impl Fleet {
     pub(super) fn away_since_unix_ms(&self) -> Vec<(HostId, u64)> {
         let since = |(&id, host): (&HostId, &Host)| {
             let returned = self.absences.returns.range((id, 0)..=(id, u64::MAX)).map(|(_, &since_ms)| since_ms);
-            let away = host.is_away(self.clock_ms).then(|| host.heard_unix_ms(self.clock_ms, self.synced_unix_ms));
+            // A sealer that died just then has not ruled on the removal.
+            let is_removed = host.deregistered && !host.has_said_goodbye(&self.books);
+            let is_away =
+                host.is_away(self.clock_ms) || (is_removed && self.clock_ms - host.heard_clock_ms <= INHERITED_MS);
+            let away = is_away.then(|| host.heard_unix_ms(self.clock_ms, self.synced_unix_ms));
             let lost = self.recent_losses(host).filter_map(|stretch| stretch.from_unix_ms);
             Some((id, lost.chain(returned).chain(away).min()?))
         };
@@ -90,7 +94,7 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use backtrail_model::HostInfo;
-    use backtrail_wire::store::Sync;
+    use backtrail_wire::store::{HostReport, Sync};
 
     use super::*;
 
@@ -125,6 +129,19 @@ mod tests {
         run(fleet, 2..3, &[("host", 3)]);
         fleet.remove_host(HostId::of("host"), START_MS + 3000);
         assert_eq!(flags(fleet), Some((false, false)));
+    }
+
+    #[test]
+    fn an_heir_is_told_since_when_a_removed_host_was_away() {
+        let (fleet, host) = (&mut Fleet::default(), HostId::of("host"));
+        run(fleet, 0..1, &[("host", 1)]);
+        let report = HostReport { host, epoch: Epoch(1), status: <_>::default(), open: <_>::default(), unix_ms: 0 };
+        fleet.sync(&Sync { statuses: vec![report], ..Sync::default() }, START_MS);
+        run(fleet, 1..100, &[]);
+        fleet.remove_host(host, START_MS + 100_000);
+        assert_eq!(fleet.away_since_unix_ms(), [(host, START_MS)]);
+        run(fleet, 101..600, &[]);
+        assert_eq!(fleet.away_since_unix_ms(), []);
     }
 
     #[test]

@@ -91,6 +91,7 @@ impl Dispatcher {
             let cause = || fleet.books.causes.get(&trigger.id.sequence).cloned().unwrap_or_else(Cause::manual).into();
             (*owner == sync.coordinator).then(|| Manual { trace, trigger, cause: cause(), waited_ms })
         };
+        self.sealers.awaited.insert(sync.vitals.sealer, sync.vitals.awaited_since_unix_ms.clone());
         let fitness = match self.balancer.is_in_touch(&sync.vitals.identity) {
             true if has_weight => Fitness::Fit,
             true => Fitness::Slow,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use backtrail_model::HostId;
 use backtrail_model::tier::RELIEVED_AFTER_MS;
 use backtrail_wire::store::Succession;
 
@@ -36,6 +37,8 @@ pub(super) struct Sealers {
     processes: BTreeMap<u64, Process>,
     /// The time of day at which each process was last in touch, for as long as its seals need an heir.
     synced_unix_ms: BTreeMap<u64, u64>,
+    /// For as long, each one's last [`Vitals::awaited_since_unix_ms`](backtrail_wire::store::Vitals::awaited_since_unix_ms).
+    pub awaited: BTreeMap<u64, Vec<(HostId, u64)>>,
     /// When every process that is alive will have synced since this node was blind.
     census_ms: Option<u64>,
     /// The next fit process becomes the heir.
@@ -82,11 +85,17 @@ impl Sealers {
         let since_unix_ms = fleet.inherited_since_unix_ms();
         self.synced_unix_ms.retain(|_, unix_ms| *unix_ms >= since_unix_ms);
         let others = self.synced_unix_ms.iter().filter(|(sealer, _)| !live.contains(sealer));
+        self.awaited.retain(|sealer, _| self.synced_unix_ms.contains_key(sealer));
+        let awaited = self.awaited.iter().filter(|(sealer, _)| !live.contains(sealer)).flat_map(|(_, hosts)| hosts);
+        let mut away_since_unix_ms = Vec::from_iter(awaited.copied().chain(fleet.away_since_unix_ms()));
+        away_since_unix_ms.sort_unstable();
+        away_since_unix_ms.dedup_by_key(|&mut (host, _)| host);
         Succession {
             id: now_ms,
             since_unix_ms,
-            away_since_unix_ms: fleet.away_since_unix_ms(),
+            away_since_unix_ms,
             last_syncs_unix_ms: others.map(|(&sealer, &unix_ms)| (sealer, unix_ms)).collect(),
+            goodbyes_unix_ms: fleet.goodbyes_unix_ms(),
             live,
         }
     }
@@ -96,8 +105,8 @@ impl Sealers {
 mod tests {
     use std::ops::Range;
 
+    use backtrail_model::HostInfo;
     use backtrail_model::tier::Identity;
-    use backtrail_model::{HostId, HostInfo};
     use backtrail_wire::store::{Sync, Vitals};
 
     use super::*;
@@ -143,6 +152,18 @@ mod tests {
         assert_eq!(run_hearing(dispatcher, &[(1, 0), (2, 9), (3, 9)], 10_000..13_000)[1..], [(2, vec![2, 3])]);
         assert_eq!(run_hearing(dispatcher, &[(1, 0), (3, 9)], 13_000..30_000)[..], [(3, vec![3])]);
         assert_eq!(run_hearing(dispatcher, &[(1, 9)], 30_000..40_000), [(1, vec![1])]);
+    }
+
+    #[test]
+    fn an_heir_is_told_of_the_hosts_that_only_the_dead_could_not_hear() {
+        let (mut dispatcher, awaited, mut away) = (Dispatcher::default(), vec![(HostId(7), 500)], Vec::new());
+        for now_ms in (0..10_000).step_by(200) {
+            let (sealer, awaited_since_unix_ms) = if now_ms < 5000 { (1, awaited.clone()) } else { (2, Vec::new()) };
+            let sync = Sync { vitals: Vitals { sealer, awaited_since_unix_ms, ..<_>::default() }, ..<_>::default() };
+            away =
+                dispatcher.answer(&Fleet::default(), &sync, now_ms).succession.unwrap_or_default().away_since_unix_ms;
+        }
+        assert_eq!(away, awaited);
     }
 
     #[test]

@@ -52,7 +52,7 @@ impl Context {
                 commit.sealed.iter().filter_map(|&place| entries.get(place as usize).zip(watches.get(place as usize)));
             seals.extend(
                 won.filter(|(entry, watch)| is_wanted(entry, watch))
-                    .filter_map(|(&entry, &watch)| Some((entry, watch?, position))),
+                    .filter_map(|(&entry, &watch)| Some((entry, watch?, (position, commit.committed_unix_us)))),
             );
         }
         Ok((replica.watched(seals).await?, next))

@@ -38,13 +38,13 @@ impl Replica {
         self.propose_as(leader, self.command(&Note::Decree(decree, after), Bytes::new())?).await.map(drop)
     }
 
-    /// What an heir needs of these seals, each with its position.
-    pub async fn watched(self: &Arc<Self>, seals: Vec<(Entry, Watch, u64)>) -> Result<Vec<Watched>, Unavailable> {
+    /// What an heir needs of these seals, each with the position and the time of its commit.
+    pub async fn watched(
+        self: &Arc<Self>,
+        seals: Vec<(Entry, Watch, (u64, u64))>,
+    ) -> Result<Vec<Watched>, Unavailable> {
         self.with_index(move |index, _| {
-            seals
-                .iter()
-                .map(|&(entry, watch, position)| shard::watched(&index.docket, &entry, watch, position))
-                .collect()
+            seals.iter().map(|&(entry, watch, commit)| shard::watched(&index.docket, &entry, watch, commit)).collect()
         })
         .await
     }

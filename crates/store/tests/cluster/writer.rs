@@ -125,6 +125,7 @@ impl Writer {
             stored_by: None,
             round: None,
             filing: Default::default(),
+            is_correction: false,
             skeleton: self.next.to_le_bytes().into(),
         }
     }

@@ -142,6 +142,8 @@ pub struct LateOffers {
     pub denials: u8,
     /// One of them began the present collection.
     pub is_origin: bool,
+    /// A watch made the pin. That watch may have ended since.
+    pub was_watched: bool,
 }
 
 /// The table's own account of the pin.

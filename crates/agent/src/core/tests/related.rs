@@ -63,6 +63,17 @@ fn a_host_with_little_room_gives_no_pin_to_a_related_trace() {
 }
 
 #[test]
+fn a_restarted_agent_remembers_that_a_consumer_dropped_links() {
+    let (mut rig, mut span) = (Rig::new(4 << 20), Vec::new());
+    rig.receive(0, ToAgent::ClusterVersion(Version::NEWEST));
+    write_field(&mut span, 6, Value::Varint(5));
+    write_field(&mut span, 14, Value::Varint(372));
+    rig.record(&[record(1, 1, flag::LINKS, Body::Span(&span))]);
+    let dropped_ms = rig.now.ms;
+    assert_eq!(rig.restart().call_roll(0, &[]).dropped_links_at_ms, Some(dropped_ms));
+}
+
+#[test]
 fn a_roll_call_is_told_when_a_consumer_last_dropped_links() {
     const PRODUCER: u64 = 4;
     const CONSUMER: u64 = 5;

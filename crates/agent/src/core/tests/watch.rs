@@ -457,3 +457,37 @@ fn a_newer_trace_with_the_same_fingerprint_does_not_take_a_called_or_held_ones_p
         assert!(rig.is_pinned(older));
     }
 }
+
+#[test]
+fn the_service_of_a_process_that_has_died_is_no_stock_service() {
+    let mut rig = Rig::new(1 << 20);
+    rig.receive(0, ToAgent::ClusterVersion(Version::NEWEST));
+    let exporter = Batch::new(Feed::Exporter { delay_ms: 5_000 });
+    let stock_services = |rig: &Rig| match rig.agent.hello() {
+        ToCoordinator::Hello(hello) => hello.stock_services,
+        _ => unreachable!(),
+    };
+    rig.agent.ingest(rig.now, &Batch { sources: &[source("billing")], ..exporter });
+    rig.record(&[span(1, 0, 50)]);
+    rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+    let mut rig = rig.restart();
+    assert_eq!(stock_services(&rig), ["billing"]);
+    rig.ingest(exporter);
+    assert_eq!(stock_services(&rig), ["billing", "rates"]);
+}
+
+#[test]
+fn a_host_tells_of_its_late_work_until_that_is_stored() {
+    let mut rig = Rig::new(1 << 20);
+    rig.call_roll(0, &[1]);
+    rig.wait(HORIZON_MS);
+    rig.record(&[span(1, 0, 50)]);
+    let came_ms = rig.now.ms;
+    for wait_ms in [0, HORIZON_MS] {
+        rig.wait(wait_ms);
+        assert_eq!(rig.call_roll(0, &[]).unstored_at_ms, Some(came_ms));
+    }
+    rig.store(1, Class::Error, None);
+    rig.wait(2_000);
+    assert_eq!(rig.call_roll(0, &[]).unstored_at_ms, None);
+}

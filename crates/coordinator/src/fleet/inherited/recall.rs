@@ -72,17 +72,12 @@ impl Inherited {
         };
         let Some((epoch, at, was_heard)) = goodbye else { return };
         if self.recalls.goodbyes.insert((host.id, epoch)) && !was_heard {
-            let unvouched = self.looks.get(&host.id).map_or(0, |looks| looks.next)..self.batches.len();
-            let lost = if host.departure.is_some() { Lost::Host } else { Lost::Pool };
+            let unvouched = self.looked_until(host)..self.batches.len();
+            let lost = if host.departure.is_some() { Lost::Goodbye } else { Lost::Pool };
             for place in Vec::from_iter(unvouched.filter(|&place| self.batches[place].is_by_notes)) {
-                self.rule(place..place + 1, host, (lost, at), rulings);
-                self.judge_unfiled(place..place + 1, host, at, now);
+                self.cast_doubt(place..place + 1, host, (lost, at), rulings, now);
             }
         }
-    }
-
-    fn first_watched_at(&self, time: Instant) -> usize {
-        self.batches.partition_point(|batch| batch.watched_until < time)
     }
 
     /// Whether the host may have late work from before that time, which only its notes would show.

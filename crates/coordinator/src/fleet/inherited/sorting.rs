@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use super::{Batch, Inherited, OUTLIVED_BY, Reading, Replay, watch_began_by, watch_began_unix_ms};
 use crate::fleet::absences::{MOST_TRACES, Unsettled};
 use crate::fleet::{Absences, RemoteClock};
-use crate::time::{Instant, WATCH, millis};
+use crate::time::{DEADLINE, DELIVERY, Instant, WATCH, millis};
 use crate::trace::Common;
 
 /// About 20 ms of work.
@@ -30,10 +30,15 @@ pub(super) struct Sorting {
     /// The last time at which each sealer is known to have run.
     alive_unix_ms: HashMap<u64, u64>,
     unsettled: Unsettled,
+    /// The first revisions that took so long to commit that hosts may have given up their late work, each with its sealer and that time.
+    slow: Vec<(TraceId, u64, u64)>,
 }
 
 impl Sorting {
-    fn add(&mut self, &Watched { trace, class, sealer, watch, batch, .. }: &Watched, key: ClusterKey) {
+    fn add(&mut self, &Watched { trace, class, sealer, watch, batch, stored_unix_ms, .. }: &Watched, key: ClusterKey) {
+        if millis(stored_unix_ms.saturating_sub(watch_began_unix_ms(watch.until_unix_s))) > DEADLINE + DELIVERY {
+            self.slow.push((trace, sealer, stored_unix_ms));
+        }
         let alive = self.alive_unix_ms.entry(sealer).or_default();
         *alive = watch_began_unix_ms(watch.until_unix_s).max(*alive);
         let round = (watch.round_number(), watch.is_by_notes());
@@ -53,7 +58,7 @@ impl Sorting {
             filed_under,
             is_doubted: false,
             judged_at: None,
-            is_outlived: millis(self.alive_unix_ms[&sealer].saturating_sub(until_unix_s * 1000)) >= OUTLIVED_BY,
+            kept_until: clock.earliest(self.alive_unix_ms[&sealer], now).instant(),
         };
         self.batches.into_iter().map(batch).collect()
     }
@@ -62,6 +67,14 @@ impl Sorting {
 impl Inherited {
     /// Takes the store's answer. The reading lasts until [`Self::sort`] has got through it.
     pub(crate) fn take(&mut self, watched: Vec<Watched>) {
+        if let Some(Reading::Stragglers { sealed_by_unix_ms }) = self.reading {
+            self.reading = None;
+            let is_straggler = |seal: &Watched| {
+                seal.batch.is_some() && watch_began_unix_ms(seal.watch.until_unix_s) <= sealed_by_unix_ms
+            };
+            self.is_outdated = watched.iter().any(is_straggler);
+            return;
+        }
         if self.reading == Some(Reading::Slot) {
             self.seals_read += watched.len();
             if self.seals_read >= MOST_TRACES {
@@ -86,9 +99,15 @@ impl Inherited {
         let Some(mut sorting) = self.sorting.take_if(|sorting| sorting.unsorted.len() == 0) else { return };
         absences.inherit(std::mem::take(&mut sorting.unsettled), fleet, *store_clock, *now);
         if self.reading.take() != Some(Reading::Slot) {
+            let is_unsought = |&&(_, sealer, unix_ms): &&(_, u64, u64)| {
+                millis(sorting.alive_unix_ms[&sealer].saturating_sub(unix_ms)) < OUTLIVED_BY
+            };
+            self.doubted.extend(sorting.slow.iter().filter(is_unsought).map(|&(trace, ..)| trace));
             (self.batches, self.read_at) = (sorting.into_batches(*store_clock, *now), *now);
             (self.looks, self.ruled, self.recalls) = Default::default();
             fleet.hosts.iter_mut().for_each(|host| host.replay = Replay::Unasked);
+            self.sealers = self.batches.iter().map(|batch| batch.sealer).collect();
+            self.list_goodbyes(*store_clock, *now);
             self.note_absences(*store_clock, fleet, *now);
         }
     }

@@ -66,6 +66,8 @@ pub struct Host {
     /// The visits that each of its answers tells of.
     pub visits_in_an_answer: u32,
     pub dropped_links_ms: Option<u64>,
+    /// When the oldest late work came that it has yet to see stored.
+    pub unstored_ms: Option<u64>,
     pub is_rejected: bool,
     pub has_evicted: bool,
     /// It was told that a revision has all its records.
@@ -230,7 +232,7 @@ impl Rig {
         host.declined_ms = declines.then_some(self.now_ms).or(host.declined_ms);
         let (has_kept_accepted_watches, declined_at_ms) = (!host.has_forgotten_endings, host.declined_ms);
         let (visits, is_crowded) = (host.visits_in_an_answer, host.is_crowded || is_short_of_pins);
-        let dropped_links_at_ms = host.dropped_links_ms;
+        let (dropped_links_at_ms, unstored_at_ms) = (host.dropped_links_ms, host.unstored_ms);
         let losses = Losses { dropped_at_ms: host.lost_ms, forgot_at_ms: host.forgot_ms };
         self.send(
             index,
@@ -248,6 +250,7 @@ impl Rig {
                 is_short_of_pins,
                 is_crowded,
                 dropped_links_at_ms,
+                unstored_at_ms,
                 cursors,
                 evicted,
                 stored,

@@ -97,7 +97,7 @@ impl Rig {
         let since_unix_ms = self.now_ms.saturating_sub(300_000);
         let (id, last_syncs_unix_ms) = (self.now_ms, self.last_syncs_ms.clone().into_iter().collect());
         self.succession =
-            Some(Succession { id, live: Vec::new(), since_unix_ms, away_since_unix_ms, last_syncs_unix_ms });
+            Some(Succession { id, since_unix_ms, away_since_unix_ms, last_syncs_unix_ms, ..<_>::default() });
     }
 
     pub fn replace_coordinator_with(&mut self, settings: Settings) {

@@ -14,7 +14,7 @@ use backtrail_model::tier::Tier;
 use backtrail_model::{Class, Epoch, HostInfo, RosterEntry, Seal, TraceId};
 use backtrail_wire::link::OfferReason;
 use backtrail_wire::routes::Lesson;
-use backtrail_wire::store::{HostReport, Manual, StoreRequest, Succession};
+use backtrail_wire::store::{HostReport, Manual, SettledGoodbye, StoreRequest, Succession};
 
 pub use self::agents::Host;
 pub use self::requests::Via;
@@ -55,6 +55,8 @@ pub struct Rig {
     pub is_behind_with_refusals: bool,
     pub reports: Vec<HostReport>,
     pub lessons: Vec<Lesson>,
+    /// Each with the time of its sync.
+    pub settled_goodbyes: Vec<(SettledGoodbye, u64)>,
     /// The last answer to [`StoreReply::IsPending`].
     pub pending: Option<Vec<backtrail_model::Text>>,
     /// For each coordinator process.
@@ -119,6 +121,7 @@ impl Rig {
             is_behind_with_refusals: false,
             reports: Vec::new(),
             lessons: Vec::new(),
+            settled_goodbyes: Vec::new(),
             pending: None,
             last_syncs_ms: BTreeMap::new(),
             links: 0,

@@ -29,7 +29,7 @@ impl Rig {
             return held.push(request);
         }
         let reply = match request {
-            StoreRequest::Seal(seal) if self.is_store_full => {
+            StoreRequest::Seal(seal) if self.is_store_full && !seal.is_correction => {
                 StoreReply::Seal { attempt: seal.attempt, result: SealResult::Refused(RefusalReason::StoreFull) }
             }
             StoreRequest::Seal(seal) => StoreReply::Seal { attempt: seal.attempt, result: self.commit(&seal) },
@@ -50,6 +50,7 @@ impl Rig {
                 self.manual.take_if(|_| !sync.manual_outcomes.is_empty());
                 sync.registered.into_iter().for_each(|info| self.register(info));
                 self.lessons.extend(sync.lessons);
+                self.settled_goodbyes.extend(sync.settled_goodbyes.into_iter().map(|it| (it, self.now_ms)));
                 self.reports.extend(sync.statuses);
                 let roster =
                     (sync.roster_version != self.roster_version).then(|| (self.roster_version, self.roster.clone()));

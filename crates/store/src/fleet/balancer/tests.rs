@@ -56,6 +56,7 @@ impl Rig {
                 let vitals = Vitals {
                     thresholds: Default::default(),
                     lessons_read: 0,
+                    awaited_since_unix_ms: Vec::new(),
                     goodbyes: Vec::new(),
                     sealer: 0,
                     identity: identity(place),
