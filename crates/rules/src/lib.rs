@@ -40,6 +40,6 @@ pub use merger::{Merger, MergerConfig};
 pub use operations::name;
 pub use outcome::{has_failed, is_status_key};
 pub use redact::Redactor;
-pub use request::{Role, decides_outcome, record_has_failed};
+pub use request::{Role, decides_outcome, is_nested, record_has_failed};
 pub use routine::{begins_response, request_name};
 pub use timings::Timings;

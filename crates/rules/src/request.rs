@@ -22,6 +22,24 @@ pub fn record_has_failed(flags: u8, span: &[u8]) -> bool {
     flags & flag::FAILED != 0 || has_failed(span)
 }
 
+/// `None` if the span does not say.
+fn is_parent_remote(span: &[u8]) -> Option<bool> {
+    Fields::new(span).find_map(|field| match field {
+        (field::SPAN_FLAGS, Value::Fixed32(flags)) if flags & REMOTE_PARENT != 0 => {
+            Some(flags & REMOTE_PARENT == REMOTE_PARENT)
+        }
+        _ => None,
+    })
+}
+
+/// Whether a stock SDK's server span has its parent in the same process, as a framework's has under an HTTP library's.
+pub fn is_nested(header: &Header, head: &SpanHead<'_>, span: &[u8]) -> bool {
+    header.visit == LOOSE_VISIT
+        && u64::from(head.kind) == KIND_SERVER
+        && head.parent != 0
+        && is_parent_remote(span) == Some(false)
+}
+
 /// What a visit, or a span with [`flag::TOP`], is to its service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -53,9 +71,7 @@ impl Role {
                 return Self::of_unawaited(header, head.parent);
             }
             // Some HTTP instrumentations make an internal span in place of a server span.
-            let has_remote_parent = Fields::new(span).any(|field| {
-                matches!(field, (field::SPAN_FLAGS, Value::Fixed32(flags)) if flags & REMOTE_PARENT == REMOTE_PARENT)
-            });
+            let has_remote_parent = is_parent_remote(span) == Some(true);
             let enters_fleet = header.flags & flag::ENTRY != 0;
             if has_remote_parent { Self::Request { enters_fleet } } else { Self::Sequel { enters_fleet } }
         })

@@ -27,6 +27,7 @@ mod pins;
 mod pool_search;
 mod rates;
 mod recent_calls;
+mod recent_requests;
 mod refused_triggers;
 mod related;
 mod releases;

@@ -6,17 +6,18 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use backtrail_model::outcome::{KIND_CONSUMER, KIND_SERVER};
+use backtrail_model::outcome::KIND_SERVER;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateReport, RateRow, ReportId};
-use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
+use backtrail_model::record::{Body, Header, flag};
 use backtrail_model::{OperationKey, Text};
-use backtrail_rules::{Role, is_status_key, record_has_failed};
+use backtrail_rules::{Role, is_nested, is_status_key, record_has_failed};
 use backtrail_span::{Template, inline, timing};
 use backtrail_wire::inquiry::HostAnswer;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::recent_requests::RecentRequests;
 use super::{Agent, Map, Now};
 
 const MOST_ROWS: usize = 2048;
@@ -34,8 +35,6 @@ const SHORTEST_MS: u64 = 500;
 /// After the store's clock has gone back, intervals are marked as repeated for this long at most. Coordinators keep none longer.
 const LONGEST_REPEAT_MS: i64 = 180_000;
 const LONGEST_NS: u64 = 86_400_000_000_000;
-/// A span that ends just after its request's own is known for the same request among about this many others.
-const RECENT_REQUESTS: usize = 4096;
 
 #[derive(Default)]
 pub struct Rates {
@@ -55,8 +54,7 @@ pub struct Rates {
     closed: VecDeque<Arc<RateReport>>,
     /// Hashes of the requests that came through OTLP: the latest, and those before.
     exported: [HashSet<u64, FixedState>; 2],
-    /// Hashes of the latest requests, whose lowest bit says that they failed. A newer one takes an older one's place.
-    recent: Vec<u64>,
+    recent: RecentRequests,
     decoded: Vec<u8>,
 }
 
@@ -84,7 +82,7 @@ pub struct Crashed {
 impl Rates {
     pub fn new(run: u64, now: Now) -> Self {
         let mut rates = Self { ahead_ms: (now.unix_us / 1000).wrapping_sub(now.ms) as i64, ..Self::default() };
-        (rates.open.id.run, rates.recent) = (run, vec![0; RECENT_REQUESTS]);
+        rates.open.id.run = run;
         rates.date_open_interval(now.ms);
         rates
     }
@@ -151,26 +149,24 @@ impl Rates {
     }
 
     #[inline]
-    fn count(&mut self, row: Option<usize>, header: &Header, head: &SpanHead<'_>, role: Role, has_failed: bool) {
+    fn count(
+        &mut self,
+        row: Option<usize>,
+        header: &Header,
+        head: &SpanHead<'_>,
+        role: Role,
+        is_nested: bool,
+        has_failed: bool,
+    ) {
         let may_repeat = header.flags & flag::REPEATABLE != 0;
         let Some(row) = row else { return };
         if may_repeat && self.is_repeat(header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32))) {
             return;
         }
-        let (requests, failed) = (&mut self.open.rows[row].requests, u64::from(has_failed));
-        if header.visit != LOOSE_VISIT && u64::from(head.kind) != KIND_CONSUMER {
-            let [own, parent] = [head.id, head.parent].map(|id| header.trace.spread(id ^ header.visit.rotate_left(32)));
-            // A framework's server span may outlast the one around it, and both then have the request's role.
-            let around = &mut self.recent[(parent >> 1) as usize % RECENT_REQUESTS];
-            if *around >> 1 == parent >> 1 {
-                requests.failed += failed & !*around;
-                *around |= failed;
-                return;
-            }
-            self.recent[(own >> 1) as usize % RECENT_REQUESTS] = own & !1 | failed;
-        }
-        requests.failed += failed;
-        if let Role::Request { .. } = role {
+        let news = self.recent.note(header, head, is_nested, has_failed);
+        let requests = &mut self.open.rows[row].requests;
+        requests.failed += u64::from(news.is_failure);
+        if news.is_request && matches!(role, Role::Request { .. }) {
             requests.count += 1;
             head.duration_ns().filter(|&ns| ns <= LONGEST_NS).into_iter().for_each(|ns| requests.durations.count(ns));
         }
@@ -203,7 +199,7 @@ impl Agent {
                 && let Some(head) = timing(values).map(|head| SpanHead { kind: kind.unwrap_or(head.kind), ..head })
                 && let Some(role) = Role::of_head(header, &head).filter(|it| it.enters_fleet() == Some(enters_fleet))
             {
-                rates.count(row, header, &head, role, header.flags & flag::FAILED != 0);
+                rates.count(row, header, &head, role, false, header.flags & flag::FAILED != 0);
                 return false;
             }
             rates.decoded.clear();
@@ -235,7 +231,7 @@ impl Agent {
                 let outline = template.outline(is_status_key).map(|(_, kind)| kind);
                 rates.shortcuts.insert(by_template(template), Shortcut { row, enters_fleet, outline, is_delivery });
             }
-            rates.count(row, header, &head, role, has_failed);
+            rates.count(row, header, &head, role, is_nested(header, &head, span), has_failed);
         }
         rates.decoded = decoded;
         is_delivery

@@ -185,6 +185,34 @@ fn a_server_span_that_outlasts_the_one_around_it_is_the_same_request() {
 }
 
 #[test]
+fn a_stock_request_that_several_instrumentations_give_a_server_span_counts_once() {
+    let report = report_of(|rig| {
+        let mut export = |trace: u64, flags: u8, id: u64, parent: (u64, u32)| {
+            rig.record(&[record(trace, 0, ENTRY | flags, Body::Span(&quote(id, SERVER, parent, HTTP)))]);
+        };
+        for (trace, inner, outer) in [(1, 0, 0), (2, 0, flag::FAILED), (3, flag::FAILED, flag::FAILED)] {
+            export(trace, inner, 3, (2, LOCAL));
+            export(trace, outer, 2, (1, LOCAL));
+            export(trace, outer, 1, (0, LOCAL));
+        }
+        // Two requests under a span that started their server, and one that calls its own service.
+        [2, 3].into_iter().for_each(|id| export(4, 0, id, (1, LOCAL)));
+        export(5, 0, 2, (1, REMOTE));
+        export(5, 0, 1, (0, LOCAL));
+    });
+    assert_eq!(counted(&report), [(7, 2); 2]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: without its trail")]
+fn known_issue_a_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
+    let call = record(1, 1, ENTRY, Body::Span(&quote(2, SERVER, (INSIDE, REMOTE), HTTP)));
+    let [of_service, entered] = counted(&report_of(|rig| rig.record(&[call])));
+    assert_eq!(of_service, (1, 0));
+    assert_eq!(entered, (0, 0), "KNOWN ISSUE: without its trail, a call looks like one from another fleet");
+}
+
+#[test]
 fn the_requests_that_a_dead_process_was_serving_count_as_failed() {
     let report = report_of(|rig| {
         rig.record(&[

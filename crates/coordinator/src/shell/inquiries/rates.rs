@@ -233,3 +233,17 @@ fn a_report_counts_once_and_hosts_with_no_whole_report_are_named() {
     assert_eq!(slice.services["rates"][&OperationKey::OTHERS].requests.count, 15);
     assert_eq!(slice.coverage.unreported, Unreported::of(["b".into(), "c".into()].into()));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the slice")]
+fn known_issue_a_host_that_is_first_heard_of_after_minutes_is_named_for_all_of_them() {
+    let (mut sums, old) = (Sums::new(7), member("a", None, None));
+    sums.set_time(111_000);
+    sums.set_fleet(vec![old.clone()], Vec::new());
+    sums.add(old.0, &RateReport { start_unix_ms: 100_000, is_whole: true, ..RateReport::default() });
+    sums.set_time(401_000);
+    sums.set_fleet(vec![old, member("new", Some(90_000), None)], Vec::new());
+    let listing: Listing = tagged::decode(&sums.answer(&SliceQuestion::List { since_unix_ms: 0 })).unwrap();
+    let is_amended = listing.slices.iter().any(|&(period, reports)| period.start_unix_ms == 100_000 && reports > 1);
+    assert!(is_amended, "KNOWN ISSUE: the slice is forgotten, so store nodes keep a version that lacks the host");
+}
