@@ -4,7 +4,7 @@
 //! trigger, which has yet to be pinned on the other hosts, goes to a full coordinator at once.
 //! See journal/collapse-after-a-failover.md.
 
-use backtrail_model::Rank;
+use backtrail_model::{Class, Rank};
 use backtrail_wire::link::MOVABLE_FOR_MS;
 
 use super::links::{Link, Links};
@@ -24,6 +24,16 @@ const BEHIND_FOR_MS: u64 = 5_000;
 /// It has this long to answer the offers that it had not read.
 const CATCH_UP_MS: u64 = 2_000;
 const MOST_DOUBLINGS: u8 = 3;
+/// An error that is offered this long after its trigger can still be stored in the promised 10 s.
+const LAST_CHANCE_MS: u64 = 7_000;
+
+/// When a wait ends that began at `since_ms`. An error's is cut short at its last chance, but not to under [`ERROR_STAY_MS`].
+fn wait_ends_ms(pin: &Pin, since_ms: u64, wait_ms: u64) -> u64 {
+    let own = pin.pending.iter().find(|pending| pending.class >= Class::Error).map(|pending| pending.since_ms);
+    let fired_ms = own.or(pin.asked.map(|asked| asked.since_ms)).filter(|_| pin.rank >= Rank::Error);
+    let left_ms = fired_ms.and_then(|fired_ms| (fired_ms + LAST_CHANCE_MS).checked_sub(since_ms));
+    since_ms + left_ms.map_or(wait_ms, |left_ms| left_ms.max(ERROR_STAY_MS).min(wait_ms))
+}
 
 impl Link {
     /// One that is far behind cannot even say that it is full.
@@ -41,7 +51,9 @@ impl Links {
     pub(super) fn backoff_until_ms(&self, owner: usize, pin: &Pin, was_called: bool) -> Option<u64> {
         let is_bystander = pin.pending.is_empty() && !pin.late.is_origin;
         let orphaned_ms = pin.asked.and_then(|asked| asked.orphaned_ms).filter(|_| is_bystander);
-        orphaned_ms.map(|since_ms| since_ms + ORPHAN_MS).max(self.stays_until_ms(owner, pin, was_called))
+        orphaned_ms
+            .map(|since_ms| wait_ends_ms(pin, since_ms, ORPHAN_MS))
+            .max(self.stays_until_ms(owner, pin, was_called))
     }
 
     /// Whether a silent coordinator is likely to wake and collect a trace that has moved, in a tier that has no time for that.
@@ -68,7 +80,10 @@ impl Links {
         let is_sudden = pin.paced.is_some() && !self[place].is_overloaded(since_ms);
         let stay_ms = if pin.rank >= Rank::Error || is_sudden { ERROR_STAY_MS } else { STAY_MS };
         let are_both_behind = self[place].was_behind(since_ms) && self[owner].was_behind(since_ms);
-        (was_called || !is_young || are_both_behind)
-            .then_some(since_ms + (stay_ms << offered.moves.min(MOST_DOUBLINGS)))
+        (was_called || !is_young || are_both_behind).then_some(wait_ends_ms(
+            pin,
+            since_ms,
+            stay_ms << offered.moves.min(MOST_DOUBLINGS),
+        ))
     }
 }

@@ -26,6 +26,20 @@ fn a_pinned_trace_outlasts_a_short_silence_in_a_full_tier_and_is_withdrawn_after
 }
 
 #[test]
+fn an_error_that_has_often_moved_leaves_a_hung_coordinator_seven_seconds_after_its_trigger() {
+    let ([first, second, _], mut rig) = (owners(1), all_full());
+    rig.fire(1, Class::Error);
+    rig.ask(first, 1, Class::Error);
+    rig.call_roll(first, &[1]);
+    rig.agent.pins.get_mut(KEY.hash(id(1))).unwrap().offered.as_mut().unwrap().moves = 3;
+    rig.paused[first] = true;
+    rig.wait(6_999);
+    assert_eq!(rig.offered_to(), [first]);
+    rig.wait(1);
+    assert_eq!(rig.offered_to(), [second]);
+}
+
+#[test]
 fn a_trace_that_is_not_yet_pinned_passes_two_dead_coordinators_for_a_full_one_without_a_wait() {
     let ([first, second, third], mut rig) = (owners(1), all_full());
     (rig.paused[first], rig.paused[second]) = (true, true);
@@ -49,14 +63,16 @@ fn coordinators_that_fall_silent_in_turn_are_offered_a_trace_ever_more_rarely() 
 
 #[test]
 fn an_orphan_waits_for_its_origins_offer_only_while_the_next_coordinator_is_full() {
-    for stays_full in [true, false] {
+    for (class, stays_full, further_ms) in
+        [(Class::Slow, true, 7_050), (Class::Error, true, 2_050), (Class::Error, false, 0)]
+    {
         let ([first, second, _], mut rig) = (owners(1), all_full());
-        rig.ask(first, 1, Class::Error);
+        rig.ask(first, 1, class);
         rig.agent.link_down(rig.now, first);
         rig.wait(5_000);
         assert_eq!(rig.offers(), []);
         rig.receive(second, ToAgent::Full(stays_full));
-        rig.wait(if stays_full { 7_050 } else { 0 });
+        rig.wait(further_ms);
         assert_eq!(rig.offered_to(), [second]);
     }
 }

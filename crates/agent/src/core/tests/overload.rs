@@ -39,8 +39,8 @@ fn a_coordinator_that_reads_nothing_is_offered_one_window_however_often_it_falls
 fn coordinators_that_fall_silent_in_turn_are_each_offered_a_trigger_once_on_a_connection() {
     let mut rig = Rig::new(64 << 20);
     rig.agent.link_down(rig.now, 2);
-    let offers_after_silences = |rig: &mut Rig| {
-        for link in [0, 1].repeat(3) {
+    let offers_after_silences = |rig: &mut Rig, turns: usize| {
+        for link in [0, 1].repeat(turns) {
             rig.paused[link] = true;
             rig.wait(1_500);
             rig.paused[link] = false;
@@ -51,21 +51,18 @@ fn coordinators_that_fall_silent_in_turn_are_each_offered_a_trigger_once_on_a_co
         [0, 1].map(|link| offered_to.iter().filter(|&&to| to == link).count())
     };
     rig.fire(1, Class::Slow);
-    assert_eq!(offers_after_silences(&mut rig), [1, 1]);
+    assert_eq!(offers_after_silences(&mut rig, 3), [1, 1]);
     rig.agent.link_up(rig.now, 0);
-    assert_eq!(offers_after_silences(&mut rig), [1, 0]);
+    assert_eq!(offers_after_silences(&mut rig, 3), [1, 0]);
     rig.fire(1, Class::Error);
-    assert_eq!(
-        offers_after_silences(&mut rig),
-        [1, 0],
-        "the owner gets the new trigger, and keeps it through short silences"
-    );
+    assert_eq!(offers_after_silences(&mut rig, 1), [1, 0], "the owner gets the new trigger");
     rig.paused[0] = true;
-    for _ in 0..13 {
+    for _ in 0..4 {
+        assert_eq!(rig.offered_to(), [0; 0], "the owner keeps it through a short silence");
         rig.wait(1_000);
         rig.ask(1, 1, Class::Slow);
     }
-    assert_eq!(rig.offered_to(), [1, 1], "the other gets both once a silence lasts");
+    assert_eq!(rig.offered_to(), [1, 1], "the other gets both while the error can still be in time");
 }
 
 #[test]
