@@ -76,8 +76,9 @@ impl Turn<'_> {
             let Some(sender @ Sender { host, .. }) = senders[read as usize] else { return };
             match item {
                 Item::Piece(piece) => turn.handle_piece(sender, piece, &mut delivered),
-                _ if sender.is_replaced(&turn.shared.fleet) => {}
+                Item::Offer(offer) if sender.is_stale(&offer, &turn.shared.fleet) => {}
                 Item::Offer(offer) => turn.read_or_queue(sender, offer),
+                _ if sender.is_replaced(&turn.shared.fleet) => {}
                 Item::GaveUp(trace, rank) => turn.handle_gave_up(host, trace, rank),
                 Item::Withdrawn(trace) => turn.handle_withdrawn(trace),
             }
@@ -86,8 +87,9 @@ impl Turn<'_> {
 
     fn read_or_queue(&mut self, sender: Sender, mut offer: Box<Offer>) {
         // Its time on the link counts too, but only as much as is certain, since a wait for a first export rests on it.
-        if offer.made_at_ms > 0 {
-            let made_by = self.shared.fleet[sender.host].clock.latest(offer.made_at_ms, self.shared.now);
+        let host = &self.shared.fleet[sender.host];
+        if offer.made_at_ms > 0 && host.info.epoch.tag() == sender.epoch_tag {
+            let made_by = host.clock.latest(offer.made_at_ms, self.shared.now);
             add_wait(&mut offer, self.shared.now - made_by.instant());
         }
         // A host that has told of lost work takes the next release for an answer, so nothing may overtake that.
@@ -104,7 +106,7 @@ impl Turn<'_> {
         {
             if let Some(giant) = self.table.away.iter_mut().find(|away| away.trace == offer.trace) {
                 giant.offers.push(((sender, came_at), offer));
-            } else if !sender.is_replaced(&self.shared.fleet) {
+            } else if !sender.is_stale(&offer, &self.shared.fleet) {
                 self.offers_left -= 1;
                 add_wait(&mut offer, self.shared.now - came_at);
                 self.handle_offer(sender, offer);

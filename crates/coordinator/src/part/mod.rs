@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use backtrail_model::fetch::fetch;
 use backtrail_model::{Rank, RefusalReason, Seal, Ticket, TraceId};
+use backtrail_wire::link::{Offer, OfferReason};
 use backtrail_wire::store::{Manual, StoreReply};
 
 pub(crate) use self::admit::Quota;
@@ -44,6 +45,12 @@ pub(crate) struct Sender {
 impl Sender {
     fn is_replaced(self, fleet: &Fleet) -> bool {
         fleet.link_of(self.host) != Some(self.generation)
+    }
+
+    /// An offer whose link has ended is left to be repeated, unless it has a trigger and its pool may be dead.
+    fn is_stale(self, offer: &Offer, fleet: &Fleet) -> bool {
+        let is_back = || fleet.link_of(self.host).is_some() && fleet[self.host].info.epoch.tag() == self.epoch_tag;
+        self.is_replaced(fleet) && (!matches!(offer.reason, OfferReason::Fired { .. }) || is_back())
     }
 }
 

@@ -84,3 +84,27 @@ fn a_trigger_that_was_stored_without_its_cause_gets_it_once_its_origin_is_back()
     let listed = rig.revisions.last().unwrap().1.triggers.iter().map(|note| note.cause.related_to);
     assert_eq!(Vec::from_iter(listed), [Some(9.into())]);
 }
+
+#[test]
+fn a_trigger_that_is_unread_when_its_host_comes_back_with_a_new_pool_still_stores_its_trace() {
+    let mut rig = Rig::new(3);
+    rig.pair(Via::Direct);
+    rig.fire(0, Class::Error);
+    let host = &mut rig.hosts[0];
+    (host.records, host.oldest_ms, host.pool_born_ms, host.info.epoch) = (Vec::new(), None, rig.now_ms, Epoch(2));
+    rig.start(0);
+    rig.run(8_000);
+    let verdict = rig.verdicts().pop().unwrap_or_default();
+    assert!(verdict.starts_with("1 spans") && verdict.ends_with("host-0 crashed"), "{verdict}");
+}
+
+#[test]
+fn a_trigger_that_waits_behind_a_flood_of_offers_outlives_its_host() {
+    let mut rig = Rig::new(8);
+    rig.pair(Via::Direct);
+    crate::flow::flood(&mut rig, Class::Error, 60_000);
+    rig.fire(0, Class::Error);
+    rig.kill(0);
+    rig.pass(50);
+    assert!(rig.core.progress(TRACE).is_some());
+}
