@@ -94,6 +94,37 @@ fn kills_at_random_moments_lose_and_duplicate_no_span_and_no_trigger() {
 }
 
 #[test]
+fn kills_with_a_full_table_of_pins_leave_every_trigger_stored_or_refused() {
+    become_agent_if_asked();
+    const FLAGGED: u128 = 3_000;
+    let (folder, collected) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(HashMap::new())));
+    let (seen, mute) = (collected.clone(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let start = |to| AgentProcess::start(&["kills_with_a_full_table"], folder.path(), to, &["--pool-size=2MiB"]);
+    let (recorder, mut random) = (recorder(folder.path()), SmallRng::seed_from_u64(1));
+    for round in Vec::from_iter(1..=FLAGGED).chunks(100) {
+        let agent = start(mute.local_addr().unwrap());
+        eventually("the agent runs", || agent.request("GET", "/metrics").is_some());
+        for &trace in round {
+            request(&recorder, trace.into(), "n");
+            recorder.trigger(trace.into(), Class::Error, REASON);
+        }
+        std::thread::sleep(Duration::from_micros(random.random_range(0..60_000)));
+    }
+    let agent = start(coordinator(Duration::ZERO, Default::default(), move |event| {
+        if let Seen::Trace(trace, stream, evicted) = event {
+            seen.lock().unwrap().insert(trace, (spans(stream), evicted));
+        }
+    }));
+    agent.wait_until_ready();
+    let outcomes = || ["triggers_stored_total", "triggers_refused_total"].map(|name| agent.metric(name));
+    eventually("every trigger has an outcome", || outcomes().iter().sum::<f64>() >= FLAGGED as f64);
+    let ([stored, refused], collected) = (outcomes(), collected.lock().unwrap());
+    assert_eq!([stored + refused, agent.metric("triggers_fired_total")], [FLAGGED as f64; 2]);
+    assert!(refused > 0.0 && stored > 0.0 && collected.len() == stored as usize, "{stored} stored");
+    assert!(collected.values().all(|&(spans, evicted)| spans == 2 || evicted));
+}
+
+#[test]
 fn a_stop_keeps_the_pool_and_only_leaving_says_goodbye() {
     become_agent_if_asked();
     const THIS_TEST: &[&str] = &["a_stop_keeps_the_pool"];

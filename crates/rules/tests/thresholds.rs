@@ -434,3 +434,17 @@ fn names_with_ids_learn_nothing_from_an_incident_and_a_new_operation_among_them_
         assert!(poll(&mut fleet, &mut rng, polls, 300, 40) < 0.03, "a lasting change did not become the usual");
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: of each minute's")]
+fn known_issue_the_slowest_requests_of_each_minute_are_flagged_though_the_usual_latency_swings() {
+    let (mut fleet, mut rng) = (Fleet::new(1, MergerConfig::default()), SmallRng::seed_from_u64(1));
+    let mut slowest = Vec::new();
+    for factor in [1.2, 0.8, 1.0].repeat(4) {
+        let mut minute = fleet.run(60, 50, |_| (factor * 5e6 * (log_normal(&mut rng) as f64 / 5e6).powf(0.3)) as u64);
+        minute.sort_unstable();
+        slowest.extend(minute.split_off(minute.len() / 100 * 99));
+    }
+    let caught = share(&slowest[slowest.len() / 2..]);
+    assert!(caught > 0.95, "KNOWN ISSUE: of each minute's slowest 1%, {caught:.2} are flagged");
+}

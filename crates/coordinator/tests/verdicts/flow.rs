@@ -224,3 +224,32 @@ fn a_slow_trace_that_turns_out_to_have_failed_is_asked_for_as_an_error() {
     assert_eq!(rig.collect(0, 200), ["2 spans"]);
     assert_eq!(rig.hosts[1].asked_as, Some(Class::Error));
 }
+
+#[test]
+fn a_part_reads_and_begins_a_bounded_number_of_traces_in_one_turn() {
+    let mut rig = finished_request(Settings { parts: 1, ..Settings::default() });
+    flood(&mut rig, Class::Slow, 15_000);
+    let stats = rig.core.stats();
+    assert_eq!((stats.offers, stats.traces - stats.backlog), (6_000, 320));
+}
+
+#[test]
+fn a_trace_that_comes_pinned_is_held_only_when_its_pins_are_due_for_renewal() {
+    let mut rig = finished_request(Settings { memory: 1 << 20, ..Settings::default() });
+    rig.is_store_down = true;
+    crowd(&mut rig, Class::Error);
+    rig.hosts[0].offers_as_pinned = true;
+    rig.fire(0, Class::Slow);
+    rig.run(14_000);
+    assert_eq!((rig.core.progress(TRACE).unwrap().state, rig.hosts[1].holds_heard), ("queued", 0));
+    rig.run(5_000);
+    assert_eq!(rig.hosts[1].holds_heard, 1);
+}
+
+#[test]
+fn a_host_that_is_only_crowded_keeps_its_traces_wait_for_a_first_export() {
+    let mut rig = Rig::on_defaults(4);
+    rig.hosts.iter_mut().for_each(|host| (host.is_crowded, host.visits_in_an_answer) = (true, u32::MAX));
+    rig.pair(Via::Direct);
+    assert_eq!(rig.collect(0, 7_000), ["2 spans"]);
+}

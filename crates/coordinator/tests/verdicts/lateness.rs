@@ -183,3 +183,16 @@ fn the_low_weight_of_a_coordinator_that_has_just_started_moves_no_deadline() {
     rig.run(1750);
     assert_eq!(rig.revisions.len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a seal")]
+fn known_issue_an_overloaded_coordinator_seals_within_seven_seconds() {
+    let latest = play(Trouble::Behind).latest_seal;
+    assert!(latest < Duration::from_millis(7300), "KNOWN ISSUE: a seal takes {latest:?}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: traces are judged twice")]
+fn known_issue_a_late_closing_round_costs_no_second_verdict() {
+    assert_eq!(waste(Trouble::Behind).verdicts, 0, "KNOWN ISSUE: traces are judged twice");
+}

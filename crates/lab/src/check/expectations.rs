@@ -88,6 +88,7 @@ impl Evidence<'_> {
                 let lag = report.setting.export_wait_ms.div_ceil(1000) as usize;
                 let stored: Vec<u64> = report.by_second.iter().skip(lag).map(|second| second.work.stored).collect();
                 let (steady, own) = steady_and_overloaded(&stored, from_s.ceil() as usize..until_s as usize, lag);
+                let at_end = rate_at_end(&stored, until_s as usize, lag);
                 // The rates are the coordinators' own, so they may not add up to more than the store has.
                 let counted: u64 = report.by_second.iter().map(|second| second.work.stored).sum();
                 let stored = report.figures.stored;
@@ -95,6 +96,7 @@ impl Evidence<'_> {
                 let ramp = report.by_second.iter().skip(self.stream("step 1").1.from_s.ceil() as usize);
                 let is_measured = begins_unsaturated(ramp.map(|second| (second.flagged, second.work.backlog)));
                 unless(holds, format!("{own:.0} stored/s against {steady:.0}; {counted} counted, and {stored} stored"))
+                    .or(unless(at_end >= 0.9 * steady, format!("{at_end:.0} stored/s at its end, against {steady:.0}")))
                     .or(unless(is_measured, "the ramp began above the capacity, so it shows no steady rate".into()))
             }
             Expect::NoMoreTraffic(base, other) => {
@@ -244,10 +246,19 @@ fn is_about_speed(expect: &Expect) -> bool {
 /// The best rate that was held for five seconds of the ramp, and the mean rate of the overload. Both leave out the calm,
 /// which stores traces whose admission was paid for earlier, and so the overload's last `lag` seconds.
 fn steady_and_overloaded(stored: &[u64], overload: std::ops::Range<usize>, lag: usize) -> (f64, f64) {
-    let mean = |seconds: &[u64]| seconds.iter().sum::<u64>() as f64 / seconds.len().max(1) as f64;
     let ramp = stored.get(..overload.start).unwrap_or(stored);
     let during = stored.get(overload.start..overload.end.saturating_sub(lag)).unwrap_or_default();
     (ramp.windows(5).map(mean).fold(0.0, f64::max), mean(during))
+}
+
+/// The lower of the rates in the overload's last `lag` seconds and in the five before those. Its mean would hide a late collapse.
+fn rate_at_end(stored: &[u64], end: usize, lag: usize) -> f64 {
+    let (before, last) = stored[..end.min(stored.len())].split_at(end.min(stored.len()).saturating_sub(lag.max(5)));
+    mean(last).min(mean(&before[before.len().saturating_sub(5)..]))
+}
+
+fn mean(seconds: &[u64]) -> f64 {
+    seconds.iter().sum::<u64>() as f64 / seconds.len().max(1) as f64
 }
 
 /// Whether no queue stood in the ramp's first five seconds, each given as its flagged requests and its backlog. A tier that
@@ -268,6 +279,13 @@ mod tests {
     fn the_steady_rate_is_not_that_of_a_queue_which_drains_in_the_calm() {
         let stored = [[50; 5], [100; 5], [90; 5], [150; 5]].concat();
         assert_eq!(super::steady_and_overloaded(&stored, 10..17, 2), (100.0, 90.0));
+    }
+
+    #[test]
+    fn a_collapse_at_the_end_of_an_overload_shows() {
+        for end in [[[10; 5], [100; 5]], [[100; 5], [10; 5]]] {
+            assert_eq!(super::rate_at_end(&[&[100; 50][..], &end.concat(), &[150; 5]].concat(), 60, 5), 10.0);
+        }
     }
 
     #[test]

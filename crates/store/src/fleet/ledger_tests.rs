@@ -351,3 +351,23 @@ fn the_time_in_which_a_host_dropped_records_is_a_blind_spot() {
     let times = Vec::from_iter(stretches.iter().map(|(_, it)| (it.from_unix_ms.unwrap(), it.to_unix_ms)));
     assert_eq!(times, [(58_900, 60_000), (48_900, 50_000), (38_900, 40_000), (8_900, 30_000)]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a lost trace")]
+fn known_issue_a_trace_that_a_restore_has_lost_does_not_count_as_stored() {
+    let mut rig = Rig::new();
+    rig.report(1, &[], &[]);
+    rig.fleet.grant(rig.fleet.claims());
+    assert_eq!(rig.counts()[2], 0, "KNOWN ISSUE: a lost trace counts as stored");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: its other triggers")]
+fn known_issue_a_pool_that_was_lost_before_it_could_register_leaves_a_stretch() {
+    let mut rig = Rig::new();
+    rig.commit(0, "other");
+    rig.counts();
+    (0..60).for_each(|_| rig.report(0, &[], &[]));
+    let count = rig.fleet.blind_spots(rig.unix_ms, 100_000).stretch_count;
+    assert_eq!(count, 1, "KNOWN ISSUE: its other triggers are in no count and no stretch");
+}

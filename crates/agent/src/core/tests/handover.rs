@@ -95,3 +95,12 @@ fn an_error_leaves_a_dead_coordinator_as_soon_as_it_would_outside_a_storm() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only its hosts")]
+fn known_issue_a_slow_trace_leaves_a_dead_coordinator_at_once_in_a_storm() {
+    let mut rig = settling(true, 6);
+    rig.agent.link_down(rig.now, owners(1)[0]);
+    rig.wait(1_000);
+    assert_eq!(rig.offers().len(), 1, "KNOWN ISSUE: only its hosts have its spans");
+}

@@ -194,6 +194,17 @@ fn a_coordinator_that_stumbles_beside_loaded_peers_keeps_its_weight() {
     }
 }
 
+/// Healthy coordinators report as much delay, and beside those a cut must be quick.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a stumble")]
+fn known_issue_a_coordinator_that_stumbles_beside_peers_with_a_second_of_delay_keeps_its_weight() {
+    let mut rig = Rig::new(2_400.0);
+    rig.base_ms = 1_000.0;
+    rig.run(2_000);
+    (rig.rates[0], rig.extra_ms[0]) = (100.0, 1_000.0);
+    assert_eq!(rig.run(1_600), [100; 3], "KNOWN ISSUE: a stumble costs weight");
+}
+
 fn in_a_storm() -> Rig {
     let mut rig = Rig::new(0.0);
     (rig.rates, rig.demand) = ([22_000.0; 3], 56_000.0);
