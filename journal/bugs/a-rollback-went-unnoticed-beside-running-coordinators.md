@@ -13,6 +13,7 @@
 Noticing a jump of the machine's clock or its VM generation ID was the other idea. It would not help with volumes, would stall a node that was only suspended, and could not be tested here.
 
 At first a coordinator sent only the entries of groups whose leader the node did not see. A node that restarted between two polls then got none with its first poll, and went on.
+One shard later missed a rollback in one of about 80 runs. By reading, the first poll came between a replica's finding and its check that a coordinator had called. The check now comes first.
 
 **Cost.** About 50 bytes for each group in a coordinator's poll. Voters that all start together wait up to 1 s if no coordinator calls.
 

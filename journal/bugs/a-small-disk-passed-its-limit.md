@@ -10,4 +10,7 @@
 
 **Test.** `a_node_with_a_smaller_disk_than_the_others_takes_no_pack_that_passes_its_capacity`.
 
-The first fix covered only followers, and the test failed in the one run of three in which the small node led.
+The first fix covered only followers, and the test failed in one run of three, where the small node must have led.
+
+It then failed once in about 80 runs, with no log. By reading, the node took the third voter for absent, by a status from before that one had joined, and so took the pack as a voter that its group needs.
+That exception now waits 5 s. It remains for a group that really has no other majority, whose expiry would otherwise stop.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// From these shares of its capacity, a disk has no room for slow traces, for errors, and for anything.
 const REFUSING: [f64; 3] = [0.80, 0.95, 0.98];
-/// A restore fills a disk up to this share, which leaves room for errors even if the indexes are a little larger than reckoned.
-const RESTORING: f64 = 0.90;
+/// Up to this share a disk can be relied on to go on taking errors. One that is just short of refusing them cannot.
+const DEPENDABLE: f64 = 0.90;
 /// Records of refusals stop at this share, which leaves errors their room however many slow traces are refused.
 const RECORDING: f64 = 0.81;
 /// A replica that its group lacks is rebuilt up to this share, just short of refusing slow traces.
@@ -38,11 +38,11 @@ impl Disk {
 
     /// The capacity that a restore asks for, if its logs and their indexes take so many bytes.
     pub fn capacity_to_restore(bytes: u64) -> u64 {
-        (bytes as f64 / RESTORING) as u64
+        (bytes as f64 / DEPENDABLE) as u64
     }
 
-    pub fn takes_errors(self) -> bool {
-        self.admits().is_some_and(|lowest| lowest <= Class::Error)
+    pub fn will_take_errors(self) -> bool {
+        (self.used as f64) < self.capacity as f64 * DEPENDABLE
     }
 
     pub fn takes_refusals(self) -> bool {

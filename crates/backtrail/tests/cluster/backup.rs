@@ -36,6 +36,7 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     for agent in agents {
         eventually(|| get(&format!("{}/api/v1/pins/{after}", text(&agent["http"])), 404));
     }
+    let last = stored_trace();
 
     nodes.iter().for_each(|node| end(node, Signal::KILL));
     let _emptied = nodes.map(|node| {
@@ -59,6 +60,14 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         Err(absence.to_string())
     });
     assert_eq!(absence["state"], "maybe_lost");
+    // The store died before or after its coordinator had heard of this commit. If before, it is stored again.
+    eventually(|| {
+        let Ok(absence) = get(&up.api(&format!("traces/{last}")), 404).map(|body| json(&body)) else {
+            return get(&up.api(&format!("traces/{last}")), 200).map(drop);
+        };
+        assert!(absence["state"] == "pending" || absence["state"] == "maybe_lost", "{absence}");
+        holds(absence["state"] == "maybe_lost", &absence)
+    });
 
     let doubted = up.failing_request();
     let doubted = json(&eventually(|| up.ask(&["trace", &doubted, "--json"])));

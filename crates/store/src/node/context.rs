@@ -41,6 +41,8 @@ const INDEX_CACHE_BYTES: u64 = 64 << 20;
 const RESERVE_BYTES: u64 = 64 << 20;
 /// A disk that had no room for some packs counts as full until it has, or for this long. They may have expired by then.
 const UNFITTING_FOR: Duration = Duration::from_secs(30);
+/// For this long it takes none even for a group that cannot commit without it.
+const UNFITTING_GRACE: Duration = Duration::from_secs(5);
 
 pub struct Context {
     pub name: String,
@@ -228,6 +230,11 @@ impl Context {
         }
         *self.unfitting.lock() = Some((bytes, Instant::now()));
         self.disk()
+    }
+
+    /// Whether packs have only just failed to fit. The other voters may then seem to be away merely by an old status.
+    pub fn has_just_filled(&self) -> bool {
+        self.unfitting.lock().is_some_and(|(_, came)| came.elapsed() < UNFITTING_GRACE)
     }
 
     /// While any group's folder takes no writes, the node reports a capacity of zero.

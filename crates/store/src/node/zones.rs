@@ -68,7 +68,7 @@ impl Context {
         let memberships = live.iter().filter_map(|(_, status)| Some(Testimony::of(status.replica(group)?)?.membership));
         let membership = memberships.max_by_key(|membership| *membership.log_id()).unwrap_or_default();
         let mut current = self.view.lead(group).map(|lead| lead.current).unwrap_or_default();
-        let has_room = |disk: Disk| if is_shard { disk.takes_errors() } else { !disk.is_full() };
+        let has_room = |disk: Disk| if is_shard { disk.will_take_errors() } else { !disk.is_full() };
         for (_, status) in live.iter().filter(|(_, status)| !has_room(status.disk)) {
             current.remove(&node_id(&status.address));
         }

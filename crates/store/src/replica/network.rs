@@ -254,7 +254,8 @@ impl Replica {
 
     fn lacks_room_for(&self, request: &AppendEntriesRequest<Types>) -> bool {
         let bytes: u64 = request.entries.iter().filter_map(Command::of).map(|it| it.pack.len() as u64).sum();
-        bytes > 0 && lacks_room(self.context.id, self.context.expect_packs(bytes), request, self)
+        let disk = (bytes > 0).then(|| self.context.expect_packs(bytes)).filter(|disk| disk.is_full());
+        disk.is_some_and(|disk| self.context.has_just_filled() || lacks_room(self.context.id, disk, request, self))
     }
 
     async fn wait_until_appended(&self, id: Option<LogId>) {

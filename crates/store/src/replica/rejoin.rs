@@ -112,13 +112,17 @@ impl Replica {
         let (context, began) = (&self.context, Instant::now());
         let (mut since, mut is_second_round) = (opened, false);
         loop {
+            // A coordinator that calls only after this may have come too late for the finding.
+            let was_called = context.with_member(|member, _| member.was_called()) == Some(true);
             let finding = self.finding(since);
             let is_overdue = matches!(finding, Finding::Waiting(_)) && began.elapsed() > RESUME_AFTER;
             if is_overdue && let Some(receipt) = self.honoured_receipt(opened) {
                 return self.resume(receipt).await;
             }
             match finding {
-                Finding::Join { ref membership, .. } if self.awaits_hearsay(membership) => sleep(BEAT / 8).await,
+                Finding::Join { ref membership, .. } if self.awaits_hearsay(membership, was_called) => {
+                    sleep(BEAT / 8).await
+                }
                 Finding::Join { vote, floor, membership } => match self.check_descent().await {
                     Some(latest) => return self.join(latest, vote, floor, membership).await,
                     None => sleep(BEAT).await,
@@ -148,9 +152,8 @@ impl Replica {
         }
     }
 
-    fn awaits_hearsay(&self, membership: &Membership) -> bool {
+    fn awaits_hearsay(&self, membership: &Membership, was_called: bool) -> bool {
         let has_run = self.log.last().index() > Some(0);
-        let was_called = self.context.with_member(|member, _| member.was_called()) == Some(true);
         let is_first = !was_called && !self.has_running_voter(membership);
         let is_in_doubt = is_first || membership.voter_ids().eq([self.context.id]);
         has_run && is_in_doubt && self.context.started.elapsed() < HEARSAY_PATIENCE

@@ -153,14 +153,16 @@ async fn no_zone_is_called_safe_to_lose_if_a_node_that_would_be_left_has_no_room
     })
     .await;
     cluster.stop(2).await;
-    cluster.stores[2].config.max_disk = Some(used * 1000 / 955);
+    let capacity = used * 1000 / 945;
+    cluster.stores[2].config.max_disk = Some(capacity);
     cluster.run(2);
     until("it keeps up", async || {
         let account = cluster.account().await;
-        let node = account["stores"].as_array().unwrap().iter().find(|it| it["name"] == "store-2").cloned();
-        account["missing_replicas"] == 0 && node.is_some_and(|node| node["admits"] == "manual")
+        let node =
+            account["stores"].as_array().unwrap().iter().find(|it| it["disk_capacity_bytes"] == capacity).cloned();
+        account["missing_replicas"] == 0 && node.is_some_and(|node| node["disk_used_bytes"].as_u64() >= Some(24 << 20))
     })
     .await;
     let zones = cluster.account().await["zones"].take();
-    assert!(zones[0]["can_be_lost"] == false && zones[1]["can_be_lost"] == false, "{zones}");
+    assert!(zones[0]["groups_stalled"] != 0 && zones[1]["groups_stalled"] != 0, "{zones}");
 }
