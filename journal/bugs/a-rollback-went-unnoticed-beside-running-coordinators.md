@@ -14,6 +14,7 @@ Noticing a jump of the machine's clock or its VM generation ID was the other ide
 
 At first a coordinator sent only the entries of groups whose leader the node did not see. A node that restarted between two polls then got none with its first poll, and went on.
 One shard later missed a rollback in one of about 80 runs. By reading, the first poll came between a replica's finding and its check that a coordinator had called. The check now comes first.
+And a store that was made anew at the same addresses noted a loss in 30 of 48 runs, and now in none. Until it has a name it can pass for the former one, so commits now count only between named clusters.
 
 **Cost.** About 50 bytes for each group in a coordinator's poll. Voters that all start together wait up to 1 s if no coordinator calls.
 

@@ -89,7 +89,10 @@ impl Context {
     }
 
     pub(super) fn take_hearsay(&self, hearsay: Hearsay) {
-        let is_own = |(cluster, _): &&(ClusterId, _)| self.view.layout().is_some_and(|it| it.cluster.matches(*cluster));
+        // A store that was made anew passes for the former one until it has a name.
+        let own = self.view.layout().map(|layout| layout.cluster).filter(|own| own.is_named());
+        let is_own =
+            |(cluster, _): &&(ClusterId, _)| cluster.is_named() && own.is_some_and(|own| own.matches(*cluster));
         for &(group, commit) in hearsay.commits.iter().filter(is_own).flat_map(|(_, commits)| commits) {
             self.view.commits.lock().learn(group, commit, Instant::now());
         }
