@@ -157,6 +157,20 @@ async fn a_service_that_0_5_0_stored_has_its_full_name() {
     assert_eq!(all_pages(&node, &format!("kind={}", trace["kind"].as_str().unwrap())).await, [0x4d]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: a later revision has the bare name")]
+async fn known_issue_a_later_revision_of_a_trace_of_0_5_0_has_its_services_full_name() {
+    let (node, pack) = (Node::start().await, include_bytes!("stored-0.5.0-namespace.pack"));
+    node.store.state().apply(TraceId::from(0x4d).shard(SHARDS), pack[..].into());
+    let mut later = seal(0x4d, 1, Vec::new());
+    let site = Site { service: "cart".into(), operation: "checkout".into(), ..Site::default() };
+    later.headline.cause = Some(RootCause { basis: Basis::Trigger, site, error: "".into() }.into());
+    node.put(&[later]);
+    assert_eq!(all_pages(&node, "service=shop/cart").await, [0x4d]);
+    let trace = node.ok("/api/v1/traces/4d?revision=latest").await;
+    assert_eq!(trace["cause"]["service"], "shop/cart", "KNOWN ISSUE: a later revision has the bare name");
+}
+
 fn visit(host: &str, service: &str, version: &str, attributes: Vec<KeyValue>, has_failed: bool) -> SpanGroup {
     let mut source = source(host, service);
     let resource = Resource { attributes: vec![text("service.version", version)], ..Resource::default() };
