@@ -52,4 +52,5 @@ A virtual machine that stands still for over 2 s gives it too, and costs what a 
 Test: `a_pool_whose_clock_has_lost_time_may_be_a_restored_snapshot_and_vouches_for_nothing`.
 
 **Still open, with no fix.** If the clock is put forward as the machine resumes, or no coordinator has measured it before, every machine is in the state that a cut of the host's links would have left.
-See `only_another_machine_can_tell_a_restored_snapshot_from_a_restart`.
+A hypervisor's generation ID could tell the two apart where there is one. That was not tried, since no virtual machine could be restored here.
+See `known_issue_a_restored_snapshot_is_noticed_with_no_witness`.

@@ -6,8 +6,8 @@
 
 **Cause.** A host follows a link only as it sends that span for a flagged trace, and a later revision asked only the hosts that had something new.
 
-**Fix.** The first trigger of its own has all of a related trace's hosts asked again. The spans that they repeat are not stored twice.
+**Fix.** The first trigger of its own has all of a related trace's hosts asked again. The spans that they repeat are not stored twice. A host that is silent just then is asked when it is back.
 
-**What is left.** A host that is silent just then, or has evicted the linking span, follows nothing.
+**What is left.** A host that has evicted the linking span follows nothing. Only the store has that span then, and a coordinator reads none.
 
-**Test.** `the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself`.
+**Tests.** `the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself`, `a_silent_host_of_a_related_trace_that_is_flagged_is_asked_when_it_is_back`.

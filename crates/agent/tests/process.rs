@@ -564,8 +564,10 @@ fn a_restored_snapshot_is_noticed_though_the_coordinators_have_restarted() {
 }
 
 #[test]
-fn only_another_machine_can_tell_a_restored_snapshot_from_a_restart() {
-    assert!(keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::None, "only_another_machine_can_tell"));
+#[should_panic(expected = "KNOWN ISSUE: only another machine")]
+fn known_issue_a_restored_snapshot_is_noticed_with_no_witness() {
+    let is_kept = keeps_its_epoch(WHOLE_FOLDER, as_a_snapshot, Witness::None, "is_noticed_with_no_witness");
+    assert!(!is_kept, "KNOWN ISSUE: only another machine can tell a restored snapshot from a restart");
 }
 
 #[test]

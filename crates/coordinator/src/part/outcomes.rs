@@ -133,6 +133,10 @@ impl Turn<'_> {
         // A host that gave up its pin may have evicted the rest of a visit, and then has nothing to offer.
         let unpinned = collection.walk.iter().filter(|stream| stream.has_lost_pin);
         sealed.absent.extend(unpinned.map(|stream| Box::from([stream.lead.host()])));
+        if collection.triggers.was_related() {
+            let with_links = collection.walk.iter().filter(|it| it.is_stored && it.is_wanted && it.is_unopened());
+            sealed.absent.extend(with_links.map(|stream| Box::from([stream.lead.host()])));
+        }
         sealed.plan_revisits(trace, &mut self.shared);
         if collection.evidence.is_over_limit && collection.base.is_some() {
             return self.finish(ticket, |_, _| Outcome::Closed);

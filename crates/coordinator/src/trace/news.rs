@@ -151,9 +151,11 @@ impl Collection {
     }
 
     /// A host follows a span's links only as it sends that span for a flagged trace. So when a trace that is stored as related
-    /// is flagged itself, all its hosts send their pieces again.
+    /// is flagged itself, all its hosts send their pieces again. One that is silent then does so at a revisit.
     pub(super) fn want_links(&mut self, shared: &Shared) {
-        let Some(base) = self.base.as_ref().filter(|_| self.triggers.is_newly_flagged()) else { return };
+        let is_due =
+            || self.triggers.is_newly_flagged() || (self.history.revisit.is_some() && self.triggers.was_related());
+        let Some(base) = self.base.as_ref().filter(|_| is_due()) else { return };
         for index in Vec::from_iter(base.hosts.iter().filter_map(|&id| shared.fleet.find(id))) {
             self.stream(index, shared).is_wanted = true;
         }

@@ -152,10 +152,14 @@ impl Triggers {
             || self.notes[self.stored..].iter().any(|note| note.cause.related_to.is_none())
     }
 
-    /// Whether the stored revision is only related, and the trace now has a trigger of its own.
+    /// Whether a related trigger stored the trace, and it has one of its own too.
+    pub(crate) fn was_related(&self) -> bool {
+        self.first.is_some_and(|first| first.is_related()) && self.notes.iter().any(is_own)
+    }
+
+    /// The same, where the stored revision is only related.
     pub(crate) fn is_newly_flagged(&self) -> bool {
-        let (stored, new) = self.notes.split_at(self.stored);
-        self.first.is_some_and(|first| first.is_related()) && !stored.iter().any(is_own) && new.iter().any(is_own)
+        self.was_related() && !self.notes[..self.stored].iter().any(is_own)
     }
 
     /// Goes on from the count of a stored revision.

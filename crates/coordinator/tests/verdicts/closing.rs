@@ -96,6 +96,21 @@ fn a_host_that_joins_during_the_wait_for_a_first_export_casts_no_doubt() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: no record shows")]
+fn known_issue_a_visit_that_was_lost_just_before_its_host_joined_is_a_gap() {
+    let mut rig = without_host_3();
+    let entry = rig.begin(0, 0, "");
+    let trail = rig.send_call(entry, 1, Via::Proxy);
+    rig.end(&[entry], 0);
+    [1, 3].into_iter().for_each(|host| _ = rig.visit(host, entry, &trail));
+    rig.collect(0, 3000);
+    (rig.hosts[3].records, rig.hosts[3].oldest_ms) = (Vec::new(), None);
+    join(&mut rig);
+    rig.run(4100);
+    assert_ne!(rig.verdicts()[0], "2 spans", "KNOWN ISSUE: no record shows that the host had an earlier pool");
+}
+
+#[test]
 fn a_host_that_joins_during_the_wait_gives_what_it_holds() {
     let mut rig = without_host_3();
     let entry = rig.begin(0, 0, "");

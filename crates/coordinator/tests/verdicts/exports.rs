@@ -204,6 +204,13 @@ fn a_new_stock_sdks_span_that_just_misses_the_wait_comes_in_a_later_revision() {
     assert_eq!(rig.revise(2, 7100), "2 spans, host-2 unverified");
 }
 
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: nothing has heard")]
+fn known_issue_a_new_stock_sdks_span_that_just_misses_the_wait_leaves_no_revision_complete() {
+    let verdicts = with_a_span_that_outlasts_its_request(600).verdicts();
+    assert_ne!(verdicts[0], "1 spans", "KNOWN ISSUE: nothing has heard of the SDK as the wait ends");
+}
+
 /// A new stock SDK's span ends 250 ms after the request, and is exported 5 s later.
 fn with_a_span_that_outlasts_its_request(ends_at_ms: u64) -> Rig {
     let mut rig = Rig::on_defaults(4);

@@ -143,8 +143,7 @@ fn a_failure_that_a_baseline_took_first_counts_as_stored_once() {
     }
 }
 
-#[test]
-fn the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself() {
+fn stored_as_related() -> Rig {
     let mut rig = Rig::new(4);
     rig.pair(crate::rig::Via::Direct);
     let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
@@ -152,6 +151,12 @@ fn the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself() {
     rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     rig.run(1000);
     assert_eq!(rig.verdicts(), ["2 spans"]);
+    rig
+}
+
+#[test]
+fn the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself() {
+    let mut rig = stored_as_related();
     for asked_as in [Some(Class::Manual), None] {
         rig.hosts.iter_mut().for_each(|host| (host.believes_stored, host.asked_as) = (true, None));
         rig.fire(3, Class::Manual);
@@ -159,4 +164,16 @@ fn the_hosts_of_a_related_trace_are_asked_again_when_it_is_flagged_itself() {
         assert_eq!([rig.hosts[0].asked_as, rig.hosts[1].asked_as], [asked_as; 2]);
     }
     assert_eq!(rig.verdicts(), ["2 spans"; 3]);
+}
+
+#[test]
+fn a_silent_host_of_a_related_trace_that_is_flagged_is_asked_when_it_is_back() {
+    let mut rig = stored_as_related();
+    rig.hosts.iter_mut().for_each(|host| (host.believes_stored, host.asked_as) = (true, None));
+    rig.kill(1);
+    rig.fire(3, Class::Manual);
+    rig.run(30_000);
+    rig.start(1);
+    rig.run(10_000);
+    assert_eq!((rig.hosts[1].asked_as.is_some(), &*rig.verdicts().pop().unwrap()), (true, "2 spans"));
 }

@@ -225,3 +225,12 @@ fn a_rebooted_host_may_have_run_any_service_if_the_coordinator_never_knew_its_lo
         assert_eq!(found, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the route")]
+fn known_issue_a_route_to_a_stock_sdk_that_has_exported_none_of_its_calls_is_near() {
+    let mut rig = Rig::new(4);
+    assert_eq!(dial(&mut rig, "balancer", &[]), "complete");
+    rig.describe(2, |info| info.uncounted = true);
+    assert_ne!(dial(&mut rig, "balancer", &[]), "remote", "KNOWN ISSUE: the route looks like one to an outside API");
+}

@@ -49,7 +49,9 @@ impl Rig {
                 .unwrap(),
             )
         };
-        seals.filter_map(watched).collect()
+        let mut all: Vec<Watched> = seals.filter_map(watched).collect();
+        all.extend(std::iter::repeat_n(all.last().cloned(), self.copies_of_other_seals).flatten());
+        all
     }
 
     fn last_seal(&self) -> Option<Revision> {

@@ -141,7 +141,7 @@ fn a_removed_host_that_returns_gives_its_piece_though_the_coordinators_have_rest
             rig.inherit(&away);
         }
         rig.run(45_000);
-        assert!(rig.verdicts().pop().unwrap().starts_with("2 spans"), "{:?}", rig.verdicts());
+        assert_eq!(rig.verdicts().pop().unwrap(), "2 spans");
     }
 }
 
@@ -308,4 +308,19 @@ fn an_heir_looks_for_the_work_that_hosts_gave_up_while_a_first_revision_took_lon
     rig.inherit(&[]);
     rig.run(10_000);
     assert_eq!(rig.verdicts(), ["2 spans", "3 spans"]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: an heir rules")]
+fn known_issue_an_heir_in_a_storm_rules_within_a_second_of_a_loss() {
+    let mut rig = outlived(0, |_| {});
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.copies_of_other_seals = 1_000_000;
+    rig.lose_pool(3);
+    rig.pass(1500);
+    let in_time = rig.verdicts().len();
+    rig.run(5000);
+    assert_eq!(rig.verdicts()[1..], ["2 spans, host-3 unverified"]);
+    assert_eq!(in_time, 2, "KNOWN ISSUE: an heir rules only once it has sorted every seal");
 }

@@ -90,7 +90,7 @@ impl Case<'_> {
         since.map_or(0, |at| at.saturating_add(EXPORT_DELAY).min(latest))
     }
 
-    /// The design's three limits of scope. They are the only reasons for which a verdict may pass over a visit.
+    /// The design's limits of scope. They are the only reasons for which a verdict may pass over a visit.
     pub fn is_in_scope(&self, visit: &Visit) -> bool {
         let as_of = self.revision().as_of;
         let is_unheard_of = visit.exported

@@ -85,3 +85,16 @@ fn a_roll_call_is_told_when_a_consumer_last_dropped_links() {
         assert_eq!(rig.call_roll(0, &[]).dropped_links_at_ms.is_some(), is_told);
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: only the store")]
+fn known_issue_a_related_trace_that_is_flagged_after_its_eviction_brings_its_links() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.record(&[linking(1, [2])]);
+    let ToAgent::Ask { trace, ticket, trigger, allowance } = ask(1, 1, Class::Slow) else { unreachable!() };
+    rig.receive(0, ToAgent::Ask { trace, ticket, trigger: Trigger { kind: Trigger::RELATED, ..trigger }, allowance });
+    rig.release(0, 1, Outcome::Stored { class: Class::Slow, by: None, taken: rig.agent.sent_bytes() });
+    rig.fill(8 * MIN_POOL_BYTES);
+    rig.pull(0, 1);
+    assert_eq!(rig.counts(Class::Slow).fired, 1, "KNOWN ISSUE: only the store still has the link");
+}

@@ -33,6 +33,8 @@ pub struct Rig {
     pub shard: Shard,
     /// Those of other traces, which only an heir reads.
     pub other_seals: Vec<(u64, Seal)>,
+    /// An heir reads the last of them so many more times, as if there had been a storm.
+    pub copies_of_other_seals: usize,
     /// The store has lost the revisions of these traces.
     pub lost_traces: BTreeSet<TraceId>,
     pub roster: Vec<RosterEntry>,
@@ -105,6 +107,7 @@ impl Rig {
             revisions,
             shard: Shard::default(),
             other_seals: Vec::new(),
+            copies_of_other_seals: 0,
             lost_traces: BTreeSet::new(),
             roster,
             roster_version: 1,
