@@ -53,6 +53,16 @@ fn the_otlp_ports_leave_loopback_only_when_told_to() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: it goes on to listen")]
+fn known_issue_an_open_otlp_port_needs_a_token() {
+    let (dir, http) = (tempfile::tempdir().unwrap(), format!("{}:7410", unused_host()));
+    // No machine has this address, so the test opens no port.
+    let ports = ["--http", &http, "--otlp-grpc", "127.0.0.1:0", "--otlp-http", "192.0.2.123:0", "--otlp-open"];
+    let complaint = output(backtrail(&["agent", "--pool-size", "16MiB", "--data-dir"]).arg(dir.path()).args(ports));
+    assert!(!complaint.unwrap_err().contains("cannot listen on 192.0.2.123"), "KNOWN ISSUE: it goes on to listen");
+}
+
+#[test]
 fn a_store_node_outside_any_cluster_does_not_say_that_every_shard_has_a_leader() {
     let (host, dir) = (unused_host(), tempfile::tempdir().unwrap());
     let [http, link, peer] = [7431, 7430, 7432].map(|port| format!("{host}:{port}"));

@@ -296,3 +296,17 @@ fn an_agent_that_has_lost_its_rules_file_goes_on_with_the_last_good_one() {
     site.until_logged("first", &["the last good rules stay in force", "rules.toml"]);
     kill([restarted]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: it has no link")]
+fn known_issue_a_host_that_is_rebuilt_under_its_name_soon_has_a_link() {
+    let (_turn, (site, [first, coordinator, store])) = (turn(), Site::found());
+    kill([first]);
+    site.until_status_has("1 silent");
+    let second = site.start_agent("second");
+    site.fail_a_request_on("second", 2.into());
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let read = site.ask("trace 2 --json");
+    kill([second, coordinator, store]);
+    assert!(read.is_ok(), "KNOWN ISSUE: it has no link");
+}
