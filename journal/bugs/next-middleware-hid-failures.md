@@ -15,3 +15,5 @@
 **A call that never was.** Next.js also calls `inject` for each page's `<meta>` tags, which left an `unanswered` gap. That use, and one whose carrier is a response, no longer counts: "the context for a Next.js page's tags is none".
 
 **Cost.** A second `AsyncLocalStorage` in each Node process.
+
+**A regression,** which a tester of the fix found. An inner server span was judged even if the response had finished, so a sub-request that failed after a fallback's 200 fired. Now only an unfinished response is handed on: "a server span that outlasts a finished response is not judged".

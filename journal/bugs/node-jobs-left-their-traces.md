@@ -11,3 +11,5 @@
 **Test.** Three cases of "a process whose request gives a job" failed without the fix. Two more show that a worker which only computes, or is given its context by hand, costs nothing.
 
 **Rejected on paper.** A gap for each `postMessage`, or a context that travels with it, would be wrong under load: a pool posts a waiting job from whichever context frees a worker. An envelope would also reach receivers that have no plug-in.
+
+**Missed at first.** A tester of the fix ran Node through a shell, and synchronously. The plug-in now looks at the whole command, also of the synchronous functions: "a process whose request runs a command". A script that starts Node under another name is not seen.

@@ -14,3 +14,5 @@ The child's environment comes from the process's own, since `os.environ` lacks w
 **Cost.** Each `put` and `get` of those queues runs some Python.
 
 **What is left.** A class that was imported by name before `install` is the stock one. A program in another language does not read the variable.
+
+**A regression,** which a tester of the fix found. The copied environment lacked what a `preexec_fn` set. Such a child now inherits as before, and so is not related to its request: `test_a_program_gets_the_variables_that_its_preexec_fn_sets`.

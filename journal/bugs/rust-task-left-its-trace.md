@@ -11,3 +11,7 @@
 **Test.** `tracings_current_span_leads_back_to_a_span_that_was_made_current_by_hand` and `a_job_that_another_request_runs_stays_in_its_own_trace` failed without the fix.
 
 **Cost.** With a `TracingLayer`, one `tracing` span for each such task or scope.
+
+**A regression,** which a tester of the fix found. The `request` span hid an outer span of the application's, so `Span::current().record` no longer reached its logs. A span from outside any trace now stays current: `a_span_that_is_made_current_by_hand_does_not_hide_a_tracing_span_outside_any_trace`.
+
+**What is left.** A task that takes that outer span leaves the trace, as before. Marking the span with the visit would mix requests that share it. See `known_issue_a_task_under_a_tracing_span_from_outside_its_visit_stays_in_its_trace`.

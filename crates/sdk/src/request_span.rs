@@ -52,9 +52,14 @@ pub fn begin(has_layer: Option<&AtomicBool>) -> Span {
 }
 
 /// The span for code that `span` takes into its trace by hand. Code that is in that trace already needs none.
+/// The application's span from outside any trace stays current, since the code may record fields in it.
 pub fn for_scope_of(span: &mut crate::Span) -> Span {
     let has_layer = span.visit.as_ref().is_some_and(|visit| visit.shared.has_tracing_layer.load(Relaxed));
-    if !has_layer || current::with_innermost(|context, _| context.trace_id()) == Context::trace_id(span) {
+    let is_needed = || match current::with_innermost(|context, _| context.trace_id()) {
+        around if around.is_zero() => Span::current().is_none(),
+        around => around != Context::trace_id(span),
+    };
+    if !(has_layer && is_needed()) {
         return Span::none();
     }
     span.as_current(|| begin(Some(&true.into())))

@@ -580,3 +580,34 @@ fn a_panic_fails_a_tracing_span_that_a_task_keeps_open() {
     drop(job);
     assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
 }
+
+#[test]
+fn a_span_that_is_made_current_by_hand_does_not_hide_a_tracing_span_outside_any_trace() {
+    let host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let outer = info_span!("worker").entered();
+    assert_eq!(host.recorder.visit("job", Inbound::default()).in_scope(tracing::Span::current).id(), outer.id());
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the current span")]
+fn known_issue_a_task_under_a_tracing_span_from_outside_its_visit_stays_in_its_trace() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    let _outer = info_span!("worker").entered();
+    let task = host.recorder.visit("job", Inbound::default()).in_scope(tracing::Span::current);
+    task.in_scope(|| drop(info_span!("work")));
+    assert_eq!(host.drain().tree(), "job\n  work\n", "KNOWN ISSUE: the current span leads to no visit");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a task's panic")]
+fn known_issue_a_consumer_that_survives_the_panic_of_a_task_in_its_span_does_not_fire() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    info_span!("job", otel.kind = "consumer").in_scope(|| {
+        let task = tracing::Span::current();
+        std::thread::spawn(move || task.in_scope(|| panic!("no preview"))).join().unwrap_err();
+    });
+    assert!(host.drain().triggers.is_empty(), "KNOWN ISSUE: a task's panic looks like its consumer's own");
+}

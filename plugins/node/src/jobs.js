@@ -2,7 +2,7 @@
 // Jobs for worker threads and for children that run Node. No context goes with a job, and a pool may send it from another
 // request's context, so no one trace can be given the gap. The process stops vouching for all of them instead.
 
-const { ChildProcess } = require("node:child_process");
+const children = require("node:child_process");
 const threads = require("node:worker_threads");
 const { SpanKind, trace } = require("@opentelemetry/api");
 const { ownWork } = require("./agent.js");
@@ -11,6 +11,7 @@ const { placeOf } = require("./place.js");
 // What the threads of a process share. A request has given a job to a thread, or to a child. A worker has done traceable
 // work that has no parent. So many workers have begun without the plug-in.
 const [THREAD_JOB, CHILD_JOB, ORPHAN, UNWATCHED] = [0, 1, 2, 3];
+const RUNS_NODE = /(^|[\s/"';&|(])(node|nodejs|npm|npx|pnpm|yarn|tsx|ts-node)([\s"']|$)|^\S+\.[cm]?js(\s|$)/;
 const KEY = "backtrail-jobs";
 const inherited = /** @type {Int32Array | undefined} */ (threads.getEnvironmentData(KEY));
 const shared = inherited ?? new Int32Array(new SharedArrayBuffer(16));
@@ -41,12 +42,21 @@ function noteCallsOf(owner, method, sort) {
   Reflect.set(owner, method, new Proxy(Reflect.get(owner, method), noting));
 }
 
+/** @param {unknown[]} words A program or a shell's command, and its arguments. */
+function noteCommand(words) {
+  if (words[0] === process.execPath || RUNS_NODE.test(words.filter((word) => typeof word === "string").join(" "))) noteJob(CHILD_JOB);
+}
+
 function watchChildren() {
+  const { ChildProcess } = children;
+  /** @type {ProxyHandler<() => unknown>} */
+  const noting = { apply: (stock, self, given) => (noteCommand(given.flat()), Reflect.apply(stock, self, given)) };
+  for (const name of ["spawnSync", "execSync", "execFileSync"]) Reflect.set(children, name, new Proxy(Reflect.get(children, name), noting));
   const stockSpawn = Reflect.get(ChildProcess.prototype, "spawn");
-  /** @type {(this: ChildProcess) => unknown} */
+  /** @type {(this: children.ChildProcess) => unknown} */
   const spawn = function () {
     const result = Reflect.apply(stockSpawn, this, arguments);
-    if (this.connected || this.spawnfile === process.execPath || this.spawnfile === "node") noteJob(CHILD_JOB);
+    noteCommand([this.connected ? process.execPath : this.spawnfile, ...this.spawnargs]);
     if (this.connected) noteCallsOf(this, "send", CHILD_JOB);
     return result;
   };

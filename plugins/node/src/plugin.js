@@ -3,7 +3,7 @@
 
 const { SpanKind, diag, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
-const { IDLE_PROCESSOR, keepProviders, onceProviderIsDue } = require("./exporterless.js");
+const { IDLE_PROCESSOR, keepProviders, onceProviderIsDue, retireStandIn } = require("./exporterless.js");
 const { watchGlobals } = require("./globals.js");
 const { watchGrpcHandlers } = require("./grpc.js");
 const { guarded } = require("./guard.js");
@@ -132,6 +132,7 @@ function start() {
   /** @type {(registered: unknown) => void} */
   const onProvider = (registered) => {
     const provider = /** @type {Required<Provider>} */ (registered);
+    retireStandIn(provider);
     if (joined.has(provider)) return;
     if (!provider._activeSpanProcessor) {
       hasUnjoined = true;

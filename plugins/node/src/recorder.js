@@ -161,13 +161,14 @@ class Recorder {
       const release = () => place.isHeld && this.#record(outcome.prolonged(span), place);
       return onClosed(exchange, guarded(release, () => this.#link.countLoss()));
     }
-    if (inner?.span) {
+    if (isEarly && inner) {
       Object.assign(inner, { request: inner, isChild: false });
-      const isEntry = native.isEntry(place.slot);
-      if (isEntry) native.setRole(inner.slot, "entry");
-      if (isEntry && isEarly) native.setRole(place.slot, "span");
-      if (isEarly) giveExchange(inner, exchange);
-      if (isEarly) giveExchange(place, undefined);
+      if (native.isEntry(place.slot)) {
+        native.setRole(inner.slot, "entry");
+        native.setRole(place.slot, "span");
+      }
+      giveExchange(inner, exchange);
+      giveExchange(place, undefined);
     }
     this.#record(span, place);
   }

@@ -142,3 +142,19 @@ test("a propagator that is listed twice makes one call", async () => {
     propagation.inject(trace.setSpan(ROOT_CONTEXT, trace.getTracer("").startSpan("job")), {});`);
   assert.equal(lines.filter((line) => stampOf(line).includes("\ncall ")).length, 1);
 });
+
+test("an SDK without an exporter gives way to the application's own provider", async () => {
+  const { stdout, lines } = await runAlone(`
+    require("../src/register.js");
+    // From API 1.10 on, the version cannot be redefined.
+    require("@opentelemetry/api").diag.setLogger({});
+    Object.defineProperty(globalThis[Symbol.for("opentelemetry.js.api.1")], "version", { configurable: false, writable: false });
+    new (require("@opentelemetry/sdk-node").NodeSDK)({ autoDetectResources: false, spanProcessors: [] }).start();
+    const { trace } = require("@opentelemetry/api");
+    const early = trace.getTracer("early");
+    const printer = { onStart() {}, onEnd: ({ name }) => console.log(name) };
+    new (require("@opentelemetry/sdk-trace-node").NodeTracerProvider)({ spanProcessors: [printer] }).register();
+    early.startActiveSpan("early", (span) => span.end());
+    trace.getTracer("late").startSpan("late").end();`);
+  assert.deepEqual([stdout, lines.flatMap((span) => span.name ?? [])], ["early\nlate\n", ["early", "late"]]);
+});

@@ -139,3 +139,26 @@ test("the pooled and redirected calls of a bundled undici stay in their own requ
     await Promise.all([1, 2, 3].map(() => serving("request", ask)));`);
   assert.equal(stdout, "true\n".repeat(6));
 });
+
+test("a server span that outlasts a finished response is not judged", async () => {
+  const found = await run(`await fetch(await listening((_, response) => serving("request", (request) => {
+    const part = tracer.startSpan("part", { kind: 1 });
+    response.end();
+    request.end();
+    part.setStatus({ code: 2 }).end();
+  })));`);
+  assert.deepEqual(spansIn(found), ["request entry 0", "part span 2"]);
+});
+
+describe("a process whose request runs a command", { concurrency: 3 }, () => {
+  for (const [name, call, vouches] of [
+    ["stops vouching if a shell runs Node", 'exec(process.execPath + " --version")', false],
+    ["stops vouching if it waits for Node", 'execFileSync(process.execPath, ["--version"])', false],
+    ["still vouches if that is another program", 'execSync("true")', true],
+  ]) {
+    test(name, async () => {
+      const { posted } = await run(`serving("request", (request) => (require("node:child_process").${call}, request.end()));`);
+      assert.equal(posted.length === 0, vouches);
+    });
+  }
+});

@@ -5,6 +5,7 @@ import collections
 import contextvars
 import gc
 import multiprocessing.pool
+import os
 import pickle
 import queue
 import subprocess
@@ -270,3 +271,8 @@ def test_a_program_that_a_request_runs_is_related_to_it(sdk):
     with sdk.tracer.start_as_current_span("request"):
         subprocess.run([sys.executable, "-c", SPAWNING.partition("if __name__")[0] + "job()"], check=True, timeout=120)
     assert related(sdk) == [("request", "job")]
+
+
+def test_a_program_gets_the_variables_that_its_preexec_fn_sets(sdk):
+    with sdk.tracer.start_as_current_span("request"):
+        assert subprocess.check_output("echo $A", shell=True, preexec_fn=lambda: os.putenv("A", "7")) == b"7\n"

@@ -50,8 +50,8 @@ def _watch_programs(module: ModuleType) -> None:
 
     @functools.wraps(stock_init)
     def init(process: object, *args: Any, **kwargs: Any) -> None:
-        # The eleventh argument is the environment.
-        if current().is_valid and len(args) <= 10:
+        # The seventh argument is `preexec_fn`, which may change the environment that the child inherits.
+        if current().is_valid and len(args) <= 6 and not (kwargs.get("preexec_fn") and kwargs.get("env") is None):
             given = kwargs.get("env")
             # An environment that the application has made stays as it is, unless it is for a traced program.
             if given is None or any(isinstance(name, str) and name.startswith("OTEL_") for name in given):
