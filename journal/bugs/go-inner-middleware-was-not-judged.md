@@ -12,3 +12,9 @@ Only the first inner server span does so, or one with the same path, since a bat
 **Wrong guess.** That an inner span with a route has `http.route`. otelhttp's only changed its name.
 
 **Test.** `TestAMiddlewareInsideHandlerGivesTheRequestItsRouteAndItsFailure`.
+
+## What the fix broke
+
+Its tester found that the first inner server span failed the request whatever it was: a batch's first part, a primary before its fallback, or a library's span. 15 of 15 answers of 200 fired `failed`.
+An inner span now stands for the request only if it is HTTP's, and its path ends the request's. Its 5xx is not passed on, since the outer span sees one that reaches the client.
+The test is `TestARequestThatSurvivesAnInnerServerSpanHasNotFailed`.

@@ -13,3 +13,8 @@ The status OK on a span also hid these failures and panics, since the SDK keeps 
 **Still open.** `Handler` starts counting after any middleware outside it, so a small response that is late by less than that middleware's time is missed.
 
 **Tests.** `TestAResponsePastTheWriteTimeoutHasFailedOnlyIfItsClientLacksIt`, over HTTP/1 and HTTP/2, and `TestTheStatusOKDoesNotHideAPanic`.
+
+## What the fix broke
+
+Open. Its tester lifted the deadline in a middleware outside `Handler`. Only a flush shows that, so a late response fires `failed` if it is empty or its writer cannot flush, and otherwise loses its `Content-Length`.
+The fix stays, since a lost failure is worse than a needless trace. The known issue is `a_go_deadline_that_is_lifted_outside_handler_fails_no_request`.

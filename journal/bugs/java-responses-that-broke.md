@@ -27,3 +27,8 @@ A Netty stream that its client leaves is an error, as with a stock SDK (`known_i
 **Tests.** Rows of `plugins/cases/test_failures.py`, and `the_jdks_server_passes_no_copied_trail_on_and_fails_a_short_body`.
 
 **Cost.** Two reflective calls for each Tomcat request, a proxy for each asynchronous one, and a tracer for each gRPC call. Not measured.
+
+## A dead callee passed for a client that had left
+
+The tester of this fix broke a response off by calling a callee that was down, and 0 of 6 fired. The JDK's client gives a `ClosedChannelException` as the cause of its `ConnectException`, and that is also what a write to a departed client throws.
+The search of the causes now ends at a `ConnectException`: `aCalleeThatRefusesIsNoClientThatHasLeft`.

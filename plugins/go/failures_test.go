@@ -122,3 +122,56 @@ func TestASpanInAServerThatReadsNoTraceHeadersIsALoss(t *testing.T) {
 		assert.EqualValues(t, losses, agent.spool()[8])
 	}
 }
+
+func TestARequestThatSurvivesAnInnerServerSpanHasNotFailed(t *testing.T) {
+	failing := func(status int) http.Handler {
+		return otelhttp.NewHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			trace.SpanFromContext(r.Context()).SetStatus(codes.Error, "no database")
+			w.WriteHeader(status)
+		}), "")
+	}
+	for name, survive := range map[string]func(*http.Request, trace.Tracer){
+		"batch": func(r *http.Request, _ trace.Tracer) {
+			failing(200).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(r.Context(), http.MethodGet, "/ads", nil))
+		},
+		"fallback": func(r *http.Request, _ trace.Tracer) { failing(503).ServeHTTP(httptest.NewRecorder(), r) },
+		"library": func(r *http.Request, tracer trace.Tracer) {
+			_, span := tracer.Start(r.Context(), "avatar", trace.WithSpanKind(trace.SpanKindServer))
+			span.SetStatus(codes.Error, "no avatar")
+			span.End()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := start(t)
+			handler := Handler(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { survive(r, agent.tracer) }))
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/quote", nil))
+			assert.NotEqual(t, pb.Status_STATUS_CODE_ERROR, agent.last().Status.GetCode())
+		})
+	}
+}
+
+// knownIssue takes a name from docs/known-issues.md, and fails once what it names holds.
+func knownIssue(name string, t *testing.T, holds bool) {
+	assert.False(t, holds, "the known issue %s is mended", name)
+}
+
+func TestKnownIssueOfAHealthPort(t *testing.T) {
+	agent := start(t)
+	rawResponse(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { agent.record(r.Context(), codes.Ok) }))
+	knownIssue("a_probe_of_a_go_server_with_no_handler_is_no_loss", t, agent.spool()[8] == 0)
+}
+
+func TestKnownIssueOfALiftedDeadline(t *testing.T) {
+	const limit = 100 * time.Millisecond
+	agent, traced := start(t), Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(2 * limit) }))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).SetWriteDeadline(time.Time{})
+		traced.ServeHTTP(w, r)
+	}))
+	server.Config.WriteTimeout = limit
+	server.Start()
+	defer server.Close()
+	_, err := fetch(t.Context(), &http.Transport{}, server.URL)
+	require.NoError(t, err)
+	knownIssue("a_go_deadline_that_is_lifted_outside_handler_fails_no_request", t, agent.last().Status.GetCode() != pb.Status_STATUS_CODE_ERROR)
+}

@@ -37,15 +37,14 @@ func (p *Processor) outerOf(ctx context.Context, inner *place) *place {
 	if !found {
 		return nil
 	}
-	outer := request.place
-	outer.visit.mu.Lock()
-	defer outer.visit.mu.Unlock()
-	// A handler may route requests of its own, as for a batch, and survive their failures.
-	if outer.hasInner && textOf(inner.span, "url.path") != textOf(outer.span, "url.path") {
+	// A handler may route requests of its own, as for a batch, and survive their failures. A router may strip a prefix.
+	isHTTP := textOf(inner.span, "http.request.method")+textOf(inner.span, "http.method") != ""
+	request.place.visit.mu.Lock()
+	defer request.place.visit.mu.Unlock()
+	if !isHTTP || !strings.HasSuffix(textOf(request.place.span, "url.path"), textOf(inner.span, "url.path")) {
 		return nil
 	}
-	outer.hasInner = true
-	return outer
+	return request.place
 }
 
 // passName gives the plug-in's own span an inner one's route, and its name if that says more than the method.
@@ -62,9 +61,11 @@ func (p *Processor) passName(inner sdktrace.ReadOnlySpan, outer *place) {
 }
 
 // passOutcome fails the outer span along with an inner one, unless that is judged in a visit of its own.
+// The outer span sees for itself a 5xx that reaches the client, and a fallback may replace one.
 func (p *Processor) passOutcome(span sdktrace.ReadOnlySpan, inner *place) {
 	p.passName(span, inner.outer)
-	if inner.visit == inner.outer.visit && failure.HasFailed(span) {
+	status := textOf(span, "http.response.status_code") + textOf(span, "http.status_code")
+	if inner.visit == inner.outer.visit && failure.HasFailed(span) && !strings.HasPrefix(status, "5") {
 		Request{p, inner.outer}.Fail(textOf(span, "error.type"), span.Status().Description)
 	}
 }
@@ -72,7 +73,7 @@ func (p *Processor) passOutcome(span sdktrace.ReadOnlySpan, inner *place) {
 func textOf(span sdktrace.ReadOnlySpan, key attribute.Key) string {
 	for _, pair := range span.Attributes() {
 		if pair.Key == key {
-			return pair.Value.AsString()
+			return pair.Value.String()
 		}
 	}
 	return ""

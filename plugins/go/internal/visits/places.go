@@ -39,7 +39,6 @@ type place struct {
 	awaited   uint32
 	hasCalled bool
 	dialled   string
-	hasInner  bool
 	// failure replaces a status that does not show it.
 	failure *sdktrace.Status
 	// span gives way to weakSpan and sketch once it has been open for long.

@@ -8,6 +8,7 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.trace.data.DelegatingSpanData;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.data.StatusData;
+import java.net.ConnectException;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -65,6 +66,8 @@ public final class Outcomes {
     static boolean hasClientLeft(Throwable thrown) {
         return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSES)
+                // The JDK's client gives a closed channel as the cause of a callee's refusal.
+                .takeWhile(cause -> !(cause instanceof ConnectException))
                 .map(Throwable::toString)
                 .anyMatch(CLIENT_HAS_LEFT.asPredicate());
     }

@@ -1,0 +1,17 @@
+package backtrail.internal;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.nio.channels.ClosedChannelException;
+import org.junit.jupiter.api.Test;
+
+class OutcomesTest {
+    @Test
+    void aCalleeThatRefusesIsNoClientThatHasLeft() {
+        assertTrue(Outcomes.hasClientLeft(new IOException(new ClosedChannelException())));
+        assertFalse(Outcomes.hasClientLeft(new ConnectException().initCause(new ClosedChannelException())));
+    }
+}
