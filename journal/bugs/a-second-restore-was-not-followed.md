@@ -11,3 +11,6 @@
 **Test.** `coordinators_follow_one_restore_after_another_onto_a_minority_of_their_stores`, which hung before.
 
 Following any cluster in that case would be simpler. But a member that was emptied and bootstrapped by mistake would then take traces while the others were down.
+
+**That fix caused a bug,** which a second tester found. While two nodes of the second restore were down, a restarted coordinator turned to a missed node of the first, for good.
+The name now holds the restore's time too, and no coordinator goes from a later restore to an earlier one. Time only ever bars a move, so a wrong clock stops no node. It can keep a coordinator from following until that restarts.

@@ -17,4 +17,8 @@ The one case that is left is ambiguous: a trial on a dead member that the settin
 | Only the settings count | Running processes keep their old settings, so they still name an abandoned node. |
 | A `--trial` flag | The default would still be unsafe for one of the two uses. |
 
-**Cost.** A restore waits until its nodes have run for a second. One that is wholly on addresses which the old cluster had let go needs a restart of the coordinators, unless those are most of their `--stores`.
+**Cost.** A restore waits until its nodes have run for a second. One that is wholly on addresses which the old cluster had let go needs a restart of the coordinators.
+
+**A second tester** broke the first rule with an outage of 8 s. It let strangers count once the live cluster was silent, so a coordinator that named only the removed machine turned to the trial for good. Strangers now never count.
+A coordinator that *starts* during such an outage cannot tell the trial from a restore. It now leaves the trial when the live cluster is back, but what it stored meanwhile stays there:
+`known_issue_a_coordinator_that_starts_during_an_outage_takes_no_trial_that_its_settings_name`.

@@ -30,14 +30,23 @@ impl ClusterId {
         Self::founded(&[], shards)
     }
 
-    /// Draws the ID of a cluster that is restored from a backup of this one.
-    pub fn restored(self) -> Self {
-        Self { origin: self.origin_of_restores(), name: Some(restored_name(rand::random())), is_closed: true }
+    /// Draws the ID of a cluster that is restored from a backup of this one, at this time.
+    pub fn restored(self, unix_s: u32) -> Self {
+        Self {
+            origin: self.origin_of_restores(),
+            name: Some(restored_name(u64::from(unix_s) << 32 | u64::from(rand::random::<u32>()))),
+            is_closed: true,
+        }
     }
 
     /// Whether a restore made this cluster. Release 0.6.0 did not mark its restores so.
     pub fn is_restored(self) -> bool {
-        self.name.is_some_and(|name| name == restored_name((name >> 32) as u32))
+        self.restored_at().is_some()
+    }
+
+    /// The Unix second of that restore, by its nodes' clocks.
+    pub fn restored_at(self) -> Option<u32> {
+        self.name.filter(|&name| name == restored_name(name)).map(|name| (name >> 32) as u32)
     }
 
     /// Whether this cluster was restored from a backup of `other`, which an operator has thereby given up.
@@ -76,9 +85,11 @@ impl ClusterId {
     }
 }
 
-/// A restored cluster's name shows that it is one: its second half is a hash of its first.
-fn restored_name(random: u32) -> u64 {
-    u64::from(random) << 32 | xxh3_64(&random.to_le_bytes()) >> 32
+/// A restored cluster's name shows that it is one: it has the time, 12 random bits, and a hash of both in its last bits.
+fn restored_name(bits: u64) -> u64 {
+    const HASH_BITS: u32 = 20;
+    let kept = bits >> HASH_BITS;
+    kept << HASH_BITS | xxh3_64(&kept.to_le_bytes()) >> (u64::BITS - HASH_BITS)
 }
 
 impl fmt::Display for ClusterId {

@@ -8,14 +8,14 @@
 //! | --- | --- | --- |
 //! | a store node | its cluster's restore, at an address that it counts on | exits |
 //! | a client | the same | follows |
-//! | a client whose cluster is idle | any restored cluster at work, at such an address | follows |
+//! | a client whose cluster is idle | any later restore at work, at such an address | follows |
+//! | a client of a restored cluster | the backed-up cluster at work, to which all its nodes are strangers | leaves the trial |
 //! | a client | one cluster at most of its seeds, which it counts on, and which outnumber its own live nodes | follows |
-//! | a client whose cluster is idle and silent | one cluster at most of its seeds | follows |
 //! | one without a cluster | one cluster at most of its seeds, or at most of those that are in any | joins |
 //! | one without a cluster | a tie among its seeds, with one restored cluster at work | joins that |
 //! | an empty node whose other seeds are silent | a cluster that [expects](Scene::is_expected_by) it | joins |
 //!
-//! No process takes a cluster that a restore has replaced.
+//! No process takes a cluster that a restore has replaced, or goes from a later restore to an earlier one.
 
 #[cfg(test)]
 mod tests;
@@ -60,7 +60,9 @@ impl<'a> Scene<'a> {
     /// As `layouts`, without the clusters that a restore has replaced.
     fn candidates(&self, is_heard: impl Fn(&Answer) -> bool) -> Vec<&'a Layout> {
         let is_replaced = |layout: &Layout| {
-            self.own.is_some_and(|own| own.cluster.replaces(layout.cluster))
+            let is_earlier =
+                |own: &Layout| layout.cluster.is_restored() && layout.cluster.restored_at() < own.cluster.restored_at();
+            self.own.is_some_and(|own| own.cluster.replaces(layout.cluster) || is_earlier(own))
                 || self.left.contains(&layout.cluster)
                 || self.successor(layout).is_some()
         };
@@ -87,14 +89,21 @@ impl<'a> Scene<'a> {
     pub fn choice(&self) -> Option<&'a Layout> {
         match self.own {
             Some(_) if self.address.is_some() => None,
-            Some(own) => self.successor(own).or_else(|| self.replacement(own)),
+            Some(own) => self.successor(own).or_else(|| self.tried_cluster(own)).or_else(|| self.replacement(own)),
             None => self.choice_of_seeds().or_else(|| self.choice_of_callers()),
         }
     }
 
+    /// The live cluster, if this one is only a trial of its backup. A client that started during an outage may have taken that.
+    fn tried_cluster(&self, own: &Layout) -> Option<&'a Layout> {
+        let mut layouts = self.layouts(|answer| answer.is_led && self.seeds.contains(answer.address));
+        layouts.retain(|live| own.cluster.replaces(live.cluster) && !self.left.contains(&live.cluster));
+        let (live, _) = most_common(&layouts)?;
+        own.members.keys().all(|node| !self.counts_on(live, node)).then_some(live)
+    }
+
     fn replacement(&self, own: &Layout) -> Option<&'a Layout> {
-        let is_gone = self.is_idle && self.own_nodes == 0;
-        let counts = |it: &Answer| self.seeds.contains(it.address) && (is_gone || self.counts_on(own, it.address));
+        let counts = |it: &Answer| self.seeds.contains(it.address) && self.counts_on(own, it.address);
         match most_common(&self.candidates(counts)) {
             Some((layout, nodes)) if 2 * nodes > self.seeds.len() && nodes > self.own_nodes => Some(layout),
             _ => self.sole_restored_at_work(|answer| self.is_idle && self.counts_on(own, answer.address)),

@@ -70,7 +70,7 @@ impl Restore {
         let generations = source.groups.iter().map(|copies| generation_of(copies.last()));
         let latest = generations.fold(Generation::of(old.layout_version), Generation::max);
         layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
-        (layout.cluster, layout.retention) = (old.cluster.restored(), old.retention);
+        (layout.cluster, layout.retention) = (old.cluster.restored((unix_us / 1_000_000) as u32), old.retention);
         (layout.cluster_version, layout.required_version) = (old.required_version, old.required_version);
         Ok(Self { source, nodes, layout, unix_us })
     }

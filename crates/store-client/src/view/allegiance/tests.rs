@@ -9,21 +9,22 @@ fn addresses(letters: &str) -> Vec<String> {
 }
 
 /// - `L` is the live cluster. `a`, `b` and `c` are active, `l` is lost, `x` is abandoned and `r` was removed.
-/// - `T` and `U` were restored from backups of `L`, and `V` from one of `T`.
+/// - `T` was restored from a backup of `L`, then `V` from one of `T`, and then `U` from one of `L`. `X` is a trial of `L` on `x`.
 /// - `N` was made anew.
 fn clusters() -> BTreeMap<char, Layout> {
     let founded = |nodes| {
         let layout = Layout::founding(&addresses(nodes), 1);
         Layout { cluster: layout.cluster.advanced(true).advanced(true), ..layout }
     };
-    let restored = |from: &Layout, nodes| Layout { cluster: from.cluster.restored(), ..founded(nodes) };
+    let restored = |from: &Layout, nodes, at| Layout { cluster: from.cluster.restored(at), ..founded(nodes) };
     let mut live = founded("abclxr");
     live.members.insert("l".into(), Standing::Lost);
     live.abandon("x");
     live.remove("r");
     live.members.remove("r");
-    let first = restored(&live, "a");
-    [('U', restored(&live, "a")), ('V', restored(&first, "a")), ('T', first), ('L', live), ('N', founded("ab"))].into()
+    let (first, last, trial) = (restored(&live, "a", 1), restored(&live, "a", 3), restored(&live, "x", 4));
+    let second = restored(&first, "a", 2);
+    [('L', live), ('T', first), ('V', second), ('U', last), ('X', trial), ('N', founded("ab"))].into()
 }
 
 /// Each word of `heard` is a node and its cluster, which is `-` for none. A `?` after it says that the cluster has no leader.
@@ -94,7 +95,10 @@ fn a_client_follows_every_restore_and_no_trial() {
         ("a trial on former members", 'L', "abc", "aL bL cL lT xT rT", 'L'),
         ("a trial while the live cluster is down", 'L', "abcx", "lT xT", 'L'),
         ("a trial on most of its stale settings", 'L', "axr", "aL? xT rT", 'L'),
-        ("a restore on most of them, with no live node", 'L', "axr", "xT rT", 'T'),
+        ("the same while the live cluster is down", 'L', "axr", "xT rT", 'L'),
+        ("an earlier restore while the later one is down", 'U', "abc", "bT", 'U'),
+        ("an earlier restore on most of its settings", 'U', "abc", "aU bT cT", 'U'),
+        ("the live cluster returns to a client that started beside a trial", 'X', "abcx", "aL bL xX", 'L'),
         ("a store that was made anew", 'L', "abc", "aN bN cL?", 'N'),
         ("a member that was bootstrapped alone", 'L', "abc", "aN", 'L'),
         ("a start beside a trial", '-', "abcx", "aL bL xT", 'L'),
@@ -125,4 +129,11 @@ fn an_empty_node_joins_only_a_cluster_that_it_is_meant_for() {
         let is_unclaimed = |scene: &Scene, _: &dyn Fn(&Layout) -> char| scene.running_claimants().is_empty();
         assert_eq!(judge(Some(address), '-', seeds, heard, is_unclaimed), may_restore, "{case}");
     }
+}
+
+/// It hears just what it would after a restore onto that one node.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: a new coordinator takes a trial")]
+fn known_issue_a_coordinator_that_starts_during_an_outage_takes_no_trial_that_its_settings_name() {
+    assert_eq!(choice(None, '-', "abcx", "xX"), '-', "KNOWN ISSUE: a new coordinator takes a trial");
 }
