@@ -14,6 +14,7 @@
 
 **Fix.** One rule, beside `RELIEVED_AFTER_MS`. A coordinator that does not sync, or hears far fewer hosts than its peers, has no weight, and after 2 s it is relieved.
 The store then gives its watches to an heir, which must have weight, and agents stop counting on its subscriptions.
+Those still kept their pins, so an agent also hangs up after 15 s, as it does on a silent coordinator (`a_coordinator_that_is_cut_from_the_store_keeps_no_pin_for_good`).
 
 **What was not taken.** Relieving every coordinator with no weight would have been simpler. But one that is only slow in a storm has its weight cut and raised every few seconds,
 and each succession reads minutes of its seals. So the store asks why the weight is 0. Agents cannot tell, and offer such a coordinator's pins elsewhere, where their traces have moved anyway.

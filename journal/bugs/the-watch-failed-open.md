@@ -22,4 +22,7 @@ doubts only the seals of the others (`an_heir_doubts_a_goodbye_from_before_its_s
 
 **A wrong guess.** The agent first told late work from other pins by its table of watches. The new test showed that the watch has expired by the time that it matters. The same check had let a host say goodbye with such work.
 
+A quiet coordinator at first never heard that such work had been stored, and doubted its traces at the host's next reboot, however late. It now sends an empty round every 5 s until then (`a_quiet_coordinator_learns_that_a_host_has_stored_its_late_work`).
+Repeating the old round instead was tried first. That pinned a refused trace again each time, for ever, as six of the simulator's seeds showed.
+
 **Cost.** A coordinator that misses a goodbye gives its last minute's traces an `unverified` gap, though the host probably had nothing. Each answer to a roll call has one more field.

@@ -68,3 +68,9 @@ fn no_late_work_is_lost_beside_a_coordinator_that_is_cut_from_the_store() {
 fn no_late_work_is_lost_unseen_while_the_store_is_full() {
     loses_nothing_unseen(FaultKind::FillStore(Class::Manual), 120 * SECOND);
 }
+
+#[test]
+fn a_coordinator_that_is_cut_from_the_store_keeps_no_pin_for_good() {
+    let violations = run(&scenario(1, FaultKind::CutOffStore, NEVER), None, None).violations;
+    assert_eq!(violations.iter().find(|found| found.check == Check::NeverEnds && found.detail.contains("pin")), None);
+}

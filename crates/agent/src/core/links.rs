@@ -40,8 +40,8 @@ pub struct Link {
     pub weight: u8,
     /// Since when it has had none, if it had some on this connection.
     weightless_ms: Option<u64>,
-    /// It has had none for [`RELIEVED_AFTER_MS`], and a live coordinator has some. It may be unable to store or release anything.
-    is_relieved: bool,
+    /// Set once it has had none for [`RELIEVED_AFTER_MS`], while a live coordinator has some. It may be unable to release anything.
+    relieved_ms: Option<u64>,
     /// The version of the last table that came on this connection.
     tier_version: u64,
     pub up: bool,
@@ -240,7 +240,7 @@ impl Links {
 
     /// A subscriber that the pin can count on for its release.
     pub fn live_subscriber(&self, pin: &Pin) -> Option<u16> {
-        let is_fit = |link: &Link| link.is_live() && !link.is_relieved;
+        let is_fit = |link: &Link| link.is_live() && link.relieved_ms.is_none();
         pin.subscriptions.iter().map(|subscription| subscription.link).find(|&link| is_fit(&self[usize::from(link)]))
     }
 
@@ -323,8 +323,11 @@ impl Agent {
         for link in self.links.iter_mut().filter(|link| link.up) {
             let due_ms = link.weightless_ms.unwrap_or(link.up_since_ms) + RELIEVED_AFTER_MS;
             let is_relieved = has_relief && link.weight == 0 && due_ms <= self.now.ms;
-            if std::mem::replace(&mut link.is_relieved, is_relieved) != is_relieved && link.outstanding > 0 {
-                self.pins.touch_all();
+            if link.relieved_ms.is_some() != is_relieved {
+                link.relieved_ms = is_relieved.then_some(self.now.ms);
+                if link.outstanding > 0 {
+                    self.pins.touch_all();
+                }
             }
         }
     }
@@ -398,6 +401,12 @@ impl Agent {
     pub fn silent_for_ms(&self, link: usize) -> Option<u64> {
         let link = &self.links[link];
         link.silent_ms.filter(|_| link.up).map(|since_ms| self.now.ms.saturating_sub(since_ms))
+    }
+
+    /// The same, or how long a relieved coordinator has kept pins here.
+    pub fn useless_for_ms(&self, link: usize) -> Option<u64> {
+        let relieved_ms = self.links[link].relieved_ms.filter(|_| self.links[link].outstanding > 0);
+        self.silent_for_ms(link).or(relieved_ms.map(|since_ms| self.now.ms.saturating_sub(since_ms)))
     }
 
     /// Says whether the link has output that its socket has not taken. Returns whether that frees records to be sent.

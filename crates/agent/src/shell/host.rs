@@ -223,9 +223,9 @@ impl Host {
         self.chores_ms = now.ms + CHORES_MS;
         self.mesh.links.retain(|link| {
             let place = self.agent.link_to(link.id);
-            let is_given_up = self.agent.silent_for_ms(place) > Some(LONGEST_SILENCE_MS);
+            let is_given_up = self.agent.useless_for_ms(place) > Some(LONGEST_SILENCE_MS);
             if is_given_up {
-                throttled!(warn, coordinator = %link.name, "hanging up on a silent coordinator");
+                throttled!(warn, coordinator = %link.name, "hanging up on a silent coordinator, or one that is cut off");
                 self.agent.link_down(now, place);
             }
             !is_given_up

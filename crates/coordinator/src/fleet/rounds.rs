@@ -349,6 +349,10 @@ impl Rounds {
         }
         self.end_watches(fleet, now);
         self.look_again(fleet, now);
+        if self.awaits_late_work(fleet, now) {
+            // This brings an empty round.
+            self.unasked.get_or_insert((now, Vec::new(), Vec::new()));
+        }
         let oldest = |host: &Host| {
             let unanswered = host.link.iter().flat_map(|link| &link.rounds).map(|sent| sent.number);
             let owed = unanswered.chain(host.rounds_unsent.first().copied()).chain(host.watching.oldest_round());

@@ -206,3 +206,15 @@ fn a_pool_that_comes_and_goes_while_the_store_is_away_is_registered_before_its_g
     list(&mut rig, 3, |entry| assert_eq!(entry.info.epoch, Epoch(2)));
     assert_eq!(rig.settled_goodbyes.last().unwrap().0.epoch, Epoch(2));
 }
+
+#[test]
+fn a_quiet_coordinator_learns_that_a_host_has_stored_its_late_work() {
+    let mut rig = watched_by(false);
+    rig.hosts[3].unstored_ms = Some(rig.now_ms);
+    rig.run(80_000);
+    rig.hosts[3].unstored_ms = None;
+    rig.run(10_000);
+    rig.lose_pool(3);
+    rig.run(5000);
+    assert_eq!(rig.verdicts(), ["2 spans"]);
+}

@@ -60,7 +60,7 @@ impl World<'_> {
         self.observe_agent(host);
         for coordinator in 0..self.scenario.coordinators {
             let agent = self.hosts[host].agent.as_mut().expect("it is running");
-            let is_given_up = agent.silent_for_ms(coordinator).is_some_and(|silent_ms| silent_ms > HANG_UP_MS);
+            let is_given_up = agent.useless_for_ms(coordinator) > Some(HANG_UP_MS);
             let messages = std::mem::take(agent.output(coordinator));
             let Some(link) = self.routes[host][coordinator].link else { continue };
             if !messages.is_empty() {
