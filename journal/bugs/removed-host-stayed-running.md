@@ -8,4 +8,6 @@
 
 **Fix.** It is news that a host which is out of the roster is no longer `running`. A host that expires by its silence has such traces judged again too. A mere silence is still no news, or each stall would make two revisions.
 
-**Test.** `a_hung_visit_stops_running_once_its_dead_host_is_removed`.
+A tester of the fix showed that it missed an heir. That judged the trace while the host was silent, found no running visit, and so did not judge it again at the removal. A verdict that is dropped now remembers the stored gap's pool.
+
+**Tests.** `a_hung_visit_stops_running_once_its_dead_host_is_removed`, `an_heir_that_finds_a_hung_visits_host_silent_still_notices_its_removal`.

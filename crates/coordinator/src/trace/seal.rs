@@ -156,6 +156,14 @@ impl Collection {
             (sealed.absent, sealed.awaits_export_until) = (Vec::new(), None);
         }
         let is_news = self.has_news() || (is_fresh && self.has_news_in(&verdict, &gaps, &common.fleet));
+        if !is_news {
+            // The stored gaps stay, though this verdict may have found a running host silent.
+            let running = self.stored_gaps().iter().filter(|gap| gap.reason == GapReason::Running);
+            let hosts = running.filter_map(|gap| common.fleet.get(HostId::of(gap.host.as_deref()?)));
+            sealed.running.extend(hosts.filter(|it| it.departure.is_none()).map(|it| Crumb::new(it.id, it.info.epoch)));
+            sealed.running.sort_unstable_by_key(|pool| pool.host);
+            sealed.running.dedup();
+        }
         // No end of a visit will bring these hosts back, so their own late offers must.
         let is_unfinished = |found: &&Finding| match is_news {
             true => found.gap.reason == GapReason::Running && found.running.is_none(),

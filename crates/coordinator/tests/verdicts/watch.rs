@@ -312,6 +312,22 @@ fn a_hung_visit_stops_running_once_its_dead_host_is_removed() {
 }
 
 #[test]
+fn an_heir_that_finds_a_hung_visits_host_silent_still_notices_its_removal() {
+    let mut rig = Rig::new(4);
+    let entry = rig.begin(0, 0, "");
+    rig.call(entry, 1, Via::Dialled);
+    rig.end(&[entry], 0);
+    rig.collect(0, 20_000);
+    rig.kill(1);
+    rig.replace_coordinator();
+    rig.inherit(&[]);
+    rig.run(30_000);
+    rig.list_as_departed(1, true);
+    rig.run(10_000);
+    assert_eq!(rig.verdicts().pop().unwrap(), "2 spans, host-1 unreachable");
+}
+
+#[test]
 fn a_host_that_leaves_during_the_watch_is_in_doubt_only_if_it_has_dropped_records() {
     for (has_dropped, revisions) in [(false, 1), (true, 2)] {
         let mut rig = Rig::new(4);
