@@ -32,12 +32,9 @@ fn is_parent_remote(span: &[u8]) -> Option<bool> {
     })
 }
 
-/// Whether a stock SDK's server span has its parent in the same process, as a framework's has under an HTTP library's.
+/// Whether a stock SDK's span has its parent in the same process, as a framework's has under an HTTP library's.
 pub fn is_nested(header: &Header, head: &SpanHead<'_>, span: &[u8]) -> bool {
-    header.visit == LOOSE_VISIT
-        && u64::from(head.kind) == KIND_SERVER
-        && head.parent != 0
-        && is_parent_remote(span) == Some(false)
+    header.visit == LOOSE_VISIT && head.parent != 0 && is_parent_remote(span) == Some(false)
 }
 
 /// What a visit, or a span with [`flag::TOP`], is to its service.

@@ -1,4 +1,4 @@
-//! The requests that the rates have just counted, so that one with several server spans counts once and fails once.
+//! The requests that the rates have just counted, so that one with several spans counts once and fails once.
 
 use backtrail_model::outcome::{KIND_CONSUMER, KIND_SERVER};
 use backtrail_model::proto::SpanHead;
@@ -24,13 +24,13 @@ impl Default for RecentRequests {
 
 impl RecentRequests {
     /// Under a plug-in, a second span with the request's role is a child that has outlasted the first. A stock SDK's
-    /// [nested](backtrail_rules::is_nested) span comes before its parent, which is the same request only if it is a server's too.
+    /// [nested](backtrail_rules::is_nested) span comes before its parent, which is the same request only if it is of the same kind.
     #[inline]
     pub fn note(&mut self, header: &Header, head: &SpanHead<'_>, is_nested: bool, has_failed: bool) -> News {
         let [own, parent] =
             [head.id, head.parent].map(|id| header.trace.spread(id ^ header.visit.rotate_left(32)) >> 1);
         let (sought, noted) = match (header.visit, u64::from(head.kind)) {
-            (LOOSE_VISIT, KIND_SERVER) => (own, is_nested.then_some(parent)),
+            (LOOSE_VISIT, kind @ (KIND_SERVER | KIND_CONSUMER)) => (own ^ kind, is_nested.then_some(parent ^ kind)),
             (LOOSE_VISIT, _) | (_, KIND_CONSUMER) => return News { is_request: true, is_failure: has_failed },
             _ => (parent, Some(own)),
         };
@@ -39,7 +39,9 @@ impl RecentRequests {
         let had_failed = is_known && *place & 1 != 0;
         *place |= u64::from(is_known && has_failed);
         if let Some(noted) = noted {
-            self.0[noted as usize % PLACES] = noted << 1 | u64::from(has_failed || had_failed);
+            let place = &mut self.0[noted as usize % PLACES];
+            let has_failed_sibling = *place == noted << 1 | 1;
+            *place = noted << 1 | u64::from(has_failed || had_failed || has_failed_sibling);
         }
         News { is_request: !is_known, is_failure: has_failed && !had_failed }
     }

@@ -204,6 +204,24 @@ fn a_stock_request_that_several_instrumentations_give_a_server_span_counts_once(
 }
 
 #[test]
+fn a_stock_span_that_receives_messages_adds_nothing_to_those_inside_it() {
+    let report = report_of(|rig| {
+        for (flags, id, parent) in [(flag::FAILED, 2, 1), (0, 3, 1), (flag::FAILED, 1, 0)] {
+            rig.record(&[record(1, 0, ENTRY | flags, Body::Span(&quote(id, CONSUMER, (parent, LOCAL), &[])))]);
+        }
+    });
+    assert_eq!(counted(&report), [(2, 1); 2]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: each consumer")]
+fn known_issue_a_message_that_is_received_and_then_processed_counts_once() {
+    let spans = [quote(INSIDE, CONSUMER, (0, LOCAL), &[]), quote(2, CONSUMER, (INSIDE, LOCAL), &[])];
+    let report = report_of(|rig| rig.record(&spans.map(|span| record(1, 1, ENTRY, Body::Span(&span)))));
+    assert_eq!(counted(&report), [(1, 0); 2], "KNOWN ISSUE: each consumer span counts for its service");
+}
+
+#[test]
 #[should_panic(expected = "KNOWN ISSUE: without its trail")]
 fn known_issue_a_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
     let call = record(1, 1, ENTRY, Body::Span(&quote(2, SERVER, (INSIDE, REMOTE), HTTP)));
