@@ -11,3 +11,5 @@ A log that lacks its start gets a base there, since stand-ins for it could numbe
 A read that merely fails, as with too many open files, now fails the restore and gives up no entry.
 
 **Test.** The three in `crates/store/tests/cluster/damaged_backups.rs`. None has a failing read, or a body or chunk in a lost start.
+
+A second tester found that the first fix still dropped a segment if *every* copy lacked its start, since it then began where the longest log does. It now begins with the earliest copy.

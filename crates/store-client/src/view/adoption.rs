@@ -63,8 +63,15 @@ impl View {
     }
 
     /// Whether a restore has replaced this process's cluster.
+    ///
+    /// With no leader, its layout may be old. So it waits for any member that may yet answer, and show the restore to be a trial.
     pub fn is_replaced(&self) -> bool {
-        self.with_scene(|scene| scene.successor(scene.own?).map(drop)).is_some()
+        let may_yet_answer = |member: &String| {
+            let seen = self.peer(member).seen();
+            seen.fresh().is_none() && seen.refused.is_none()
+        };
+        let is_current = |own: &&Layout| self.leader(own.fleet_group()).is_some() || !own.active().any(may_yet_answer);
+        self.with_scene(|scene| scene.successor(scene.own.filter(is_current)?).map(drop)).is_some()
     }
 
     /// See [`Scene::running_claimants`].

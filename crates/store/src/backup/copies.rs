@@ -67,6 +67,15 @@ impl Copies {
         self.all.iter().filter(|copy| !copy.lacks_start).find(reaches)
     }
 
+    /// That copy, or else the one whose entries begin first.
+    fn earliest(&self) -> Option<&ReadOnlyLog> {
+        self.with_start().or_else(|| {
+            let longest = self.all.first()?;
+            let others = self.all.iter().filter(|copy| self.agrees(copy, longest.log.first() - 1));
+            [longest].into_iter().chain(others).min_by_key(|copy| copy.log.first())
+        })
+    }
+
     /// Whether the copy's entries up to this position are those that the longest log has or had.
     fn agrees(&self, copy: &ReadOnlyLog, position: u64) -> bool {
         let longest = &self.all[0];
@@ -81,7 +90,7 @@ impl Copies {
     /// A group without a log gets a base too, since position zero cannot hold the entry that notes a loss.
     pub fn base(&self) -> Base {
         let empty = || Base { last: Some(log_id(0, 0, 0)), ..Base::default() };
-        self.with_start().or(self.all.first()).map_or_else(empty, |copy| copy.log.base())
+        self.earliest().map_or_else(empty, |copy| copy.log.base())
     }
 
     /// At least one entry from `position` on. A read that merely fails is an error, and gives up no entry.
@@ -95,7 +104,7 @@ impl Copies {
                 Err(error) => is_unreadable |= matches!(error, ReadError::Unreadable(_)),
             }
         }
-        let holders = self.all.first().into_iter().chain(self.with_start());
+        let holders = self.all.first().into_iter().chain(self.earliest());
         match holders.filter(|_| !is_unreadable).find_map(|copy| copy.log.stand_in(copy.log.log_id(position)?)) {
             Some(rest) => Ok(Read::Damaged(rest)),
             None => bail!("cannot read entry {position}: check the disk, and try again"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use backtrail_store::admin::Action;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, copy, until};
 
 /// Every process polls every other four times in this time.
 const POLLS: Duration = Duration::from_secs(1);
@@ -39,6 +39,11 @@ async fn a_trial_on_a_former_members_machine_leaves_the_live_cluster_and_its_coo
     let mut cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
     writer.store(5).await;
+    let old = cluster.dir.path().join("old");
+    cluster.stop(1).await;
+    copy(&cluster.data(1), &old);
+    cluster.run(1);
+    cluster.settle().await;
     let (backup, trial) = (cluster.back_up().await, [2, cluster.add()]);
     cluster.crash(2).await;
     cluster.start_empty_in_turn(&trial).await;
@@ -54,6 +59,15 @@ async fn a_trial_on_a_former_members_machine_leaves_the_live_cluster_and_its_coo
     cluster.restore_on(&trial, &backup).await.unwrap();
     sleep(POLLS).await;
     assert!(!cluster.has_ended(0) && !cluster.has_ended(1));
+
+    // A member that has missed the abandon hears the trial first.
+    cluster.crash(1).await;
+    copy(&old, &cluster.data(1));
+    cluster.cut(0, true);
+    cluster.run(1);
+    sleep(POLLS).await;
+    assert!(!cluster.has_ended(1));
+    cluster.cut(0, false);
     writer.store(5).await;
     cluster.check(&[0, 1], &writer.stored).await;
 }
