@@ -18,7 +18,7 @@ use crate::cluster_id::ClusterId;
 use crate::generation::Generation;
 use crate::layout::{Layout, REPLICAS, Standing};
 use crate::membership::{Contact, Hearsay, Member, Peers, Saved};
-use crate::raft::{Group, Note};
+use crate::raft::{Group, LogId, Note, log_id};
 use crate::replica::Replica;
 use crate::zones::Zones;
 use crate::{blocking, unavailable};
@@ -86,6 +86,12 @@ impl Context {
         *self.members.member.lock() = Member::with_folder(&self.address, saved, &layout, peers);
         *self.view.sightings.lock() = sightings;
         self.view.offer(&layout);
+    }
+
+    /// The last entry that this node or a coordinator saw the group commit, and when this node learned of it.
+    pub fn seen_commit(&self, group: Group) -> Option<(LogId, Instant)> {
+        let (commit, learned) = self.view.commits.lock().of(group)?;
+        Some((log_id(commit.term, commit.leader, commit.position), learned))
     }
 
     pub(super) fn take_hearsay(&self, hearsay: Hearsay) {

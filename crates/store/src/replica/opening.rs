@@ -70,7 +70,9 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
             return Some(());
         }
         let read = dir.clone();
-        let mark = blocking(move || Log::mark(&read)).await.ok().flatten()?;
+        // A replica has no mark in its first second. What was seen of its leader lags no more than a mark does.
+        let seen = context.seen_commit(group).map(|(commit, _)| commit);
+        let mark = blocking(move || Log::mark(&read)).await.ok().flatten().max(seen)?;
         is_awaited_by_two(context, group, mark).then_some(())?;
     }
     blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;

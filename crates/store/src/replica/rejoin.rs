@@ -75,15 +75,9 @@ impl Replica {
         }
     }
 
-    /// The last entry that this node or a coordinator saw the group commit, and when this node learned of it.
-    fn seen_commit(&self) -> Option<(LogId, Instant)> {
-        let (commit, learned) = self.context.view.commits.lock().of(self.group)?;
-        Some((log_id(commit.term, commit.leader, commit.position), learned))
-    }
-
     /// A commit that one of the logs must have, or else the group has lost entries. They were `heard` since `opened`.
     fn commit_to_account_for(&self, opened: Instant, heard: &BTreeMap<u64, Testimony>) -> Option<LogId> {
-        let (commit, learned) = self.seen_commit()?;
+        let (commit, learned) = self.context.seen_commit(self.group)?;
         let runs =
             |status: &Status| status.replica(self.group).is_some_and(|it| it.is_running && it.last_term.is_some());
         let is_at_rest = !self.is_running() && !self.context.view.live().iter().any(|(_, status)| runs(status));
@@ -95,7 +89,8 @@ impl Replica {
 
     /// This replica backs no candidate whose log ends before this. A voter that has forgotten a commit might elect one.
     pub(super) fn least_backed(&self) -> Option<LogId> {
-        let (seen, joined) = (self.seen_commit().map(|(commit, _)| commit), *self.joined.generation.lock());
+        let (seen, joined) =
+            (self.context.seen_commit(self.group).map(|(commit, _)| commit), *self.joined.generation.lock());
         seen.filter(|_| generation_of(seen) == joined).max(*self.floor.lock())
     }
 

@@ -294,6 +294,17 @@ async fn nodes_that_all_restart_do_not_wait_for_ever_for_one_that_cannot_read_a_
     cluster.check(&[0], &writer.stored).await;
 }
 
+#[tokio::test]
+async fn a_coordinators_word_stands_in_for_the_mark_of_a_replica_that_cannot_read_its_log() {
+    let (mut cluster, writer) = six_packs(3).await;
+    cluster.crash_together(&[0, 1, 2]).await;
+    std::fs::remove_file(cluster.data(0).join("group-0/committed")).ok();
+    ruin(&cluster, 0);
+    (0..3).for_each(|node| cluster.run(node));
+    cluster.settle().await;
+    cluster.check(&[0], &writer.stored).await;
+}
+
 /// The two others have disks from before the last traces, as one that was restored and one that lagged would.
 #[tokio::test]
 async fn a_replica_that_can_read_neither_its_log_nor_its_mark_keeps_them_beside_two_voters() {

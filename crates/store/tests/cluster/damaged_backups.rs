@@ -88,8 +88,9 @@ async fn copies_that_each_lack_other_segments_are_restored_whole() {
         cluster.restore(&order.map(|node| copies[node].clone())).await;
         cluster.check(&[0], &stored).await;
     }
-    // No copy has its start now, but the second has lost only the entry that founded its group.
-    std::fs::remove_file(&segments(&copies[1])[0]).unwrap();
+    // No copy has its start now, but the second has lost only its base.
+    let founding = segments(&copies[1]).into_iter().filter(|segment| *segment < second[0]);
+    founding.chain([copies[1].join("group-0/base")]).for_each(|file| _ = std::fs::remove_file(file));
     cluster.empty(&[0]).await;
     cluster.try_restore(&copies, true).await.unwrap();
     cluster.check(&[0], &stored).await;

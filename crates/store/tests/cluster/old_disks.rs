@@ -329,7 +329,7 @@ async fn a_copy_from_when_the_others_were_abandoned_waits_for_them_until_they_ar
     // With no coordinator that has seen it at work, only its settings can tell it from a volume that was rolled back.
     cluster.stop(0).await;
     cluster.stores[0].config.peers.clear();
-    cluster.run(0);
     writer = writer.restarted(&cluster);
+    cluster.run(0);
     writer.store(5).await;
 }
