@@ -86,7 +86,7 @@ impl Builder {
                     let is_stock_call = header.visit == LOOSE_VISIT && head.kind == CLIENT;
                     if is_stock_call && failure.is_none() && Callee::has_answered(span) == Some(false) {
                         let callee = Callee::of(span, redactor).name;
-                        self.digest.calls.push(Call { key: Call::WITHOUT_STATUS, span: head.id, callee });
+                        self.digest.calls.push(Call::without_status(head.id, callee));
                     }
                     self.add_node(
                         header.flags,

@@ -193,7 +193,8 @@ impl<'a> Inquiry<'a> {
     /// call's span, so this looks for an unanswered call that ended in the span's last tenth. After a timeout, unwinding may
     /// take as long as the call. The loser of a hedge is no such call: its caller had an answer, and failed for another reason.
     ///
-    /// The call explains the failure if it took half of the span's time, counted from its first try. A quarter is enough if
+    /// The call explains the failure if it took half of the span's time, counted from its first try and less any other work.
+    /// A quarter is enough if
     /// the span's error gives no reason of its own. A call that merely lacks a status explains only a timeout.
     fn abandoned_callee(&self, failed: &Node) -> Option<Abandoned> {
         let failure = failed.failure.as_deref()?;
@@ -201,7 +202,12 @@ impl<'a> Inquiry<'a> {
         let is_call = |call: &&Node| call.is(role::CALLS) && !call.is(role::TOP) && call.is_part_of(failed);
         let was_outrun =
             |call: &Node| self.nodes().iter().any(|twin| twin.may_have_outrun(call) && self.digest.is_answered(twin));
-        let without_status = |call: &Node| self.digest.unanswered(call).next().and_then(|_| self.callee(call, None));
+        let without_status = |call: &Node| {
+            let callees = &self.nodes()[node::children(self.nodes(), call.id)];
+            let has_ended = |it: &Node| !it.is_running() && it.failure.is_none() && it.duration_ns < call.duration_ns;
+            self.digest.unanswered(call).next().filter(|_| !callees.iter().any(has_ended))?;
+            self.callee(call, None)
+        };
         let calls = self.nodes().iter().filter(is_call);
         let calls = calls.filter_map(|call| Some((call, self.missing_callee(call).or_else(|| without_status(call))?)));
         let given_up = Vec::from_iter(calls.filter(|(call, _)| !self.has_had_answer(call) && !was_outrun(call)));
@@ -211,7 +217,15 @@ impl<'a> Inquiry<'a> {
         };
         let waited_ns = |(call, callee): &&(&Node, Site)| {
             let tries = given_up.iter().filter(|(other, its)| other.name == call.name && its.service == callee.service);
-            tries.map(|(other, _)| call.end_unix_ns().saturating_sub(other.start_unix_ns)).max()
+            let (first, _) = tries.min_by_key(|(other, _)| other.start_unix_ns)?;
+            let is_between = |it: &&Node| {
+                it.name != call.name
+                    && it.start_unix_ns >= first.end_unix_ns()
+                    && it.end_unix_ns() <= call.start_unix_ns
+            };
+            let other_work = self.nodes()[node::children(self.nodes(), failed.id)].iter().filter(is_between);
+            let whole_ns = call.end_unix_ns().saturating_sub(first.start_unix_ns);
+            Some(other_work.fold(whole_ns, |left, it| left.saturating_sub(it.duration_ns)).max(call.duration_ns))
         };
         let longest @ (call, callee) = given_up.iter().filter(was_last).max_by_key(waited_ns)?;
         let has_own_reason = !failure.is_bare() && !failure.reports_a_call() && !is_timeout();

@@ -90,6 +90,21 @@ impl Call {
     /// The key of a stock SDK's HTTP request that ended with neither a status nor an error. It was most likely cancelled, but a
     /// span that was made by hand looks the same.
     const WITHOUT_STATUS: u32 = u32::MAX;
+
+    /// Digests have no version, and 0.6.0 takes any call of a span for unanswered. It finds no span with the inverted ID.
+    fn without_status(span: u64, callee: Text) -> Self {
+        Self { key: Self::WITHOUT_STATUS, span: !span, callee }
+    }
+
+    fn caller(&self) -> u64 {
+        if self.key == Self::WITHOUT_STATUS { !self.span } else { self.span }
+    }
+}
+
+#[test]
+fn a_reader_that_lacks_calls_without_status_does_not_find_their_span() {
+    let call = Call::without_status(7, Text::default());
+    assert!(call.span != 7 && call.caller() == 7);
 }
 
 impl Digest {
@@ -178,6 +193,6 @@ impl Digest {
     /// reply, so a reply that was once seen decides.
     fn unanswered(&self, caller: &Node) -> impl Iterator<Item = &Call> {
         let calls = if caller.is(role::ANSWERED) { &[] } else { &self.calls[..] };
-        calls.iter().filter(move |call| call.span == caller.id && !self.replies.contains(&call.key))
+        calls.iter().filter(move |call| call.caller() == caller.id && !self.replies.contains(&call.key))
     }
 }

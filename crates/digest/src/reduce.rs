@@ -242,7 +242,7 @@ impl Digest {
     fn limit_calls(&mut self, count: usize) {
         if self.calls.len() > count {
             self.calls.sort_by_cached_key(|call| {
-                let spans = self.nodes.iter().filter(|node| node.id == call.span);
+                let spans = self.nodes.iter().filter(|node| node.id == call.caller());
                 Reverse(spans.map(|span| span.failure.is_some()).max())
             });
             self.calls.truncate(count);

@@ -170,6 +170,7 @@ async fn a_baselines_requests_that_are_as_slow_as_the_flagged_ones_are_not_usual
         let (host, duration_ns) = if trace <= 40 { ("b", 900_000_000) } else { ("a", 20_000_000) };
         let mut seal = request(trace, host, "GB", "lookup");
         (seal.triggers[0].class, seal.headline.duration_ns) = (Class::Slow, duration_ns);
+        seal.triggers[0].cause.rule = "slow".into();
         seal.triggers[0].cause.threshold_ns = Some(50_000_000);
         if trace > 20 {
             seal.triggers[0].cause = Cause { rule: Cause::baseline_rule("search"), ..Cause::default() };
@@ -179,6 +180,23 @@ async fn a_baselines_requests_that_are_as_slow_as_the_flagged_ones_are_not_usual
     node.put(&Vec::from_iter((1..=80).map(timed)));
     let found = node.ok("/api/v1/breakdown?class=slow").await;
     assert_eq!(pairs(&found["distinctive"], ["value", "usual_share"]), json!([["b", 0.0]]));
+}
+
+#[tokio::test]
+async fn a_baseline_stays_whole_beside_traces_that_a_rule_flagged_for_an_inner_span() {
+    let node = Node::start().await;
+    let timed = |trace: u64| {
+        let (country, duration_ns) = if trace.is_multiple_of(10) { ("NO", 20_000_000) } else { ("GB", 100_000_000) };
+        let mut seal = request(trace, "a", country, "lookup");
+        (seal.triggers[0].class, seal.headline.duration_ns) = (Class::Slow, duration_ns);
+        seal.triggers[0].cause = match trace {
+            ..=100 => Cause { rule: "lookup".into(), threshold_ns: Some(5_000_000), ..Cause::default() },
+            _ => Cause { rule: Cause::baseline_rule("search"), ..Cause::default() },
+        };
+        seal
+    };
+    node.put(&Vec::from_iter((1..=400).map(timed)));
+    assert_eq!(node.ok("/api/v1/breakdown?class=slow").await["distinctive"], json!([]));
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ export function keepPanel(query) {
     (name) => query.get(name) || undefined,
   );
   const attributes = [...query.getAll("attribute"), host && `host.name==${host}`].filter(Boolean);
-  if (!(service || operation || duration || attributes.length)) return false;
+  if (!(service || operation || shortest || attributes.length)) return false;
   const untestable = new Set(
     [...query].filter(([name, value]) => value && !HOST_FILTERS.includes(name)).map(([name]) => name),
   );

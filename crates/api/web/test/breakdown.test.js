@@ -77,6 +77,10 @@ test("a search of the hosts keeps to the range of time, and ignores no filter", 
   await page.click(".keep a");
   await page.getByText("Search the hosts").click();
   await shows(".keep a", id);
+
+  await page.goto(`${site}/?start=1h`);
+  await page.locator("tr:has(.example)").first().waitFor();
+  assert.equal(await page.getByText("Search the hosts").count(), 0);
 });
 
 test("changes in latency are those since the range's start, however long ago that is", async () => {

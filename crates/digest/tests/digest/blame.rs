@@ -86,3 +86,16 @@ fn a_stock_sdks_request_with_no_status_explains_only_a_timeout() {
     kept(Class::Slow, "routing", "route", server("routing", "route", 0, 203).over([get()]))
         .blames(Basis::Wait, "routing GET: ");
 }
+
+#[test]
+fn other_work_between_two_tries_is_no_time_spent_waiting() {
+    route("HTTP 504", 1003, [cancelled(1, 11), inner("SELECT", 11, 991), cancelled(991, 1001)])
+        .counted_only()
+        .blames(Basis::Failure, "routing route: HTTP 504");
+}
+
+#[test]
+fn a_request_with_no_status_was_answered_if_its_callee_ended_within_it() {
+    let get = client("GET", 1, 201).with("http.method", "GET").over([server("depots", "find", 5, 150)]);
+    route("HTTP 504", 300, [get]).stock_only().blames(Basis::Failure, "routing route: HTTP 504");
+}

@@ -83,6 +83,7 @@ struct Request {
     /// The service and the operation.
     entry: (Text, Text),
     took_ns: u64,
+    /// The request itself passed its threshold. A rule may have flagged it for any inner span.
     is_slow: bool,
     is_cause_approximate: bool,
 }
@@ -93,7 +94,8 @@ impl Request {
         Self {
             entry: (headline.service.clone(), headline.operation.clone()),
             took_ns: headline.duration_ns,
-            is_slow: opened.outline.class == Category::Slow,
+            is_slow: opened.outline.class == Category::Slow
+                && opened.evidence.triggers.iter().any(|it| ["", "slow"].contains(&&*it.cause.rule)),
             is_cause_approximate: headline.is_cause_approximate,
         }
     }
