@@ -11,3 +11,5 @@
 **Two traps.** Counting every `crash` trigger would count twice a request that had been answered, and whose visit a background span kept open. And a visit may begin as `GET` and get its route later, so its first name would leave the route's point short and complete. A name that no counted request has had therefore goes among the other operations, which marks each operation's point as `unattributed`.
 
 **Test.** `the_requests_that_a_dead_process_was_serving_count_as_failed` and `a_death_that_leaves_a_visit_unexplained_leaves_its_interval_not_whole`.
+
+**Still open.** A later tester showed that a death after the response, as in a background task, fires `crash` and counts as no failure.

@@ -269,3 +269,14 @@ fn a_host_that_leaves_reports_its_last_requests() {
     let reports = Vec::from_iter(rig.sent_reports().iter().map(|report| (counted(report)[0].0, report.is_whole)));
     assert_eq!(reports, [(1, false); 2 * LINKS]);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: its span has been counted")]
+fn known_issue_a_crash_after_the_response_counts_as_a_failure() {
+    let report = report_of(|rig| {
+        rig.record(&[begun(1, flag::ENTRY, b"", b"quote"), record(1, 1, ENTRY, Body::Span(&request("quote", 1, &[])))]);
+        rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
+        assert_eq!(rig.counts(Class::Error).fired, 1);
+    });
+    assert_eq!(counted(&report), [(1, 1); 2], "KNOWN ISSUE: its span has been counted as a success");
+}

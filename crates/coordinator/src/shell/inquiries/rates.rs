@@ -247,3 +247,15 @@ fn known_issue_a_host_that_is_first_heard_of_after_minutes_is_named_for_all_of_t
     let is_amended = listing.slices.iter().any(|&(period, reports)| period.start_unix_ms == 100_000 && reports > 1);
     assert!(is_amended, "KNOWN ISSUE: the slice is forgotten, so store nodes keep a version that lacks the host");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: the roster")]
+fn known_issue_a_host_that_returns_unheard_is_named_from_its_return() {
+    let (mut sums, staying) = (Sums::new(7), member("a", None, None));
+    for (unix_ms, host) in [(111_000, member("b", None, Some(50_000))), (121_000, member("b", Some(95_000), None))] {
+        sums.set_time(unix_ms);
+        sums.set_fleet(vec![staying.clone(), host], Vec::new());
+    }
+    let expected = sums.intervals[&100_000].expected.as_ref().unwrap();
+    assert!(expected.contains_key(&HostId::of("b")), "KNOWN ISSUE: the roster of that time had it as gone");
+}
