@@ -167,6 +167,15 @@ fn an_incident_that_begins_seconds_after_an_operations_first_request_does_not_mo
 }
 
 #[test]
+#[should_panic(expected = "KNOWN ISSUE: healthy requests are still flagged")]
+fn known_issue_an_operation_whose_first_seconds_are_quick_soon_has_a_true_threshold() {
+    let (mut fleet, mut rng) = warm_fleet(2, 15, 10);
+    fleet.run(10 * 60, 10, |_| 10 * steady(&mut rng));
+    let flagged = share(&fleet.run(10, 10, |_| 10 * steady(&mut rng)));
+    assert!(flagged < 0.1, "KNOWN ISSUE: healthy requests are still flagged");
+}
+
+#[test]
 fn one_slow_instance_stays_slow_for_half_an_hour_whatever_its_share() {
     for hosts in [10, 80] {
         let (mut fleet, mut rng) = warm_fleet(hosts, 120, 80 / hosts as u64);
