@@ -1,6 +1,6 @@
 # Checking 0.7.0
 
-Three testers tried 0.6.0 afresh: the core with a record of requests, the clients, and the operator's tools. They found 7, 7 and 10 new bugs. Five more then each tried to break one group of fixes.
+Three testers tried 0.6.0 afresh: the core with a record of requests, the clients, and the operator's tools. They found 7, 7 and 10 new bugs. Six more then each tried to break one group of fixes.
 
 | Group | Finds | Caused by the fixes | What held |
 | --- | --- | --- | --- |
@@ -9,6 +9,7 @@ Three testers tried 0.6.0 afresh: the core with a record of requests, the client
 | Verdicts and triggers | 2 | 0 | Two histories under faults, and a loaded roll from 0.6.0 in two orders |
 | The store | 4 | 1, and one in new code | Rolling forth, back and forth and raising the version, with none of 9,144 traces lost |
 | On-call's answers | 7 | 4 | Baselines, searches of hosts and rates in five mixes with 0.6.0 |
+| The last fixes to watches and to the choice of cluster | 2 | 1 | Three runs of watches under cuts, kills and leaving hosts |
 
 So about half of those finds came from the fixes themselves. Most fixes to a missed failure first made some healthy request fire.
 

@@ -72,7 +72,8 @@ class Trace:
             for scope in group["scopeSpans"]
             for span in scope["spans"]
         ]
-        self.counts = Counter(span["service"] for span in self.spans if not is_marker(span))
+        markers = {(span["service"], span.get("parentSpanId"), span["name"]) for span in self.spans if is_marker(span)}
+        self.counts = Counter(span["service"] for span in self.spans) - Counter(marker[0] for marker in markers)
         self.names = {span["name"] for span in self.spans}
 
     def __repr__(self) -> str:
@@ -85,7 +86,7 @@ def attributes(owner: dict[str, Any]) -> dict[str, Any]:
 
 
 def is_marker(span: dict[str, Any]) -> bool:
-    """A plug-in adds these to a request that lasts a second, as any may on a busy machine."""
+    """A plug-in adds one of each to a request that lasts a second, as any may on a busy machine."""
     return span["name"] == "http send" or "backtrail.names_request" in attributes(span)
 
 

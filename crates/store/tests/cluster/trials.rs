@@ -99,3 +99,26 @@ async fn coordinators_follow_one_restore_after_another_onto_a_minority_of_their_
         cluster.check(&[node], &writer.stored).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the member exits")]
+async fn known_issue_a_member_that_missed_an_abandon_starts_alone_beside_a_trial() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let old = cluster.dir.path().join("old");
+    cluster.stop(1).await;
+    copy(&cluster.data(1), &old);
+    cluster.run(1);
+    cluster.settle().await;
+    let backup = cluster.back_up().await;
+    cluster.crash(2).await;
+    cluster.abandon(2).await;
+    cluster.crash_together(&[0, 1]).await;
+    cluster.start_empty_in_turn(&[2]).await;
+    cluster.restore_on(&[2], &backup).await.unwrap();
+    copy(&old, &cluster.data(1));
+    cluster.run(1);
+    for _ in 0..30 {
+        sleep(POLLS).await;
+        assert!(!cluster.has_ended(1), "KNOWN ISSUE: the member exits");
+    }
+}

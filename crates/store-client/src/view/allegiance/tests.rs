@@ -137,3 +137,10 @@ fn an_empty_node_joins_only_a_cluster_that_it_is_meant_for() {
 fn known_issue_a_coordinator_that_starts_during_an_outage_takes_no_trial_that_its_settings_name() {
     assert_eq!(choice(None, '-', "abcx", "xX"), '-', "KNOWN ISSUE: a new coordinator takes a trial");
 }
+
+/// `U` was restored while the clocks were ahead, and `T` after they were put right.
+#[test]
+#[should_panic(expected = "KNOWN ISSUE: restores are ordered by the wall clock")]
+fn known_issue_a_coordinator_follows_a_second_restore_after_the_clocks_were_set_back() {
+    assert_eq!(choice(None, 'U', "abc", "aT"), 'T', "KNOWN ISSUE: restores are ordered by the wall clock");
+}
