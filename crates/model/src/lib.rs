@@ -7,6 +7,7 @@ pub mod conceal;
 pub mod cursor;
 pub mod delivery;
 pub mod duration;
+pub mod ending;
 pub mod fetch;
 mod fleet;
 pub mod grpc;

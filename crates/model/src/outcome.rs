@@ -3,13 +3,14 @@
 //! OpenTelemetry's conventions ask an instrumentation to set the error status, and many do not. So a span's evidence
 //! is weighed in this order:
 //!
-//! 1. The error status, or a response code that blames the server, is a failure.
+//! 1. The error status, a response code that blames the server, or a response that the server cut short, is a failure.
 //! 2. The status OK is a success. It ranks below the code, since Micrometer sets it on every span with no exception.
 //! 3. The tag `error=true` is a failure.
 //! 4. A response code that blames the caller is a success.
 //! 5. `error.type` is a failure.
 //! 6. An exception event on a request that has no response code is a failure. A panic in Go leaves nothing else.
 
+use crate::ending::{ENDED_BY_KEY, EndedBy};
 use crate::grpc;
 use crate::proto::{Fields, Value};
 use crate::record::EXCEPTION_EVENT;
@@ -49,6 +50,7 @@ enum Key {
     ErrorTag,
     ErrorType,
     SpringOutcome,
+    EndedBy,
 }
 
 impl Key {
@@ -65,6 +67,7 @@ impl Key {
             b"error" => Self::ErrorTag,
             b"error.type" => Self::ErrorType,
             b"outcome" => Self::SpringOutcome,
+            _ if key == ENDED_BY_KEY.as_bytes() => Self::EndedBy,
             _ => return None,
         })
     }
@@ -76,6 +79,8 @@ pub struct Outcome {
     /// Where several attributes give a code, these are the worst.
     pub http: Option<u16>,
     pub grpc: Option<u16>,
+    /// `None` unless its response was seen to end early.
+    pub ended_by: Option<EndedBy>,
     /// The first digit of the HTTP code that Spring's `outcome` stands for.
     spring_class: Option<u16>,
     status: u64,
@@ -131,12 +136,14 @@ impl Outcome {
             Key::ErrorTag => self.has_error_tag |= is(b"true"),
             Key::ErrorType => self.has_error_type |= !is(b"") && !is(NO_ERROR_TYPE),
             Key::SpringOutcome => self.spring_class = self.spring_class.max(spring_class(value)),
+            Key::EndedBy => self.ended_by = Some(EndedBy::named(&attribute::text(value))),
         }
     }
 
-    fn has_failed(&self) -> bool {
+    pub fn has_failed(&self) -> bool {
         let blames_server = self.http.is_some_and(|code| code >= 500) || self.grpc.is_some_and(grpc::blames_server);
-        if self.status == STATUS_ERROR || self.has_error_status_tag || blames_server {
+        let was_cut = self.ended_by == Some(EndedBy::Server);
+        if self.status == STATUS_ERROR || self.has_error_status_tag || blames_server || was_cut {
             return true;
         }
         let blames_caller = self.http.is_some_and(|code| code >= 400) || self.grpc.is_some_and(|code| code != 0);

@@ -87,7 +87,8 @@ pub mod flag {
     pub const FIRED: u8 = 16;
     /// Span: it has links.
     pub const LINKS: u8 = 32;
-    /// Span: a plug-in's request whose client gave up before the response. The Rust SDK fires for those itself.
+    /// Span: a plug-in's request whose client gave up before the response, or that was [aborted](crate::ending). The Rust SDK
+    /// fires for those itself.
     pub const CANCELLED: u8 = 64;
     /// Begin, End: a *receipt*. This empty visit says that a span which links to `parent_span` took a message from it.
     pub const RECEIPT: u8 = 32;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::open_calls::OpenCalls;
 use crate::ruling::Filing;
+use crate::version::Version;
 use crate::{Cause, Class, SpanBuffer, Text, TraceId};
 
 /// Where spans come from: an OTLP resource and scope.
@@ -58,11 +59,25 @@ pub enum GapReason {
     Running,
     Unanswered,
     Unverified,
+    /// The host is being heard, and had not delivered by the deadline. Versions before 12 lack this and the next.
+    Late,
+    /// The spans never reached the host's pool.
+    Unrecorded,
 }
 
 impl GapReason {
     pub fn name(self) -> &'static str {
-        ["crashed", "evicted", "unreachable", "running", "unanswered", "unverified"][self as usize]
+        ["crashed", "evicted", "unreachable", "running", "unanswered", "unverified", "late", "unrecorded"]
+            [self as usize]
+    }
+
+    /// The reason as the formats of `version` have it.
+    pub fn in_version(self, version: Version) -> Self {
+        match self {
+            Self::Late if version < Version(12) => Self::Unreachable,
+            Self::Unrecorded if version < Version(12) => Self::Evicted,
+            reason => reason,
+        }
     }
 }
 
@@ -112,9 +127,9 @@ impl Gap {
         self.detail == Self::FIRST_EXPORT
     }
 
-    /// Whether it is for a host that was silent, so that the host's return can close it or give it a better reason.
+    /// Whether it is for a host that was silent or late, so that the host's return can close it or give it a better reason.
     pub fn awaits_host(&self) -> bool {
-        self.reason == GapReason::Unreachable || self.cause == Some(Doubt::Unreachable)
+        matches!(self.reason, GapReason::Unreachable | GapReason::Late) || self.cause == Some(Doubt::Unreachable)
     }
 }
 

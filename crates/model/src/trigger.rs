@@ -123,6 +123,9 @@ pub struct Cause {
     pub related: Vec<TraceId>,
     /// The flagged trace that named this one, or links to it.
     pub related_to: Option<TraceId>,
+    /// The request may have failed, and the records cannot tell. Whoever fires such a trigger sets this, with the class `Error`.
+    #[serde(default, with = "crate::version::Since::<12>")]
+    pub is_undecided: bool,
 }
 
 impl Cause {

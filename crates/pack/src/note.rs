@@ -1,6 +1,9 @@
 //! Notes: what search knows of an entry without decompressing it.
 
+use std::borrow::Cow;
+
 use backtrail_model::open_calls::{HostMask, Proximity};
+use backtrail_model::version::Version;
 use backtrail_model::{
     Basis, Category, Class, Gap, GapReason, Headline, RootCause, Seal, Site, TraceId, TriggerNote, plain,
 };
@@ -143,7 +146,12 @@ impl Outline {
     }
 
     fn of_seal(seal: &Seal) -> Self {
-        Self::of(&seal.headline, &seal.triggers, &seal.gaps).on_stores_clock(&seal.headline)
+        let mut triggers = Cow::from(&seal.triggers);
+        // The outline must agree with the triggers as they are stored.
+        if Version::in_scope() < Version(12) && triggers.iter().any(|trigger| trigger.cause.is_undecided) {
+            triggers.to_mut().iter_mut().for_each(|trigger| trigger.cause.is_undecided = false);
+        }
+        Self::of(&seal.headline, &triggers, &seal.gaps).on_stores_clock(&seal.headline)
     }
 }
 

@@ -72,6 +72,7 @@ pub(crate) enum BuiltIn {
     Slow,
     StillOpen,
     Cancelled,
+    Aborted,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use backtrail_model::ending::{ABORTED_RULE, Ending};
 use backtrail_model::proto::SpanHead;
-use backtrail_model::record::{Header, flag};
+use backtrail_model::record::{Header, LOOSE_VISIT, flag};
 use backtrail_model::{Cause, Class, ClusterKey, Source, Text, Threshold, TraceId};
 
 use crate::file::BuiltIn;
 use crate::plain_names::PlainNames;
-use crate::request::{decides_outcome, record_has_failed};
+use crate::request::decides_outcome;
 use crate::source_redactors::SourceRedactors;
 use crate::timings::{Suspect, Timings};
 use crate::{Redactor, Rules, bucket, early, failure, failure_label, operations, routine};
@@ -135,10 +136,8 @@ impl Judge {
                 cause.error.as_bytes().to_vec(),
             )
         });
-        Some((
-            Cause { error, operation, service: redactor.service(&cause.service).into_owned(), ..cause.clone() },
-            message,
-        ))
+        let (service, is_undecided) = (redactor.service(&cause.service).into_owned(), cause.rule == ABORTED_RULE);
+        Some((Cause { error, operation, service, is_undecided, ..cause.clone() }, message))
     }
 
     /// Whether a trigger from an SDK is one of its built-in ones, for an operation where the rules turn that off.
@@ -146,6 +145,7 @@ impl Judge {
         let trigger = match cause.rule.as_str() {
             FAILED_RULE => BuiltIn::Failed,
             "cancelled" => BuiltIn::Cancelled,
+            ABORTED_RULE => BuiltIn::Aborted,
             _ => return false,
         };
         self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes())
@@ -178,7 +178,8 @@ impl Judge {
             return None;
         }
         let is_request = decides_outcome(header.flags);
-        let failed = LazyCell::new(|| record_has_failed(header.flags, span));
+        let ending = LazyCell::new(|| Ending::of(header.flags, span));
+        let failed = LazyCell::new(|| *ending == Ending::Failed);
         // A failure's duration, be it a quick refusal or a timeout, says nothing of what is usual.
         let suspect = is_request.then(|| self.time_request(span, source, !*failed, now_ms)).flatten();
         let fires = |trigger| !self.rules.ignores(trigger, &source.service, head.name);
@@ -204,7 +205,13 @@ impl Judge {
                     && rule.failed.is_none_or(|wanted| wanted == *failed)
                     && rule.matches(span, &head, source)
             });
-            let is_cancelled = header.flags & flag::CANCELLED != 0 && fires(BuiltIn::Cancelled);
+            // The Rust SDK fires for its own visits, whose spans lack that flag.
+            let is_unfired = is_request && (header.flags & flag::CANCELLED != 0 || header.visit == LOOSE_VISIT);
+            let is_error = rule.is_some_and(|rule| rule.class() == Class::Error);
+            if is_unfired && *ending == Ending::Aborted && !is_error && fires(BuiltIn::Aborted) {
+                return Some((Class::Error, Cause { is_undecided: true, ..self.cause(ABORTED_RULE, span, source) }));
+            }
+            let is_cancelled = is_unfired && *ending == Ending::Cancelled && fires(BuiltIn::Cancelled);
             let cancelled = is_cancelled.then_some((Class::Slow, "cancelled", None));
             baseline = rule.filter(|rule| rule.is_baseline()).map(|rule| rule.name.clone());
             let rule = rule.filter(|_| baseline.is_none());

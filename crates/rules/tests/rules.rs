@@ -362,3 +362,25 @@ fn each_rule_that_inner_spans_meet_fires_once() {
     let rules = ["declined", "fraud", "vip"];
     assert_eq!(inner_spans_fire(&rules.map(|name| (name, 0)).repeat(1000)), rules);
 }
+
+#[test]
+fn a_response_that_ended_early_fires_by_the_side_that_was_seen_to_end_it() {
+    let fired = |rules: &str, flags: u8, side: &str, rest: Vec<u8>| {
+        let span = [span("pay", 5), attribute(9, "backtrail.ended_by", (1, Bytes(side.as_bytes()))), rest].concat();
+        let (class, cause) = judge(rules).span(&header(1, flags), &span, &source("payments"), 0)?;
+        Some((class, cause.rule.to_string(), cause.is_undecided))
+    };
+    let cancelled = REQUEST | flag::CANCELLED;
+    let failed = Some((Class::Error, "failed".into(), false));
+    let aborted = Some((Class::Error, "aborted".into(), true));
+    assert_eq!(fired("# none", REQUEST, "server", vec![]), failed);
+    assert_eq!(fired("# none", REQUEST, "client", vec![]), None);
+    assert_eq!(fired("# none", cancelled, "client", vec![]), Some((Class::Slow, "cancelled".into(), false)));
+    assert_eq!(fired("# none", cancelled, "unknown", vec![]), aborted);
+    assert_eq!(fired("# none", cancelled, "a later release's word", vec![]), aborted);
+    assert_eq!(fired("# none", cancelled, "unknown", failure("")), failed);
+    assert_eq!(fired("# none", VISIT, "unknown", vec![]), None, "an inner visit fires nothing");
+    assert_eq!(fired("# none", REQUEST, "unknown", vec![]), None, "the Rust SDK has fired for it");
+    assert_eq!(fired("[[rule]]\nname = 'all'\nclass = 'slow'", cancelled, "unknown", vec![]), aborted);
+    assert_eq!(fired("[[ignore]]\ntriggers = ['aborted']", cancelled, "unknown", vec![]), None);
+}

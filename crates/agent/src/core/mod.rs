@@ -45,6 +45,7 @@ pub mod templates;
 mod tests;
 mod triggers;
 mod unbegun;
+mod undecided;
 mod visits;
 mod waiting;
 mod watch;
@@ -65,6 +66,7 @@ use report::Reports;
 use saved::{Changes, Totals};
 use shedding::KindTurns;
 use sources::Sources;
+use undecided::Undecided;
 use visits::Visits;
 
 use crate::pool::{Memory, Pool, Unusable};
@@ -181,6 +183,7 @@ pub struct Agent {
     pins: Pins,
     links: Links,
     kind_turns: KindTurns,
+    undecided: Undecided,
     reports: Reports,
     refused_triggers: refused_triggers::RefusedTriggers,
     checkpoints: checkpoints::Checkpoints,
@@ -255,6 +258,7 @@ impl Agent {
             visits: Visits::new(key, (pool.memory.len() / 2048).max(1024)),
             links: Links::new(&settings.coordinators, now.ms),
             kind_turns: KindTurns::default(),
+            undecided: Undecided::new(key),
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
             rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),

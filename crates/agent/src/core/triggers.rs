@@ -36,6 +36,7 @@ impl Totals {
 impl Agent {
     /// The cause's label may have been made from `message`, which is not kept.
     pub(super) fn fire(&mut self, trace: TraceId, class: Class, unix_us: u64, mut cause: Cause, message: &[u8]) {
+        let class = self.undecided.priority(class, &cause, self.now.ms);
         let (hash, sequence) = (self.settings.key.hash(trace), self.totals.next_trigger);
         self.totals.next_trigger += 1;
         match cause.is_baseline() {

@@ -60,6 +60,7 @@ impl Case<'_> {
             GapReason::Evicted => served(&|visit| self.has_lost_records(visit)) || is_suspect(Doubt::Evicted),
             GapReason::Unreachable => (served(&|_| true) || self.is_pointed_at(host)) && self.was_waited_for(host),
             GapReason::Running => served(&|visit| self.may_be_running(visit)),
+            GapReason::Late | GapReason::Unrecorded => false,
             GapReason::Unanswered => {
                 self.unmatched_calls().any(|call| call.dialled == Some(host))
                     || served(&|visit| visit.exported && visit.dropped <= self.revision().sealed)
@@ -94,7 +95,7 @@ impl Case<'_> {
             }
             GapReason::Crashed => self.trace.visits.iter().any(|visit| self.has_crashed(visit)),
             GapReason::Evicted => self.trace.visits.iter().any(|visit| self.has_lost_records(visit)),
-            GapReason::Running => false,
+            GapReason::Running | GapReason::Late | GapReason::Unrecorded => false,
         }
     }
 

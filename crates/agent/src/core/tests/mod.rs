@@ -24,6 +24,7 @@ mod scaling;
 mod streams;
 mod templates;
 mod tier;
+mod undecided;
 mod upgrades;
 mod visits;
 mod watch;
