@@ -381,6 +381,6 @@ fn a_response_that_ended_early_fires_by_the_side_that_was_seen_to_end_it() {
     assert_eq!(fired("# none", cancelled, "unknown", failure("")), failed);
     assert_eq!(fired("# none", VISIT, "unknown", vec![]), None, "an inner visit fires nothing");
     assert_eq!(fired("# none", REQUEST, "unknown", vec![]), None, "the Rust SDK has fired for it");
-    assert_eq!(fired("[[rule]]\nname = 'all'\nclass = 'slow'", cancelled, "unknown", vec![]), aborted);
+    assert_eq!(fired("[[rule]]\nname = 'all'\nsample = 1.0", cancelled, "unknown", vec![]), aborted);
     assert_eq!(fired("[[ignore]]\ntriggers = ['aborted']", cancelled, "unknown", vec![]), None);
 }
