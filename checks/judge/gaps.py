@@ -104,6 +104,8 @@ def _is_reason(facts: Facts, case: Case, body: Body, reason: str, host: str) -> 
             return _is_cause(facts, case, body, reason, host) and _was_waited_for(facts, case, body, host)
         case "running":
             return _may_have_run_on(facts, case, _first_with_evidence_of(case, body), host)
+        case "late":
+            return any(_is_reason(facts, case, body, broad, host) for broad in ("unreachable", "running"))
         case "unanswered":
             return any(case.request.visits[place].host == host for place in case.lacking(body))
     return False

@@ -16,7 +16,8 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
         return
     last = case.revisions[-1]
     for gap in last.gaps:
-        if gap.reason == "running" and gap.host and not facts.timeline.wiped(gap.host, case.began, math.inf):
+        is_passing = gap.reason == "running" or (gap.reason == "late" and not gap.detail.startswith("did not answer"))
+        if is_passing and gap.host and not facts.timeline.wiped(gap.host, case.began, math.inf):
             yield case.finding("running for ever", f"revision {last.revision}: {gap.host}", last.stored_at)
     if last.watched_until < case.fired + LEAST_WATCH_SECONDS:
         yield case.finding("watch too short", f"revision {last.revision}: {last.watched_until}", last.stored_at)

@@ -75,6 +75,6 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
 
 def _possible_names(case: Case, body: Body) -> set[str]:
     """A summary names the entry's service, which is known before its span ends, or else a trigger's or a visit's."""
-    visits, running = case.request.visits, {gap.host for gap in body.gaps if gap.reason == "running"}
+    visits, running = case.request.visits, {gap.host for gap in body.gaps if gap.reason in ("running", "late")}
     others = {listed.service for listed in body.triggers} | {visit.service for visit in visits if visit.host in running}
     return {entry.service for entry in visits[:1]} | (others if 0 in case.lacking(body) else set())

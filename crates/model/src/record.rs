@@ -25,12 +25,16 @@ use crate::{Crumb, TraceId};
 pub const HEADER_LEN: usize = 32;
 pub const MAX_LEN: usize = (1 << 24) - 1;
 pub const LOOSE_VISIT: u64 = 0;
+/// The agent writes an End of this visit, and nothing else of it, for a trace of which it has refused a span.
+pub const REFUSED_VISIT: u64 = u64::MAX;
 /// The attribute of a link to a request that was ahead in a queue. No message came from that request.
 pub const AHEAD_KEY: &str = "backtrail.ahead_in_queue";
 /// The attribute of a request whose client gave up before the response.
 pub const CANCELLED_KEY: &str = "backtrail.cancelled";
 /// The attribute of a span with a response's status that the server has not sent yet.
 pub const WITHHELD_KEY: &str = "backtrail.withheld";
+/// The attribute of a span which says that its request owes bytes of a response, and has long written none.
+pub const STALLED_KEY: &str = "backtrail.stalled";
 /// The name of the event in which OpenTelemetry records an exception.
 pub const EXCEPTION_EVENT: &[u8] = b"exception";
 /// The attribute under which other systems get a trace's verdict. Every forwarded resource has it.
@@ -90,6 +94,8 @@ pub mod flag {
     /// Span: a plug-in's request whose client gave up before the response, or that was [aborted](crate::ending). The Rust SDK
     /// fires for those itself.
     pub const CANCELLED: u8 = 64;
+    /// Span that is not a top one: it has the [attribute](super::STALLED_KEY) of a stalled response.
+    pub const STALLED: u8 = 64;
     /// Begin, End: a *receipt*. This empty visit says that a span which links to `parent_span` took a message from it.
     pub const RECEIPT: u8 = 32;
     /// Call: a message, for which no reply is expected.

@@ -77,7 +77,7 @@ impl Change {
                 let is_its = |other: &Gap| gap.host.is_some() && other.host == gap.host;
                 let is_loss = |it| matches!(it, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
                 // A host that is known to lack a part needs no doubt beside that.
-                if !gaps.iter().any(|other| *other == gap || is_its(other) && is_loss(other.reason)) {
+                if !gaps.iter().any(|other| *other == gap || is_its(other) && is_loss(other.broad_reason())) {
                     gaps.retain(|other| !(is_its(other) && other.cause == cause));
                     gaps.insert(gaps.partition_point(|other| *other < gap), gap);
                 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::open_calls::OpenCalls;
 use crate::ruling::Filing;
-use crate::version::Version;
 use crate::{Cause, Class, SpanBuffer, Text, TraceId};
 
 /// Where spans come from: an OTLP resource and scope.
@@ -70,15 +69,6 @@ impl GapReason {
         ["crashed", "evicted", "unreachable", "running", "unanswered", "unverified", "late", "unrecorded"]
             [self as usize]
     }
-
-    /// The reason as the formats of `version` have it.
-    pub fn in_version(self, version: Version) -> Self {
-        match self {
-            Self::Late if version < Version(12) => Self::Unreachable,
-            Self::Unrecorded if version < Version(12) => Self::Evicted,
-            reason => reason,
-        }
-    }
 }
 
 /// Why a host that nothing names could not say that it holds no part of a trace.
@@ -127,9 +117,22 @@ impl Gap {
         self.detail == Self::FIRST_EXPORT
     }
 
-    /// Whether it is for a host that was silent or late, so that the host's return can close it or give it a better reason.
+    /// Stored gaps are known by this text too.
+    pub const NO_ANSWER: &str = "did not answer in time";
+
+    /// The reason among those that versions before 12 have. It says what can close the gap: an answer, records, or nothing.
+    pub fn broad_reason(&self) -> GapReason {
+        match self.reason {
+            GapReason::Late if self.detail.starts_with(Self::NO_ANSWER) => GapReason::Unreachable,
+            GapReason::Late => GapReason::Running,
+            GapReason::Unrecorded => GapReason::Evicted,
+            reason => reason,
+        }
+    }
+
+    /// Whether it is for a host that had not answered, so that the host's return can close it or give it a better reason.
     pub fn awaits_host(&self) -> bool {
-        matches!(self.reason, GapReason::Unreachable | GapReason::Late) || self.cause == Some(Doubt::Unreachable)
+        self.broad_reason() == GapReason::Unreachable || self.cause == Some(Doubt::Unreachable)
     }
 }
 
@@ -309,7 +312,7 @@ pub enum Awaits {
 
 impl Seal {
     pub fn watch(&self) -> Option<Watch> {
-        let awaits = if self.gaps.iter().any(|gap| gap.awaits_host() || gap.reason == GapReason::Running) {
+        let awaits = if self.gaps.iter().any(|gap| gap.awaits_host() || gap.broad_reason() == GapReason::Running) {
             Awaits::Host
         } else if self.gaps.iter().any(Gap::awaits_export) {
             Awaits::Export

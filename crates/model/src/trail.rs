@@ -116,6 +116,19 @@ impl TrailKey {
         let bits = u64::from_be_bytes(std::array::from_fn(|place| digest[place]));
         std::array::from_fn(|place| ALPHABET[(bits >> (58 - 6 * place)) as usize & 63])
     }
+
+    /// It compares numbers, so that the time taken does not show how much of the signature is right.
+    pub fn has_signed(self, trace: TraceId, signature: Signature) -> bool {
+        u64::from_ne_bytes(signature) == u64::from_ne_bytes(self.sign(trace))
+    }
+}
+
+/// A trail going down without its signature, and that signature, if it has one.
+#[inline]
+pub fn split_signature(trail: &[u8]) -> Option<(&[u8], Signature)> {
+    let (unsigned, &signature) = trail.split_last_chunk()?;
+    let crumbs_len = unsigned[unsigned.iter().position(|&byte| byte == b'.')? + 1..].len();
+    (crumbs_len > 0 && crumbs_len.is_multiple_of(CRUMB_LEN)).then_some((unsigned, signature))
 }
 
 impl fmt::Display for TrailKey {

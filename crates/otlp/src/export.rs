@@ -140,7 +140,7 @@ impl Outlet {
     }
 
     /// Returns once the agent has taken every span. After a failure, it may have taken some.
-    pub async fn export(&self, request: &[u8], tally: &mut Tally) -> Result<(), Failure> {
+    pub async fn export(&self, request: &[u8], sender: Option<u64>, tally: &mut Tally) -> Result<(), Failure> {
         let mut fields = Fields::new(request);
         if fields.any(|field| matches!(field, (1, value) if !matches!(value, Value::Bytes(_)))) {
             return Err(Failure::Malformed);
@@ -180,8 +180,10 @@ impl Outlet {
                         source: source.clone(),
                         records: buffer,
                         rejected,
+                        of_strangers: Vec::new(),
                         dropped_failures,
                         export_delay_ms,
+                        sender,
                         taken,
                     });
                     let left_out;
@@ -196,22 +198,41 @@ impl Outlet {
         Ok(())
     }
 
-    /// Takes nothing from a request with no token, but gives a gap to the fleet's traces that so lose a span.
-    pub async fn note_refused(&self, request: &[u8], key: TrailKey) -> Result<(), Failure> {
+    /// Takes nothing from a request with no token, but gives a gap to the traces that so lose a span. Those that the fleet has
+    /// not signed get one as far as `room_for` allows. Returns how many of them it did not allow.
+    pub async fn note_refused(
+        &self,
+        request: &[u8],
+        key: TrailKey,
+        room_for: impl FnOnce(usize) -> usize,
+    ) -> Result<usize, Failure> {
         let children = |bytes| repeated(Fields::new(bytes), 2);
-        let mut rejected = Vec::new();
+        let (mut rejected, mut unsigned) = (Vec::new(), Vec::new());
         for span in repeated(Fields::new(request), 1).flat_map(children).flat_map(children) {
             tokio::task::coop::consume_budget().await;
-            rejected.extend(Rejected::if_signed(span, key));
+            match Rejected::if_signed(span, key) {
+                Some(signed) => rejected.push(signed),
+                None => unsigned.extend(crate::rejected::trace_that_lacks(span)),
+            }
         }
         rejected.dedup();
-        if rejected.is_empty() {
-            return Ok(());
+        unsigned.sort_unstable();
+        unsigned.dedup();
+        let unnoted = unsigned.split_off(room_for(unsigned.len())).len();
+        if !rejected.is_empty() || !unsigned.is_empty() {
+            let batch = Batch {
+                source: Arc::default(),
+                records: Vec::new(),
+                rejected,
+                of_strangers: unsigned,
+                dropped_failures: 0,
+                export_delay_ms: self.stock_delay_ms,
+                sender: None,
+                taken: oneshot::channel().0,
+            };
+            self.batches.send(batch).await.map_err(|_| Failure::Unavailable)?;
         }
-        let (source, records, export_delay_ms, (taken, _)) =
-            (Arc::default(), Vec::new(), self.stock_delay_ms, oneshot::channel());
-        let batch = Batch { source, records, rejected, dropped_failures: 0, export_delay_ms, taken };
-        self.batches.send(batch).await.map_err(|_| Failure::Unavailable)
+        Ok(unnoted)
     }
 
     /// Appends one batch of records.

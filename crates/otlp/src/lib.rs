@@ -12,6 +12,7 @@ mod early;
 mod export;
 mod failure;
 mod json;
+mod quota;
 mod rejected;
 mod reply;
 mod resends;
@@ -69,10 +70,14 @@ pub struct Batch {
     pub records: Vec<u8>,
     /// The spans of the same input that were turned away.
     pub rejected: Vec<Rejected>,
+    /// The traces of spans that came with no token and no signature. These alone show no exporter.
+    pub of_strangers: Vec<backtrail_model::TraceId>,
     /// The failed requests that a plug-in says it had no room for.
     pub dropped_failures: u64,
     /// How long the SDK that sent them may hold a span, with a margin for sending it.
     pub export_delay_ms: u32,
+    /// The number by which a plug-in tells its process from others.
+    pub sender: Option<u64>,
     taken: oneshot::Sender<(Vec<u8>, LeftOut)>,
 }
 
@@ -98,6 +103,8 @@ pub struct Counters {
     pub accepted_spans: AtomicU64,
     /// Spans left out of requests that were otherwise accepted.
     pub rejected_spans: AtomicU64,
+    /// Traces that lost a span with no token and got no gap, since its sender was past its quota.
+    pub unnoted_traces: AtomicU64,
     /// Requests that were answered with an error.
     pub refused_requests: AtomicU64,
     /// Connections that were closed to make room for new ones.

@@ -24,13 +24,16 @@ pub struct Rejected {
     pub outline: Vec<u8>,
 }
 
+/// `None` if the span names no trace, or its plug-in has delivered it by another way.
+pub(crate) fn trace_that_lacks(span: &[u8]) -> Option<TraceId> {
+    let trace = TraceId(repeated(span, 1).last()?.try_into().ok()?);
+    let is_copy = repeated(span, 9).any(|pair| text_attribute(pair) == Some((stamp::KEY, stamp::COPY)));
+    (!trace.is_zero() && !is_copy).then_some(trace)
+}
+
 impl Rejected {
-    /// `None` if the span names no trace, or its plug-in has delivered it by another way.
     pub(crate) fn of(span: &[u8]) -> Option<Self> {
-        let trace = TraceId(repeated(span, 1).last()?.try_into().ok()?);
-        if trace.is_zero() || repeated(span, 9).any(|pair| text_attribute(pair) == Some((stamp::KEY, stamp::COPY))) {
-            return None;
-        }
+        let trace = trace_that_lacks(span)?;
         let mut outline = Vec::new();
         for (number, value) in Fields::new(span).chain([(2, ANY_ID)]) {
             match (number, value) {
@@ -79,7 +82,7 @@ impl Rejected {
         let trace = TraceId(repeated(span, 1).last()?.try_into().ok()?);
         let mut members = repeated(span, 3).last()?.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
         let signature = members.find(|member| member.starts_with(b"bt="))?.last_chunk()?;
-        (u64::from_ne_bytes(*signature) == u64::from_ne_bytes(key.sign(trace))).then(|| Self::bare(trace))
+        key.has_signed(trace, *signature).then(|| Self::bare(trace))
     }
 
     fn bare(trace: TraceId) -> Self {

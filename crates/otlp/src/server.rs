@@ -1,6 +1,7 @@
 //! Connections and routing. Both ports speak both protocols, so an exporter that is given the wrong one still works.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use crate::failure::Failure;
 use crate::reply::{Encoding, Response};
 use crate::{Counters, json};
 
+const SENDER_HEADER: &str = "backtrail-process";
 const HTTP_PATH: &str = "/v1/traces";
 const GRPC_PATH: &str = "/opentelemetry.proto.collector.trace.v1.TraceService/Export";
 const CRUMB_PATH: &str = "/api/v1/crumb";
@@ -65,7 +67,7 @@ pub struct Server {
     tokens: Option<TokenFile>,
     outlet: Outlet,
     budget: Budget,
-    refusing: tokio::sync::Mutex<()>,
+    refusing: tokio::sync::Mutex<crate::quota::Quota>,
     counters: Arc<Counters>,
 }
 
@@ -87,10 +89,10 @@ impl Server {
             loop {
                 let room = connections.room().await;
                 match listener.accept().await {
-                    Ok((stream, _)) => {
+                    Ok((stream, peer)) => {
                         let (slot, has_closed_another) = connections.add(room, shutdown.child_token());
                         self.counters.closed_connections.fetch_add(has_closed_another.into(), Relaxed);
-                        tokio::spawn(self.clone().connection(stream, slot));
+                        tokio::spawn(self.clone().connection(stream, peer.ip(), slot));
                     }
                     Err(error) => {
                         throttled!(warn, %error, "cannot accept an OTLP connection");
@@ -103,7 +105,7 @@ impl Server {
     }
 
     /// A connection that fails concerns only its client, which sends again whatever was not answered.
-    async fn connection(self: Arc<Self>, stream: TcpStream, slot: Arc<Slot>) {
+    async fn connection(self: Arc<Self>, stream: TcpStream, peer: IpAddr, slot: Arc<Slot>) {
         let _ = stream.set_nodelay(true);
         let _open = Open::count(self.counters.clone());
         // No timeout runs until the first bytes have shown the protocol, so a pod that vanished before sending them
@@ -113,7 +115,7 @@ impl Server {
             let (server, in_use) = (self.clone(), slot.begin_request());
             async move {
                 let _in_use = in_use;
-                Ok::<_, Infallible>(server.answer(request).await)
+                Ok::<_, Infallible>(server.answer(request, peer).await)
             }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -142,7 +144,7 @@ impl Server {
         Encoding::json(&serde_json::json!({"crumb": crumb, "rings": path, "rings_id": id, "trail_key": key}))
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Response {
+    async fn answer(&self, request: Request<Incoming>, peer: IpAddr) -> Response {
         let (head, mut body) = request.into_parts();
         let encoding = Encoding::of(&head.headers);
         let is_admitted = match &self.tokens {
@@ -155,7 +157,7 @@ impl Server {
                 Err(Failure::WebPage)
             }
             (HTTP_PATH | GRPC_PATH, &Method::POST, Some(encoding)) if !is_admitted => {
-                self.note_refused(&head, &mut body, encoding).await.ok();
+                self.note_refused(&head, &mut body, encoding, peer).await.ok();
                 Err(Failure::NoToken)
             }
             _ if !is_admitted => Err(Failure::NoToken),
@@ -194,15 +196,25 @@ impl Server {
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let (held, start) = self.read(head, body, encoding).await?;
-        self.outlet.export(&held.bytes[start..], tally).await
+        let sender = head.headers.get(SENDER_HEADER).and_then(|id| u64::from_str_radix(id.to_str().ok()?, 16).ok());
+        self.outlet.export(&held.bytes[start..], sender, tally).await
     }
 
     /// Such requests are read one at a time, so that strangers leave most of the budget to others.
-    async fn note_refused(&self, head: &Parts, body: &mut Incoming, encoding: Encoding) -> Result<(), Failure> {
+    async fn note_refused(
+        &self,
+        head: &Parts,
+        body: &mut Incoming,
+        encoding: Encoding,
+        peer: IpAddr,
+    ) -> Result<(), Failure> {
         let noting = async {
-            let (_turn, key) = (self.refusing.lock().await, self.trail_key());
+            let (mut quota, key) = (self.refusing.lock().await, self.trail_key());
             let (held, start) = self.read(head, body, encoding).await?;
-            self.outlet.note_refused(&held.bytes[start..], key).await
+            let room_for = |traces| quota.take(peer, traces, std::time::Instant::now());
+            let unnoted = self.outlet.note_refused(&held.bytes[start..], key, room_for).await?;
+            self.counters.unnoted_traces.fetch_add(unnoted as u64, Relaxed);
+            Ok(())
         };
         tokio::time::timeout(REFUSAL_TIMEOUT, noting).await.unwrap_or(Err(Failure::Interrupted))
     }

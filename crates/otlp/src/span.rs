@@ -18,6 +18,8 @@ const STATUS_ERROR: u64 = 2;
 /// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
 const REMOTE_PARENT: u32 = 0x300;
 
+const STALLED_KEY: &[u8] = record::STALLED_KEY.as_bytes();
+
 /// Why one span is left out of a request that is otherwise accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -71,6 +73,7 @@ struct Facts<'a> {
     /// It serves a request or a message from another process.
     serves: bool,
     failed: bool,
+    is_stalled: bool,
     stamp: Option<&'a [u8]>,
 }
 
@@ -186,6 +189,7 @@ impl<'a> Facts<'a> {
             (3 | 5 | 17, Value::Bytes(_)) | (7 | 8, Value::Fixed64(_)) => {}
             (6, Value::Varint(kind)) => self.serves |= kind == KIND_SERVER || kind == KIND_CONSUMER,
             (ATTRIBUTES, Value::Bytes(attribute)) => {
+                self.is_stalled |= short_field(0x0a, attribute).is_some_and(|(key, _)| key == STALLED_KEY);
                 let Some((stamp::KEY, text)) = text_attribute(attribute) else { return Change::Rewrite };
                 self.stamp = Some(text);
                 return Change::Remove;
@@ -226,7 +230,7 @@ fn skip_plain_attribute(fields: &[u8]) -> Option<&[u8]> {
         [0x21, double @ ..] => double.len() == 8,
         _ => matches!(short_field(0x0a, value), Some((_, []))),
     };
-    (is_plain && !key.is_empty() && key != stamp::KEY).then_some(after)
+    (is_plain && !key.is_empty() && key != stamp::KEY && key != STALLED_KEY).then_some(after)
 }
 
 /// The content of the first field and what follows it, if it has this tag and is shorter than 16 KiB.
@@ -280,6 +284,7 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
         Some(role) => {
             let flags = role | flag::AUTOMATIC | flag::REPEATABLE | if facts.failed { flag::FAILED } else { 0 };
             let flags = flags | if facts.has_links { flag::LINKS } else { 0 };
+            let flags = flags | if facts.is_stalled && role == 0 { flag::STALLED } else { 0 };
             let header = Header { trace, visit: stamp.map_or(LOOSE_VISIT, |stamp| stamp.visit), source: 0, flags };
             out[start..start + HEADER_LEN].copy_from_slice(&header.to_bytes(kind::SPAN, len));
             // Begin goes before the span and End after it, so the span moves behind Begin.

@@ -23,6 +23,11 @@ const REST_MS: u64 = 30_000;
 const MOST_LABELS: usize = 1 << 16;
 const FAILED_RULE: &str = "failed";
 const SLOW_RULE: &str = "slow";
+const STILL_OPEN_RULE: &str = "still_open";
+
+fn is_stalled(flags: u8) -> bool {
+    flags & (flag::STALLED | flag::TOP) == flag::STALLED
+}
 
 /// Judges the spans of one host.
 #[derive(Debug)]
@@ -72,7 +77,8 @@ impl Judge {
         }
         self.may_fire = std::array::from_fn(|flags| {
             let flags = flags as u8;
-            flags & flag::AUTOMATIC != 0 && (decides_outcome(flags) || rules.iter().any(|rule| rule.applies_to(flags)))
+            flags & flag::AUTOMATIC != 0
+                && (decides_outcome(flags) || is_stalled(flags) || rules.iter().any(|rule| rule.applies_to(flags)))
         });
         self.version += u32::from(rules.redact != self.rules.redact);
         self.rules = rules;
@@ -146,6 +152,7 @@ impl Judge {
             FAILED_RULE => BuiltIn::Failed,
             "cancelled" => BuiltIn::Cancelled,
             ABORTED_RULE => BuiltIn::Aborted,
+            STILL_OPEN_RULE => BuiltIn::StillOpen,
             _ => return false,
         };
         self.rules.ignores(trigger, &cause.service, cause.operation.as_bytes())
@@ -176,6 +183,10 @@ impl Judge {
         }
         if !self.may_fire[usize::from(header.flags)] {
             return None;
+        }
+        if is_stalled(header.flags) {
+            let fires = self.watches_open(&source.service, head.name);
+            return fires.then(|| (Class::Slow, self.cause(STILL_OPEN_RULE, span, source)));
         }
         let is_request = decides_outcome(header.flags);
         let ending = LazyCell::new(|| Ending::of(header.flags, span));

@@ -144,8 +144,8 @@ impl Ring {
         (visit.trace, visit.id) =
             (beginning.trace, if has_made_id { first_visit_id(beginning.trace) } else { new_span_id() });
         let (trail, is_entry) = match beginning.cause {
-            Cause::Inbound { trail, is_message, .. } => {
-                (visit.read_trail(trail.as_bytes()), is_message || !visit.is_signed)
+            Cause::Inbound { trail, is_message, is_delivery } => {
+                (visit.read_trail(trail.as_bytes(), !is_message && !is_delivery), is_message || !visit.is_signed)
             }
             Cause::Restarted { trail } => {
                 if let Some(trail) = Passed::default().read(trail.as_bytes()) {

@@ -203,7 +203,7 @@ impl Visit {
         match own_value(inbound.tracestate) {
             Some(value)
                 if !inbound.from_outside
-                    && let Some(trail) = self.read_trail(value) =>
+                    && let Some(trail) = self.read_trail(value, inbound.may_be_inner()) =>
             {
                 (parent.span, trail)
             }
@@ -228,13 +228,13 @@ impl Visit {
     #[inline(never)]
     fn trail_among_others<'a>(&mut self, inbound: &Inbound<'a>) -> Option<&'a [u8]> {
         let value = split_tracestate(inbound.tracestate, &mut self.others).filter(|_| !inbound.from_outside)?;
-        self.read_trail(value)
+        self.read_trail(value, inbound.may_be_inner())
     }
 
     /// An outsider can send a trail too. One with no signature is recorded all the same: its sender may lack the key.
     /// One with the wrong signature names the calls and hosts of some other trace, or of none.
     #[inline(always)]
-    pub fn read_trail<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
+    pub fn read_trail<'a>(&mut self, value: &'a [u8], may_be_inner: bool) -> Option<&'a [u8]> {
         let trail = self.passed.read(value)?;
         // As numbers, so that the time taken does not show how much of it is right.
         let given = Signature::try_from(&value[trail.len()..]).map(u64::from_ne_bytes);
@@ -244,6 +244,11 @@ impl Visit {
         if is_right == Some(false) {
             self.passed.clear();
             return None;
+        }
+        // A process with no key passes the signature on, and records it for the agent to check.
+        if let (None, Ok(given), true) = (is_right, given, may_be_inner) {
+            *self.signature.get_mut() = given;
+            return Some(value);
         }
         Some(trail)
     }
@@ -345,6 +350,13 @@ impl Visit {
 pub struct Ending {
     records: u32,
     flags: u8,
+}
+
+impl Inbound<'_> {
+    /// A message is an entry wherever it came from.
+    fn may_be_inner(&self) -> bool {
+        !self.consumer && !self.is_delivery
+    }
 }
 
 pub fn begin(shared: &Arc<Shared>, operation: &str, inbound: &Inbound<'_>) -> Span {

@@ -138,7 +138,7 @@ fn seeds(range: std::ops::Range<u64>, shown: usize, bug: Option<Bug>, mix: Mix) 
         seeds.iter().take(shown).for_each(|(seed, violation)| println!("  seed {seed}: {violation}"));
     }
     let sum = |count: &dyn Fn(&Outcome) -> u64| outcomes.iter().map(|(_, outcome)| count(outcome)).sum::<u64>();
-    let [crashed, evicted, unreachable, running, unanswered, unverified] =
+    let [crashed, evicted, unreachable, running, unanswered, unverified, late, unrecorded] =
         std::array::from_fn(|reason| sum(&|one| one.gaps[reason]));
     println!(
         "{} seeds, {} failed, {} events",
@@ -149,7 +149,7 @@ fn seeds(range: std::ops::Range<u64>, shown: usize, bug: Option<Bug>, mix: Mix) 
     println!("{} flagged traces, {} refused", sum(&|one| one.flagged), sum(&|one| one.refused));
     println!("{} revisions, {} complete", sum(&|one| one.revisions), sum(&|one| one.complete));
     println!(
-        "gaps: {crashed} crashed, {evicted} evicted, {unreachable} unreachable, {running} running, {unanswered} unanswered, {unverified} unverified"
+        "gaps: {crashed} crashed, {evicted} evicted, {unreachable} unreachable, {running} running, {unanswered} unanswered, {unverified} unverified, {late} late, {unrecorded} unrecorded"
     );
     failures.is_empty()
 }

@@ -173,7 +173,9 @@ impl Store {
                 self.dispatcher.screen(&self.fleet, sync);
                 self.fleet.sync(sync, (crate::UNIX_US + now) / MS);
                 self.tally();
-                StoreReply::Sync(Box::new(self.dispatcher.answer(&self.fleet, sync, now / MS)))
+                let mut synced = self.dispatcher.answer(&self.fleet, sync, now / MS);
+                synced.cluster_version = backtrail_model::version::Version::NEWEST;
+                StoreReply::Sync(Box::new(synced))
             }
             StoreRequest::Watched { live, during_unix_us } => {
                 let recent = self.watched.iter().filter(|(at, ..)| during_unix_us.contains(&(crate::UNIX_US + at)));

@@ -1,5 +1,6 @@
 //! The seeds that run with every test, and the proof that they would catch a bug.
 
+use backtrail_model::GapReason;
 use backtrail_sim::{Bug, Check, Load, Outcome, Routes, Scenario, Violation, run};
 use rayon::prelude::*;
 
@@ -45,7 +46,8 @@ fn every_promise_holds() {
     let seeds: Vec<u64> = (0..SEEDS).chain(PAST_FAILURES.iter().copied()).collect();
     let outcomes: Vec<Outcome> = seeds.par_iter().map(|&seed| outcome(seed, None)).collect();
     assert_none(outcomes.par_iter().zip(seeds).filter_map(|(outcome, seed)| failure(&outcome.violations, seed, "")));
-    for reason in 0..outcomes[0].gaps.len() {
+    // No simulated process counts a record that it neither writes nor reports as dropped.
+    for reason in (0..outcomes[0].gaps.len()).filter(|&reason| reason != GapReason::Unrecorded as usize) {
         assert!(outcomes.iter().any(|outcome| outcome.gaps[reason] > 0), "no seed made gap reason {reason}");
     }
     assert!(outcomes.iter().any(|outcome| outcome.refused > 0) && outcomes.iter().any(|outcome| outcome.complete > 0));

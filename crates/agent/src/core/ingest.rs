@@ -1,6 +1,7 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, Record, flag, kind, records};
+use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, REFUSED_VISIT, Record, flag, kind, records};
+use backtrail_model::trail::TrailKey;
 use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
 use backtrail_ring::Fired;
@@ -75,6 +76,9 @@ impl Agent {
                 );
                 continue;
             }
+            if self.unchecked.takes_back(*trace, &cause.rule) {
+                continue;
+            }
             let Some((shown, message)) = self.judge.sdk_cause(*trace, cause) else { continue };
             self.fire(*trace, *class, *unix_us, shown, &message);
             self.fire_related(*trace, &cause.related);
@@ -125,11 +129,26 @@ impl Agent {
     pub fn note_rejected(&mut self, now: Now, source: &Source, spans: &[Rejected]) {
         self.now = now;
         for Rejected { header, outline } in spans {
-            self.changes.any = true;
-            self.start_run(header.trace);
-            self.note_left_out(header.trace);
+            self.totals.dropped_records = self.totals.dropped_records.saturating_add(1);
+            self.note_refused(now, &[header.trace]);
             self.judge_left_out(header, outline, source);
         }
+    }
+
+    /// Gives each of these traces a visit that can never be whole, and so a gap for this host. Other traces are not in doubt.
+    pub fn note_refused(&mut self, now: Now, traces: &[TraceId]) {
+        (self.now, self.changes.any) = (now, true);
+        let mut ends = Vec::new();
+        for &trace in traces {
+            let header = Header { trace, visit: REFUSED_VISIT, source: 0, flags: flag::REPEATABLE };
+            Record { header, body: Body::End { records: 1 } }.append_to(&mut ends);
+        }
+        self.take_records(None, &[], &mut FeedTemplates::default(), &ends);
+    }
+
+    /// The key by which the signatures that a process could not check are checked.
+    pub fn set_trail_key(&mut self, key: TrailKey) {
+        self.unchecked.key = Some(key);
     }
 
     /// Fires the rules for the spans that were left out because their source found no room.
@@ -188,6 +207,15 @@ impl Agent {
             };
             let mut bytes;
             (bytes, rest) = rest.split_at(len);
+            if self.unchecked.may_concern(&record)
+                && let Some(corrected) = self.unchecked.corrected(record, templates, now_ms)
+            {
+                let (lacked, _) = self.take_records(process, numbers, templates, &corrected);
+                left_out.too_large += lacked.too_large;
+                left_out.without_source += lacked.without_source;
+                run = Run::default();
+                continue;
+            }
             let source =
                 if body.has_source() { numbers.get(header.source as usize).copied().flatten() } else { Some(0) };
             let mut template = None;
@@ -258,7 +286,7 @@ impl Agent {
                     }
                 }
                 (Body::Call { .. }, _) => self.checkpoints.called_ms = Some(now_ms),
-                (Body::End { .. }, _) if self.visits.end(&header, process, now_ms) => {
+                (Body::End { .. }, _) if header.visit != REFUSED_VISIT && self.visits.end(&header, process, now_ms) => {
                     self.put_off(header.trace, Some(now_ms))
                 }
                 _ => {}

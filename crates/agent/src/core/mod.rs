@@ -35,6 +35,7 @@ mod renewal;
 mod report;
 mod roll_call;
 mod saved;
+mod senders;
 mod shedding;
 mod sources;
 mod steps;
@@ -45,6 +46,7 @@ pub mod templates;
 mod tests;
 mod triggers;
 mod unbegun;
+mod unchecked;
 mod undecided;
 mod visits;
 mod waiting;
@@ -64,8 +66,10 @@ use pins::Pins;
 pub use renewal::Renewal;
 use report::Reports;
 use saved::{Changes, Totals};
+use senders::Senders;
 use shedding::KindTurns;
 use sources::Sources;
+use unchecked::Unchecked;
 use undecided::Undecided;
 use visits::Visits;
 
@@ -184,6 +188,8 @@ pub struct Agent {
     links: Links,
     kind_turns: KindTurns,
     undecided: Undecided,
+    unchecked: Unchecked,
+    senders: Senders,
     reports: Reports,
     refused_triggers: refused_triggers::RefusedTriggers,
     checkpoints: checkpoints::Checkpoints,
@@ -259,6 +265,8 @@ impl Agent {
             links: Links::new(&settings.coordinators, now.ms),
             kind_turns: KindTurns::default(),
             undecided: Undecided::new(key),
+            unchecked: Unchecked::new(key),
+            senders: Senders::new(key),
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
             rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),
@@ -429,6 +437,8 @@ impl Agent {
     fn sweep(&mut self) {
         self.sweep_ms = self.now.ms + (self.real_horizon_ms() / 16).clamp(50, 2_000);
         self.sweep_visits();
+        self.fire_for_silent_senders();
+        self.unchecked.sweep(self.now.ms, |trace| self.visits.is_running(trace));
         self.relieve_coordinators();
         self.expire_watches();
         self.retry_late_work();

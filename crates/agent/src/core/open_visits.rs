@@ -342,6 +342,18 @@ impl Agent {
         given_up.into_iter().for_each(|(trace, _)| self.give_up_on_end(trace));
     }
 
+    /// Fires for the visits of the exporting plug-ins that have fallen silent, as a killed one does.
+    pub(super) fn fire_for_silent_senders(&mut self) {
+        let visit = |(trace, visit): Key| {
+            (trace, Visit::running(&Header { trace, visit, source: 0, flags: flag::AUTOMATIC }, None, self.now.ms))
+        };
+        let abandoned = self.senders.take_abandoned(self.now.ms).into_iter();
+        let open = Vec::from_iter(abandoned.filter(|&(trace, id)| self.visits.is_armed(trace, id)).map(visit));
+        for (trace, _, survey) in self.survey(&open).into_iter().filter(|(.., survey)| !survey.has_end) {
+            self.fire_for_visit(trace, Class::Error, OUTCOME_LOST, survey);
+        }
+    }
+
     /// Whether a visit that has been open too long is a request for which no caller inside the fleet would fire.
     fn has_hung(&self, visit: &Visit, survey: &Survey) -> bool {
         let (service, operation) = (&survey.service, survey.operation.as_bytes());

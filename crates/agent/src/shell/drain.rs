@@ -47,6 +47,7 @@ impl Drain {
         agent: &mut Agent,
         clock: Clock<'_>,
     ) -> std::io::Result<Self> {
+        agent.set_trail_key(key);
         let mut rings = Rings::open(data_dir, name, agent.epoch(), agent.receipt())?;
         let spools = Spools::open(data_dir.join(RINGS_FOLDER), key, agent, clock)?;
         let now = clock();
@@ -63,7 +64,8 @@ impl Drain {
         Ok(Self { rings, spools, last_ms: now.ms, interval_ms: 0, bytes: 0 })
     }
 
-    pub fn set_trail_key(&mut self, key: TrailKey) {
+    pub fn set_trail_key(&mut self, key: TrailKey, agent: &mut Agent) {
+        agent.set_trail_key(key);
         self.spools.set_key(key);
     }
 

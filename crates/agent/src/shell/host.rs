@@ -90,6 +90,13 @@ impl Host {
     }
 
     pub fn take_export(&mut self, now: Now, export: backtrail_otlp::Batch) {
+        if !export.of_strangers.is_empty() {
+            self.agent.note_refused(now, &export.of_strangers);
+            if export.rejected.is_empty() {
+                return self.agent.commit();
+            }
+        }
+        export.sender.inspect(|&sender| self.agent.note_sender(now, sender, &export.records));
         let mut batch = Batch::new(Feed::Exporter { delay_ms: export.export_delay_ms });
         batch.dropped_triggers[Class::Error as usize] = export.dropped_failures;
         let left_out = self

@@ -79,6 +79,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
         ("otlp_accepted_spans_total", "Spans taken over OTLP."),
         ("otlp_rejected_spans_total", "Spans left out of OTLP requests that were otherwise accepted."),
         ("otlp_refused_requests_total", "OTLP requests that were answered with an error."),
+        ("otlp_unnoted_traces_total", "Traces that lost a span for its token and got no gap, past its sender's quota."),
         ("otlp_closed_connections_total", "OTLP connections that were closed to make room for new ones."),
     ]
     .map(|(name, help)| metrics.counter(name, help));
@@ -123,6 +124,7 @@ pub fn register_metrics(metrics: &Metrics, host: Weak<Mutex<Host>>, otlp: Arc<ba
             otlp.accepted_spans.load(Ordering::Relaxed),
             otlp.rejected_spans.load(Ordering::Relaxed),
             otlp.refused_requests.load(Ordering::Relaxed),
+            otlp.unnoted_traces.load(Ordering::Relaxed),
             otlp.closed_connections.load(Ordering::Relaxed),
         ];
         counters.iter().zip(totals).for_each(|(counter, total)| Metrics::advance(counter, total));

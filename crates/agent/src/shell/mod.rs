@@ -105,7 +105,10 @@ async fn run_epoch(config: &Config, shutdown: &CancellationToken) -> anyhow::Res
     let ((new_keys, trail_key), host) = (watch::channel(key_file.key), Arc::downgrade(&shared));
     let intake = tokio::spawn(intake.serve(crumb, trail_key, rings, exporter, stop_serving.clone()));
     tokio::spawn(stop_serving.clone().run_until_cancelled_owned(key_file.follow(move |key| {
-        host.upgrade().inspect(|shared| lock(shared).drain.set_trail_key(key));
+        if let Some(shared) = host.upgrade() {
+            let Host { drain, agent, .. } = &mut *lock(&shared);
+            drain.set_trail_key(key, agent);
+        }
         new_keys.send_replace(key);
     })));
 

@@ -445,8 +445,7 @@ fn a_silent_host_that_returns_keeps_its_name_from_a_provisional_one() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: such a span")]
-fn known_issue_a_refused_span_with_no_trail_gives_a_gap_to_its_own_trace_alone() {
+fn a_refused_span_with_no_trail_gives_a_gap_to_its_own_trace_alone() {
     let (_turn, (site, [first, coordinator, store])) = (turn(), Site::found());
     kill([first]);
     let agent = site.start_agent_with_otlp("--otlp-token-file agent/otlp.tokens --host-key-dir first-key");
@@ -461,7 +460,7 @@ fn known_issue_a_refused_span_with_no_trail_gives_a_gap_to_its_own_trace_alone()
     let [refused, other] = [2, 3].map(is_complete);
     kill([agent, coordinator, store]);
     assert!(other);
-    assert!(!refused, "KNOWN ISSUE: such a span looks like a stranger's");
+    assert!(!refused);
 }
 
 #[test]

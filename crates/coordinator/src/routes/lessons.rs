@@ -46,7 +46,13 @@ impl Routes {
     pub(crate) fn load(&self, lessons: Vec<Lesson>, now: Instant) {
         for lesson in lessons {
             match lesson {
-                Lesson::Led { route, receivers } => _ = self.routes.update(route, true, |it| it.add(&receivers.into())),
+                Lesson::Led { route, receivers } => {
+                    // A route's key does not give its caller back.
+                    for (service, _) in &receivers {
+                        self.learn_of_unknown_caller(service);
+                    }
+                    self.routes.update(route, true, |it| it.add(&receivers.into()));
+                }
                 Lesson::Known { route, unheard } => {
                     _ = self.routes.update(route, true, |it| it.set_known(&unheard, now))
                 }

@@ -3,6 +3,7 @@
 //! A *route* is a calling service and the name that it dialled. What is learned here only ranks `unverified` traces.
 //! A route that no coordinator has learned, or that is forgotten, is *new*: a call on it with no receiver may be on any host.
 
+mod callers;
 mod deliveries;
 mod directory;
 mod lessons;
@@ -20,6 +21,7 @@ use backtrail_proof::{Facts, Obligation, Target};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::callers::Callers;
 use self::deliveries::Delivery;
 use self::directory::Directory;
 use self::lessons::Unsaved;
@@ -72,6 +74,8 @@ pub(crate) struct Routes {
     routes: Table<Route>,
     /// By a route and the service of one of its receivers.
     copies: Table<Copies>,
+    /// By the service that is called.
+    callers: Table<Callers>,
     directory: Directory,
     unsaved: Unsaved,
     /// Most calls have one direct reply from their one receiver. Those are looked up only until this time, which moves
@@ -88,6 +92,7 @@ impl Routes {
         let mut survey = Survey { known: self, trace, fleet, now, open: stock_calls::still_open(trace, &stock_calls) };
         let wants_direct = now.0 < self.direct_calls_copied_until.load(Relaxed);
         deliveries::each(trace.facts, &stock_calls, wants_direct, |delivery| survey.add(&delivery));
+        survey.add_missing_callers();
         let mut open = survey.open;
         open.sort_by_key(|call| call.is_received);
         if let Some(&OpenCall { is_received, .. }) = open.get(MOST_LISTED) {
@@ -141,6 +146,9 @@ impl<'a> Survey<'a> {
         }
         let mut further = SmallVec::<[Text; 2]>::new();
         for service in received.services() {
+            if !delivery.is_direct() && service != caller {
+                self.known.learn_caller(service, caller);
+            }
             self.known.copies.update(hash(key, service), is_copied, |copies| {
                 if is_copied {
                     copies.learn(hash(key, service), &received, &self.known.unsaved, self.now);

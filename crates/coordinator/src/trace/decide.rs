@@ -338,7 +338,7 @@ impl Collection {
             return Next::Wait(Timer::Poll.at(common.now + SILENCE));
         }
         // A `running` host may have nothing to offer.
-        let running = self.stored_gaps().iter().filter(|gap| gap.reason == GapReason::Running);
+        let running = self.stored_gaps().iter().filter(|gap| gap.broad_reason() == GapReason::Running);
         if let Some(name) = running.filter_map(|gap| gap.host.as_deref()).next() {
             shared.defer(Effect::Absent([HostId::of(name)].into(), self.trace));
         }

@@ -157,7 +157,8 @@ impl Collection {
         let now = common.now;
         let beat = Timer::Poll.at(next_beat(now, LONGEST_ROUND_INTERVAL));
         // A named host that has only just fallen silent gets all the time that there is.
-        let is_worth_waiting = |found: &Finding| found.gap.reason == GapReason::Unreachable && found.expiry > now;
+        let is_worth_waiting =
+            |found: &Finding| found.gap.broad_reason() == GapReason::Unreachable && found.expiry > now;
         let usual_deadline =
             self.phase.last_call().map_or(now, |call| call.deadline(self.base.is_none(), &common.fleet));
         if now < usual_deadline && findings.iter().any(is_worth_waiting) {
@@ -199,7 +200,7 @@ impl Collection {
     /// waits for a host that has only just gone quiet. A storm's seals have [their own rule](Round::is_held_up_here).
     fn queued_answers_due(&self, roll: Roll<'_>, findings: &[Finding], common: &Common) -> Option<Instant> {
         let fleet = Some(&common.fleet).filter(|fleet| fleet.is_outpaced() && !fleet.is_storm())?;
-        let unreachable = findings.iter().filter(|found| found.gap.reason == GapReason::Unreachable);
+        let unreachable = findings.iter().filter(|found| found.gap.broad_reason() == GapReason::Unreachable);
         let late = unreachable.filter_map(|found| found.host).chain(roll.tally.into_iter().flat_map(RollCall::awaited));
         let stalled_until = late.filter_map(|id| fleet.get(id)?.stalled_until()).max()?;
         Some(stalled_until.min(self.dates.fired_at + DEADLINE + SILENCE)).filter(|&until| until > common.now)

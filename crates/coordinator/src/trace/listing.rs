@@ -12,8 +12,9 @@ const MOST_ALIKE: usize = 8;
 
 /// The `stored` gaps still name a host that this coordinator has never known.
 pub(super) fn gaps(findings: &[Finding], stored: &[Gap], fleet: &Fleet) -> Vec<Gap> {
-    let is_loss =
-        |found: &&Finding| matches!(found.gap.reason, GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable);
+    let is_loss = |found: &&Finding| {
+        matches!(found.gap.broad_reason(), GapReason::Crashed | GapReason::Evicted | GapReason::Unreachable)
+    };
     let mut blamed: Vec<HostId> = findings.iter().filter(is_loss).filter_map(|found| found.host).collect();
     blamed.sort_unstable();
     let is_listed = |found: &&Finding| {

@@ -7,14 +7,18 @@
 //! | the host | reason | expiry |
 //! | --- | --- | --- |
 //! | lost the pool that had the records, or left with it | `crashed` | at once |
-//! | has not answered | `unreachable` | when it has been silent for as long as a seal can wait |
+//! | has not answered | `unreachable` if it is silent, and `late` if it is being heard | when it has been silent for as long as a seal can wait |
 //! | evicted or dropped records in the request's time | `evicted` | at once |
-//! | none of these | `running`, or `unanswered` for a call | the last call |
+//! | has sent all that it has of a visit that has ended | `unrecorded` | at once |
+//! | none of these | `running` for a visit with no end, `unanswered` for a call, and otherwise `late` | the last call |
 //!
 //! A host that nothing names is `unverified`. It is waited for only if it is live and has an exporter.
 
 use std::cell::OnceCell;
 
+use backtrail_model::record::{LOOSE_VISIT, REFUSED_VISIT};
+use backtrail_model::trail::{began_inside, is_marked};
+use backtrail_model::version::Version;
 use backtrail_model::work::step;
 use backtrail_model::{Crumb, Doubt, Epoch, Gap, GapReason, HostId, RosterEntry, Text};
 use backtrail_proof::{Answer, Begin, MOST_LISTED, Obligation, RollCall, Sent, Since, Verdict, Visit, VisitId};
@@ -70,6 +74,7 @@ pub(super) struct Reasons<'a> {
 #[derive(Default)]
 struct Owed {
     roll_call: bool,
+    unknown_callers: usize,
     named: HashSet<Crumb>,
     /// The hosts whose present pool holds records that have not been read.
     unread: HashSet<HostId>,
@@ -101,6 +106,7 @@ impl<'a> Reasons<'a> {
             for obligation in self.verdict.open.iter().inspect(step) {
                 match *obligation {
                     Obligation::RollCall => owed.roll_call = true,
+                    Obligation::UnknownCaller(_) => owed.unknown_callers += 1,
                     Obligation::Named(crumb) => _ = owed.named.insert(crumb),
                     Obligation::Unread(crumb) if !self.is_replaced(crumb) => _ = owed.unread.insert(crumb.host),
                     Obligation::Visit(visit) if visit.begin.is_none() => {
@@ -137,6 +143,9 @@ impl<'a> Reasons<'a> {
             _ => !is_explained,
         };
         findings.extend(open.iter().filter(is_vague).filter(is_needed).map(|open| self.explain(open)));
+        if self.common.cluster_version < Version(12) {
+            findings.iter_mut().for_each(|found| found.gap.reason = found.gap.broad_reason());
+        }
         assert_eq!(findings.is_empty(), open.is_empty(), "reasons cannot change a verdict");
         findings
     }
@@ -195,6 +204,12 @@ impl<'a> Reasons<'a> {
                 doubt(None, Doubt::Evicted, detail, LONG_AGO)
             }
             Obligation::NoEarlierPool(ref hosts) => self.earlier_pools(hosts),
+            Obligation::UnknownCaller(span) if self.is_only_marked(span) => {
+                let detail = "a visit's caller seems to be inside the fleet, and no host that answered has it";
+                let mut found = doubt(None, Doubt::NoCounts, detail, LONG_AGO);
+                found.gap.parent_span = span;
+                found
+            }
             Obligation::UnknownCaller(_) => {
                 let detail = "a visit's caller is inside the fleet, and no host that answered has it";
                 finding(None, GapReason::Unanswered, detail, LONG_AGO)
@@ -211,16 +226,25 @@ impl<'a> Reasons<'a> {
         }
     }
 
+    /// Whether only its ID's mark puts a missing span inside the fleet. One outside parent in 65,536 has that by chance.
+    fn is_only_marked(&self, span: u64) -> bool {
+        let has_trail = |visit: &Visit| visit.begin.is_some_and(|it| it.parent_span == span && it.call.is_some());
+        is_marked(span)
+            && !began_inside(self.collection.trace)
+            && self.owed().unknown_callers == 1
+            && !self.collection.evidence.facts.visits.iter().inspect(step).any(has_trail)
+    }
+
     fn named_host(&self, crumb: Crumb) -> Finding {
         // A trigger names its own pool and, with no epoch, any earlier one. A loss in either explains both.
         let earlier = Crumb::new(crumb.host, Epoch::default());
         let explain = |crumb| self.missing_visit(crumb, "served this request, but has no record of it");
         match explain(crumb) {
-            found if found.gap.reason == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
+            found if found.gap.broad_reason() == GapReason::Evicted && self.may_be_bystander(crumb.host) => {
                 let detail = "fired a trigger, and has lost records that may have been of this trace";
                 doubt(Some(crumb.host), Doubt::Evicted, detail, LONG_AGO)
             }
-            found if found.gap.reason != GapReason::Running => found,
+            found if found.gap.broad_reason() != GapReason::Running => found,
             _ if self.owed().named.contains(&earlier) => explain(earlier),
             found => found,
         }
@@ -234,7 +258,22 @@ impl<'a> Reasons<'a> {
             _ => (cause, Text::const_new(self.silence(host))),
         };
         let named = self.is_dialled_in_vain(host).then(|| self.dialled(host)).flatten();
-        named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO))
+        let mut found = named.unwrap_or_else(|| doubt(Some(host), cause, detail, LONG_AGO));
+        if found.gap.cause.is_some_and(Doubt::is_loss) {
+            found.gap.parent_span = self.uncounted_span_before_loss(host).unwrap_or(0);
+        }
+        found
+    }
+
+    /// A span of the host's that may have had others beside it before the host's loss. Nothing counts those, so the host is
+    /// no bystander.
+    fn uncounted_span_before_loss(&self, host: HostId) -> Option<u64> {
+        let Collection { evidence, dates, .. } = self.collection;
+        let marks = &evidence.facts.marks;
+        let visit = VisitId { host, id: LOOSE_VISIT };
+        let mark = marks.get(marks.partition_point(|mark| mark.visit < visit)).filter(|mark| mark.visit == visit)?;
+        let began_at = evidence.stock_entry_at.map_or(LONG_AGO, |at| at.min(dates.born_at.instant()));
+        self.answer(host).is_none_or(|answer| answer.loss(Since::at(began_at)).is_some()).then_some(mark.span)
     }
 
     fn earlier_pools(&self, hosts: &[HostId]) -> Finding {
@@ -251,7 +290,7 @@ impl<'a> Reasons<'a> {
         let host = self.collection.dates.last_records.map(|(_, host)| fleet[host].id);
         let detail = "recorded more after the last roll call";
         let late = host.and_then(|id| self.back_too_late(id)).map(|found| Finding { expiry: LONG_AGO, ..found });
-        late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Running, detail, LONG_AGO) })
+        late.unwrap_or(Finding { is_cut_short: true, ..finding(host, GapReason::Late, detail, LONG_AGO) })
     }
 
     fn unread(&self, claim: Crumb) -> Finding {
@@ -265,7 +304,7 @@ impl<'a> Reasons<'a> {
         let lost = self.lost_with_pin(claim).or_else(|| self.out_of_reach(claim));
         lost.or_else(|| self.back_too_late(claim.host)).unwrap_or_else(|| {
             let detail = "recorded more as the trace was being sealed";
-            Finding { is_cut_short: true, ..finding(Some(claim.host), GapReason::Running, detail, NEVER) }
+            Finding { is_cut_short: true, ..finding(Some(claim.host), GapReason::Late, detail, NEVER) }
         })
     }
 
@@ -371,23 +410,25 @@ impl<'a> Reasons<'a> {
 
     fn unreachable(&self, id: HostId) -> Option<Finding> {
         let Common { fleet, now, .. } = self.common;
-        let unreachable = |expiry| finding(Some(id), GapReason::Unreachable, "did not answer in time", expiry);
         let Some(index) = fleet.find(id).filter(|&index| fleet[index].departure.is_none()) else {
-            return Some(unreachable(LONG_AGO));
+            return Some(finding(Some(id), GapReason::Unreachable, Gap::NO_ANSWER, LONG_AGO));
         };
         let host = &fleet[index];
         let is_away = host.link.is_none() || fleet.is_silent(host, *now);
         let owes = self.collection.walk.get(index).is_none_or(|stream| stream.generation == 0 || stream.owes());
         let has_answered = self.roll.map(|roll| !roll.awaits(id));
+        let is_heard = !is_away || host.link.as_ref().is_some_and(|link| *now - link.heard_at < STALL);
+        let reason = if is_heard { GapReason::Late } else { GapReason::Unreachable };
+        let expiry = host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL;
         (has_answered == Some(false) || (is_away && (owes || has_answered.is_none())))
-            .then(|| unreachable(host.quiet_since().unwrap_or(*now).max(fleet.resumed_at) + LAST_CALL))
+            .then(|| finding(Some(id), reason, Gap::NO_ANSWER, expiry))
     }
 
     /// A host that has only just come back is short of time, and what it has yet to account for may have ended long ago.
     fn back_too_late(&self, id: HostId) -> Option<Finding> {
         let linked_at = self.common.fleet.get(id)?.link.as_ref()?.opened_at;
         (linked_at > (self.collection.dates.started_at + WALK_LIMIT).max(self.common.now - STALL))
-            .then(|| finding(Some(id), GapReason::Unreachable, "did not answer in time", NEVER))
+            .then(|| finding(Some(id), GapReason::Late, Gap::NO_ANSWER, NEVER))
     }
 
     /// The third row. Records from a pool that is still there were not lost with an earlier one.
@@ -410,9 +451,7 @@ impl<'a> Reasons<'a> {
                 Some(finding(Some(id), GapReason::Crashed, "lost its pool during this request", LONG_AGO))
             }
             // It was out of the roster at the roll call, and has come back since.
-            Some(Doubt::Unreachable) => {
-                Some(finding(Some(id), GapReason::Unreachable, "did not answer in time", LONG_AGO))
-            }
+            Some(Doubt::Unreachable) => Some(finding(Some(id), GapReason::Unreachable, Gap::NO_ANSWER, LONG_AGO)),
             Some(_) => {
                 let how = if self.has_dropped(id, since) { "dropped" } else { "evicted" };
                 Some(finding(Some(id), GapReason::Evicted, format_compact!("{detail}; it has {how} records"), LONG_AGO))
@@ -439,6 +478,9 @@ impl<'a> Reasons<'a> {
         if visit.has_crashed {
             return finding(Some(id), GapReason::Crashed, "its process died during the visit", LONG_AGO);
         }
+        if visit.id.id == REFUSED_VISIT {
+            return finding(Some(id), GapReason::Unrecorded, "its agent refused spans of this request", LONG_AGO);
+        }
         // A missing beginning may be of any age, and may have gone into an earlier pool.
         let since =
             if visit.begin.is_some() { Since::at(self.collection.dates.born_at.instant()) } else { self.since() };
@@ -448,7 +490,7 @@ impl<'a> Reasons<'a> {
         let is_out_of_time = |host: &Host| self.common.now >= self.collection.must_cover() + host.export_delay();
         match (found, visit.end) {
             // The rest of the visit may still come.
-            (Some(found), None) if found.gap.reason == GapReason::Evicted => {
+            (Some(found), None) if found.gap.broad_reason() == GapReason::Evicted => {
                 Finding { expiry: NEVER, running: Some(visit.id), ..found }
             }
             (Some(found), _) => found,
@@ -466,20 +508,23 @@ impl<'a> Reasons<'a> {
                         "its process never sent some of the visit's records: it died, or its exporter dropped them";
                     return finding(Some(id), GapReason::Unanswered, detail, LONG_AGO);
                 }
-                let detail = "no longer has all of the visit's records";
                 // The host has told of no loss in the request's time, so a beginning that it lacks went into an earlier pool.
                 let had_another = |answer: &Answer| {
                     let has_only_lost_pools =
                         answer.pool_lost_at.is_some() && answer.dropped_at.or(answer.forgot_at).is_none();
                     answer.first_pool_at >= Some(since.lost) || has_only_lost_pools
                 };
-                let has_lost_pool = self.answer(id).is_some_and(had_another) && visit.begin.is_none();
-                let reason = if has_lost_pool { GapReason::Crashed } else { GapReason::Evicted };
+                let has_evicted = |answer: &Answer| answer.dropped_at.or(answer.forgot_at).is_some();
+                let answer = self.answer(id).filter(|_| visit.begin.is_none());
+                let gone = "no longer has all of the visit's records";
+                let (reason, detail) = match answer {
+                    Some(answer) if had_another(answer) => (GapReason::Crashed, gone),
+                    Some(answer) if has_evicted(answer) => (GapReason::Evicted, gone),
+                    _ => (GapReason::Unrecorded, "its process counted records of the visit that it never wrote"),
+                };
                 self.lost_before_joining(id).unwrap_or_else(|| finding(Some(id), reason, detail, LONG_AGO))
             }
-            (None, Some(_)) => {
-                finding(Some(id), GapReason::Running, "had yet to send some of the visit's records", NEVER)
-            }
+            (None, Some(_)) => finding(Some(id), GapReason::Late, "had yet to send some of the visit's records", NEVER),
         }
     }
 
@@ -532,7 +577,7 @@ impl<'a> Reasons<'a> {
             .or_else(|| self.loss(id, Since::at(LONG_AGO), pool, detail).filter(|_| is_final))
             .or_else(|| self.lost_before_joining(id).filter(|_| is_final))
             .or_else(|| self.back_too_late(id).filter(|_| self.owed().unread.contains(&id)))
-            .unwrap_or_else(|| finding(Some(id), GapReason::Running, "had yet to send its visit", NEVER))
+            .unwrap_or_else(|| finding(Some(id), GapReason::Late, "had yet to send its visit", NEVER))
     }
 
     /// Whether a call to the host, which no reply says who took, was matched only by its parent span, to what may be a sibling's receiver.
@@ -587,7 +632,7 @@ impl<'a> Reasons<'a> {
                 // A cache can replay a reply, so a host that has lost nothing and has no such visit never had the call.
                 let found = self.missing_visit(crumb, "answered a call, but has no record of it");
                 let is_denied = self.is_settled(crumb.host) && !self.has_exporter(crumb.host);
-                match found.gap.reason {
+                match found.gap.broad_reason() {
                     // Without its beginning a visit matches no call, so it may be this one's receiver.
                     GapReason::Running if let Some(visit) = self.owed().headless.get(&crumb.host) => {
                         Some(self.short_visit(visit))

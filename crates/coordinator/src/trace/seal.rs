@@ -41,17 +41,18 @@ pub(crate) struct Sealed {
 
 /// Whether the gap can close with no new record.
 pub(super) fn may_close(gap: &Gap) -> bool {
-    gap.awaits_host() || gap.reason == GapReason::Running
+    gap.awaits_host() || gap.broad_reason() == GapReason::Running
 }
 
 /// Whether a verdict on the same spans is worth a revision: a gap that was open is settled, or a loss has come to light.
 fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
     let open = |gaps: &[Gap]| {
-        let count = |reason| gaps.iter().filter(|gap| gap.reason == reason && may_close(gap)).count();
+        let count = |reason| gaps.iter().filter(|gap| gap.broad_reason() == reason && may_close(gap)).count();
         [GapReason::Unreachable, GapReason::Running, GapReason::Unverified].map(count)
     };
     let is_new_loss = |gap: &Gap| {
-        gap.reason == GapReason::Evicted && !stored.iter().any(|old| (old.reason, &old.host) == (gap.reason, &gap.host))
+        gap.broad_reason() == GapReason::Evicted
+            && !stored.iter().any(|old| (old.broad_reason(), &old.host) == (GapReason::Evicted, &gap.host))
     };
     let awaited: HashSet<_> = gaps.iter().filter(|gap| gap.awaits_host()).map(|gap| &gap.host).collect();
     // One host may be back just as another has fallen silent.
@@ -67,7 +68,7 @@ fn is_news(gaps: &[Gap], stored: &[Gap]) -> bool {
 /// be the one whose loss has had the trace judged again, and only a stored gap has it asked about that when it is back.
 fn has_new_doubt(gaps: &[Gap], stored: &[Gap]) -> bool {
     let loss = |gap: &Gap| {
-        let cause = match gap.reason {
+        let cause = match gap.broad_reason() {
             GapReason::Evicted => Doubt::Evicted,
             GapReason::Crashed => Doubt::Crashed,
             GapReason::Unreachable => Doubt::Unreachable,
@@ -99,13 +100,13 @@ fn has_new_unread(open: &[Obligation], gaps: &[Gap], stored: &[Gap]) -> bool {
 /// Whether a stored gap calls a host `running` that is out of the roster, and this verdict does not.
 fn has_stopped_running(gaps: &[Gap], stored: &[Gap], fleet: &Fleet) -> bool {
     let is_gone = |name: &str| fleet.get(HostId::of(name)).is_none_or(|host| host.departure.is_some());
-    let is_stale = |gap: &&Gap| gap.reason == GapReason::Running && gap.host.as_deref().is_some_and(is_gone);
+    let is_stale = |gap: &&Gap| gap.broad_reason() == GapReason::Running && gap.host.as_deref().is_some_and(is_gone);
     stored.iter().filter(is_stale).count() > gaps.iter().filter(is_stale).count()
 }
 
 fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
     let silent = |reason| {
-        let found = findings.iter().filter(|found| found.gap.reason == reason && may_close(&found.gap));
+        let found = findings.iter().filter(|found| found.gap.broad_reason() == reason && may_close(&found.gap));
         let mut hosts: Vec<HostId> = found.filter_map(|found| found.host).collect();
         hosts.sort_unstable();
         hosts.dedup();
@@ -120,7 +121,7 @@ fn absent_hosts(findings: &[Finding]) -> Vec<Box<[HostId]>> {
 }
 
 fn running_pools(findings: &[Finding], common: &Common) -> Vec<Crumb> {
-    let running = findings.iter().filter(|found| found.gap.reason == GapReason::Running);
+    let running = findings.iter().filter(|found| found.gap.broad_reason() == GapReason::Running);
     let hosts = running.filter_map(|found| common.fleet.get(found.running?.host));
     let mut pools: Vec<Crumb> = hosts.map(|host| Crumb::new(host.id, host.info.epoch)).collect();
     pools.dedup();
@@ -158,7 +159,7 @@ impl Collection {
         let is_news = self.has_news() || (is_fresh && self.has_news_in(&verdict, &gaps, &common.fleet));
         if !is_news {
             // The stored gaps stay, though this verdict may have found a running host silent.
-            let running = self.stored_gaps().iter().filter(|gap| gap.reason == GapReason::Running);
+            let running = self.stored_gaps().iter().filter(|gap| gap.broad_reason() == GapReason::Running);
             let hosts = running.filter_map(|gap| common.fleet.get(HostId::of(gap.host.as_deref()?)));
             sealed.running.extend(hosts.filter(|it| it.departure.is_none()).map(|it| Crumb::new(it.id, it.info.epoch)));
             sealed.running.sort_unstable_by_key(|pool| pool.host);
@@ -166,7 +167,7 @@ impl Collection {
         }
         // No end of a visit will bring these hosts back, so their own late offers must.
         let is_unfinished = |found: &&Finding| match is_news {
-            true => found.gap.reason == GapReason::Running && found.running.is_none(),
+            true => found.gap.broad_reason() == GapReason::Running && found.running.is_none(),
             false => is_fresh && found.is_cut_short,
         };
         let unfinished = findings.iter().filter(is_unfinished).filter_map(|found| common.fleet.find(found.host?));
@@ -301,8 +302,9 @@ impl Collection {
     /// Without an earlier revision's proof, nothing can show that one of its gaps has closed.
     fn keep_unread_gaps(&self, gaps: &mut Vec<Gap>) {
         let Some(base) = self.base.as_deref().filter(|base| base.lacks_facts) else { return };
-        let fresh: HashSet<_> = gaps.iter().map(|gap| (gap.reason, gap.host.clone())).collect();
-        let is_kept = |old: &&Gap| old.detail != UNREAD_PROOF && !fresh.contains(&(old.reason, old.host.clone()));
+        let fresh: HashSet<_> = gaps.iter().map(|gap| (gap.broad_reason(), gap.host.clone())).collect();
+        let is_kept =
+            |old: &&Gap| old.detail != UNREAD_PROOF && !fresh.contains(&(old.broad_reason(), old.host.clone()));
         gaps.extend(base.gaps.iter().filter(is_kept).cloned());
     }
 

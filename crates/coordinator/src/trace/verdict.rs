@@ -33,7 +33,8 @@ impl Collection {
             }
             // A seal that followed a lost revision, and did not hear the host, has this gap.
             let is_unheard = |gap: &Gap| {
-                gap.reason == GapReason::Unreachable && gap.host.as_deref().map(HostId::of) == Some(stream.lead.host())
+                gap.broad_reason() == GapReason::Unreachable
+                    && gap.host.as_deref().map(HostId::of) == Some(stream.lead.host())
             };
             let was_unheard = self.base.iter().flat_map(|base| &base.gaps).any(is_unheard);
             let is_lost = if stream.is_stored { may_lack_a_revision || was_unheard } else { knows_stored_hosts };
@@ -151,7 +152,7 @@ impl Collection {
         let has_lost_since =
             |time| base.hosts.iter().any(|&id| fleet.get(id).is_some_and(|host| host.lost_at(*now) >= Some(time)));
         let tells_of_loss = |gap: &Gap| {
-            (gap.reason == GapReason::Evicted || gap.cause.is_some_and(Doubt::is_loss))
+            (gap.broad_reason() == GapReason::Evicted || gap.cause.is_some_and(Doubt::is_loss))
                 && gap.host.as_deref().is_none_or(|name| base.has_host(HostId::of(name)))
         };
         // While a long request runs, its busy host is in doubt merely for having forgotten that time.

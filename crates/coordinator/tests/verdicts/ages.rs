@@ -34,8 +34,9 @@ fn a_missing_parent_that_left_a_trail_is_not_from_outside() {
 #[test]
 fn a_forgotten_parent_of_any_age_is_missed_if_its_id_or_its_trail_shows_that_it_is_inside() {
     let missed = "1 spans, ? unanswered, ? unverified, host-2 unverified";
+    let doubted = "1 spans, ? unverified, ? unverified, host-2 unverified";
     for (parent, trail, verdict) in
-        [(mark_span_id(7), "", missed), (70, "100000000000000460.", missed), (70, "", "1 spans")]
+        [(mark_span_id(7), "", doubted), (70, "100000000000000460.", missed), (70, "", "1 spans")]
     {
         let mut rig = Rig::new(4);
         rig.hosts[2].forgot_ms = Some(rig.now_ms);
@@ -51,7 +52,7 @@ fn one_gap_stands_for_the_old_losses_of_a_large_fleet() {
     rig.hosts.iter_mut().for_each(|host| host.forgot_ms = Some(0));
     rig.run(62_000);
     rig.visit(0, mark_span_id(7), "");
-    assert_eq!(rig.collect(0, 200), ["1 spans, ? unanswered, ? unverified"]);
+    assert_eq!(rig.collect(0, 200), ["1 spans, ? unverified, ? unverified"]);
 }
 
 #[test]

@@ -16,32 +16,6 @@ fn known_issue_a_loss_just_before_a_request_can_cast_doubt_on_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a finished visit")]
-fn known_issue_a_finished_visit_can_be_called_running() {
-    let mut rig = Rig::new(4);
-    let entry = rig.begin(0, 0, "");
-    let trail = rig.send_call(entry, 2, Via::Queue);
-    rig.end(&[entry], 0);
-    rig.collect(0, 5750);
-    // The consumer's host says at the last call that it has the visit, and its piece then misses the deadline.
-    rig.visit(2, entry, &trail);
-    rig.hosts[2].delay_ms = 700;
-    rig.run(1500);
-    assert!(
-        !rig.verdicts()[0].contains("running"),
-        "KNOWN ISSUE: a finished visit is `running` until the next revision"
-    );
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: an outside parent")]
-fn known_issue_an_outside_parent_that_begins_with_the_mark_is_no_gap() {
-    let mut rig = Rig::on_defaults(4);
-    rig.visit(0, 0xb7ac_1234_5678_9abc, "");
-    assert_eq!(rig.collect(0, 7100), ["1 spans"], "KNOWN ISSUE: an outside parent passes for a missing caller");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN ISSUE: a bystander")]
 fn known_issue_an_error_trigger_from_a_host_that_had_no_part_is_no_gap() {
     let mut rig = Rig::new(4);
@@ -120,23 +94,6 @@ fn known_issue_a_roll_call_that_the_deadline_cuts_short_doubts_no_live_host() {
     rig.end(&[entry], 0);
     rig.run(1500);
     assert!(!rig.verdicts()[0].contains("host-5"), "KNOWN ISSUE: the deadline leaves a host under a second to answer");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN ISSUE: a new link")]
-fn known_issue_a_host_that_changes_its_link_as_the_closing_round_ends_leaves_a_whole_trace_not_partial() {
-    let mut rig = Rig::on_defaults(8);
-    rig.pair(Via::Direct);
-    rig.collect(0, 5300);
-    rig.hosts[1].is_paused = true;
-    rig.run(700);
-    rig.kill(1);
-    (rig.hosts[1].is_paused, rig.hosts[1].delay_ms) = (false, 600);
-    rig.start(1);
-    rig.run(5000);
-    let verdicts = rig.verdicts();
-    assert_eq!(verdicts.last().unwrap(), "2 spans");
-    assert_ne!(verdicts[0], "2 spans, host-1 unreachable", "KNOWN ISSUE: a new link claims records that are here");
 }
 
 #[test]

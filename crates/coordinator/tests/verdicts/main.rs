@@ -6,6 +6,7 @@ mod closing;
 mod deadline;
 mod doubts;
 mod duties;
+mod evidence;
 mod exports;
 mod flow;
 mod full_store;

@@ -234,3 +234,34 @@ fn known_issue_a_route_to_a_stock_sdk_that_has_exported_none_of_its_calls_is_nea
     rig.describe(2, |info| info.uncounted = true);
     assert_ne!(dial(&mut rig, "balancer", &[]), "remote", "KNOWN ISSUE: the route looks like one to an outside API");
 }
+
+#[test]
+fn a_stock_span_whose_parent_is_missing_is_near_to_the_services_that_call_its_own() {
+    let mut rig = Rig::new(4);
+    [0, 1, 2].into_iter().for_each(|host| rig.describe(host, |info| info.uncounted = true));
+    let orphan = |rig: &mut Rig, host| {
+        rig.begin_trace(TraceId::from(u128::from(rig.now_ms)));
+        rig.loose_span(host, 70, 1);
+        rig.collect(host, 7100);
+        doubt(rig)
+    };
+    assert_eq!(orphan(&mut rig, 1), "remote");
+    request(&mut rig, |rig, entry| {
+        rig.dial(entry, "balancer");
+        rig.loose_span(1, entry, 1);
+    });
+    assert_eq!([1, 2].map(|host| orphan(&mut rig, host)), ["near, service-0 on host-0", "remote"]);
+}
+
+#[test]
+fn a_host_that_has_forgotten_the_time_of_its_own_stock_span_is_no_bystander() {
+    for (forgetful, expected) in [(1, "near"), (2, "remote")] {
+        let mut rig = Rig::new(4);
+        rig.describe(1, |info| info.uncounted = true);
+        rig.run(60_000);
+        rig.hosts[forgetful].forgot_ms = Some(rig.now_ms - 20_000);
+        rig.loose_span(1, 0, 50_000);
+        rig.collect(1, 7100);
+        assert_eq!(doubt(&rig), expected);
+    }
+}

@@ -144,7 +144,7 @@ fn a_host_that_has_just_joined_is_in_doubt_for_a_request_whose_entry_is_missing(
         join(&mut rig, "new");
         rig.run(wait_ms);
         rig.visit(0, mark_span_id(70), "");
-        assert_eq!(rig.collect(0, 7100), [format!("1 spans, ? unanswered, ? unverified{verdict}")]);
+        assert_eq!(rig.collect(0, 7100), [format!("1 spans, ? unverified, ? unverified{verdict}")]);
     }
 }
 
@@ -289,8 +289,8 @@ fn a_caller_that_nothing_names_may_have_been_lost_before_any_host_joined() {
     rig.run(100_000);
     // Host 1 served the entry into a pool that no coordinator heard of, and its message has no trail.
     rig.visit(0, mark_span_id(70), "");
-    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unanswered, ? unverified, host-2 unverified"]);
-    assert!(rig.revisions[0].1.gaps[1].detail.ends_with("before its host joined: host-0, host-1"));
+    assert_eq!(rig.collect(0, 7100), ["1 spans, ? unverified, ? unverified, host-2 unverified"]);
+    assert!(rig.revisions[0].1.gaps[0].detail.ends_with("before its host joined: host-0, host-1"));
 }
 
 #[test]

@@ -68,6 +68,7 @@ impl Case<'_> {
         let died_before = harm.is_gone() && harm.from_ms.saturating_add(LEAST_PATIENCE_MS) < self.began_ms();
         let fits = |reason: &&str| match *reason {
             "running" => self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms),
+            "late" => self.may_be_late(place, cut_ms),
             "unanswered" => may_be_later && !died_before,
             reason => MISHAPS.contains(&reason),
         };
@@ -86,6 +87,11 @@ impl Case<'_> {
             // Evidence names a host that was dialled, or that has sent a part of the visit.
             ((is_dialled || !is_absent(place)) && !reasons.iter().any(fits)).then_some("wrong reason")
         }
+    }
+
+    /// Whether the visit's records or its host's answer can have missed a seal: it ran on, or a fault held them up.
+    fn may_be_late(&self, place: usize, cut_ms: u32) -> bool {
+        self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms) || self.befell(self.harm(place), "unreachable")
     }
 
     /// No revision need know of a host that has not joined. Its spans are still owed once it has.
@@ -157,6 +163,7 @@ impl Case<'_> {
                 gap.hosts().all(is_so)
             }
             ("running", None) => on_host.any(|place| self.facts[place].is_none_or(|fact| fact.ended_ms >= cut_ms)),
+            ("late", None) => on_host.any(|place| self.may_be_late(place, cut_ms)),
             ("unanswered", None) => {
                 let may_be_meant = |&place: &usize| host.is_none_or(|host| self.process(place).host == host);
                 // A visit's spans can outlast the record that matches it to its call.

@@ -172,7 +172,7 @@ impl<'a> Case<'a> {
             let mut on_host = self.places().filter(|&place| gap.names(&self.process(place).host_name));
             let is_over =
                 |place| !self.harm(place).loses_data() && (has_ended(place) || self.harm(place).application_died);
-            gap.reason == "running" && on_host.all(is_over)
+            (gap.reason == "running" || gap.reason == "late" && !self.is_harmed()) && on_host.all(is_over)
         };
         let crashed = |gap: &Gap| gap.reason == "crashed";
         let problem = if let Some(place) = self.places().find(is_owed) {

@@ -226,6 +226,8 @@ fn a_missing_host_must_be_named_with_the_true_reason() {
     dead().killed(6).doubt(6, "unreachable").shows(&["missing host not named"]);
     dead().without(2).gap(1, "unreachable").shows(&["missing host not named"]);
     World::new().gap(2, "running").shows(&["untrue gap"]);
+    World::new().gap(2, "late").shows(&["untrue gap"]);
+    World::new().gap(2, "unrecorded").shows(&["untrue gap"]);
     World::new().gap(2, "unanswered").shows(&["untrue gap"]);
 }
 

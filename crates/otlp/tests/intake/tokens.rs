@@ -20,7 +20,12 @@ async fn only_a_listed_token_adds_spans_or_gets_the_key_for_trails() {
         let crumb = intake.send("GET", "/api/v1/crumb", &headers(JSON), Full::default().boxed()).await.status;
         let grpc = headers(("content-type", "application/grpc"));
         let call = intake.send("POST", GRPC_PATH, &grpc, Full::from(vec![0; 5]).boxed()).await;
-        (export, crumb, call.headers["grpc-status"].to_str().unwrap().parse().unwrap(), !intake.take().is_empty())
+        (
+            export,
+            crumb,
+            call.headers["grpc-status"].to_str().unwrap().parse().unwrap(),
+            !intake.take_records().is_empty(),
+        )
     };
     let (taken, refused) = ((200, 200, 0, true), (401, 401, 16, false));
     assert_eq!(answers(Some("a-token-in-plain-text")).await, taken);
@@ -34,7 +39,7 @@ async fn only_a_listed_token_adds_spans_or_gets_the_key_for_trails() {
 }
 
 #[tokio::test]
-async fn a_refused_span_gives_its_trace_a_gap_only_if_the_fleet_has_signed_that() {
+async fn a_refused_span_shows_an_exporter_only_if_the_fleet_has_signed_its_trace() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "a-token-in-plain-text").unwrap();
     let (intake, mut batches) = Harness::bind(Some(file.path().into())).await;
@@ -48,5 +53,5 @@ async fn a_refused_span_gives_its_trace_a_gap_only_if_the_fleet_has_signed_that(
     assert_eq!(intake.post(&[JSON], request.to_string()).await.status, 401);
     let batch = batches.try_recv().expect("the agent is told");
     assert_eq!(Vec::from_iter(batch.rejected.iter().map(|it| (it.header.trace, it.outline.len()))), [(1.into(), 0)]);
-    assert!(batch.records.is_empty());
+    assert_eq!((batch.of_strangers, batch.records), (vec![2.into()], vec![]));
 }

@@ -60,7 +60,11 @@ impl Case<'_> {
             GapReason::Evicted => served(&|visit| self.has_lost_records(visit)) || is_suspect(Doubt::Evicted),
             GapReason::Unreachable => (served(&|_| true) || self.is_pointed_at(host)) && self.was_waited_for(host),
             GapReason::Running => served(&|visit| self.may_be_running(visit)),
-            GapReason::Late | GapReason::Unrecorded => false,
+            GapReason::Late => {
+                served(&|visit| self.may_be_running(visit))
+                    || (served(&|_| true) || self.is_pointed_at(host)) && self.was_held_up(host)
+            }
+            GapReason::Unrecorded => served(&|visit| visit.dropped <= self.revision().sealed),
             GapReason::Unanswered => {
                 self.unmatched_calls().any(|call| call.dialled == Some(host))
                     || served(&|visit| visit.exported && visit.dropped <= self.revision().sealed)
@@ -269,6 +273,13 @@ impl Case<'_> {
             && history.was_cut_from(*sealer, *sealed, *sealed);
         let has_left = history.left.is_some_and(|left| left <= *sealed);
         has_left || if had_time { is_lasting } else { self.is_in_doubt(host, Doubt::Unreachable) }
+    }
+
+    /// Whether a fault of the host, of the tier or of a link between them held up a seal that had no more time.
+    fn was_held_up(&self, host: usize) -> bool {
+        let (truth, flagged, sealed) = (self.truth, self.trace.flagged, self.revision().sealed);
+        (truth.hosts[host].was_troubled(flagged, sealed) || truth.was_tier_troubled(flagged, sealed))
+            && sealed >= flagged + TIME_TO_WAIT
     }
 
     /// Whether the last that the sealer could know of the visit is that it had not ended.

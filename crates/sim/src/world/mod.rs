@@ -46,7 +46,7 @@ pub struct Outcome {
     pub revisions: u64,
     pub complete: u64,
     /// Indexed by `GapReason as usize`.
-    pub gaps: [u64; 6],
+    pub gaps: [u64; 8],
     pub refused: u64,
 }
 

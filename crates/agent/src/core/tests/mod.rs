@@ -25,6 +25,7 @@ mod streams;
 mod templates;
 mod tier;
 mod undecided;
+mod unseen;
 mod upgrades;
 mod visits;
 mod watch;

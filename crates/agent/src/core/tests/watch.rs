@@ -493,13 +493,20 @@ fn a_host_tells_of_its_late_work_until_that_is_stored() {
 }
 
 #[test]
-fn a_span_that_is_refused_during_a_watch_is_offered_as_lost_and_holds_up_a_goodbye() {
+fn a_span_that_is_refused_during_a_watch_is_offered_and_holds_up_a_goodbye() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     rig.call_roll(0, &[1]);
     let header = |trace| backtrail_model::record::Header { trace: id(trace), visit: 0, source: 0, flags: 0 };
     let spans = [1, 2].map(|trace| backtrail_otlp::Rejected { header: header(trace), outline: Vec::new() });
     rig.agent.note_rejected(rig.now, &source("rates"), &spans);
     rig.wait(100);
-    assert_eq!(Vec::from_iter(rig.offers().into_iter().map(|(_, offer)| offer.reason)), [OfferReason::LateAndLost]);
+    assert_eq!(Vec::from_iter(rig.offers().into_iter().map(|(_, offer)| offer.reason)), [OfferReason::Late]);
     assert!(!rig.agent.may_say_goodbye());
+    let refusal = record(
+        1,
+        backtrail_model::record::REFUSED_VISIT,
+        backtrail_model::record::flag::REPEATABLE,
+        Body::End { records: 1 },
+    );
+    assert_eq!(rig.pull(0, 1), (refusal, false));
 }
