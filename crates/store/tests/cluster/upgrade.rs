@@ -118,12 +118,17 @@ async fn is_restored_whole(name: &str, folders: &[&str]) {
 
 #[tokio::test]
 async fn the_folders_of_the_first_and_the_latest_releases_are_restored_whole() {
-    futures::future::join_all(["0.2.0", "0.5.0", "0.6.0"].map(|name| is_restored_whole(name, &COPIES))).await;
+    futures::future::join_all(["0.2.0", "0.5.0", "0.6.0", "0.7.0"].map(|name| is_restored_whole(name, &COPIES))).await;
 }
 
 #[tokio::test]
 async fn a_backup_of_0_6_0_is_restored_whole() {
     is_restored_whole("0.6.0", &["backup"]).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_0_7_0_is_restored_whole() {
+    is_restored_whole("0.7.0", &["backup"]).await;
 }
 
 #[tokio::test]
@@ -149,6 +154,11 @@ async fn a_store_of_0_5_0_opens_whole() {
 #[tokio::test]
 async fn a_store_of_0_6_0_opens_whole() {
     opens_whole("0.6.0").await;
+}
+
+#[tokio::test]
+async fn a_store_of_0_7_0_opens_whole() {
+    opens_whole("0.7.0").await;
 }
 
 /// A build before the release wrote it.
