@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use backtrail_sdk::tower::{ClientLayer, ServerLayer};
+use backtrail_sdk::tower::{ClientLayer, ServerLayer, Watched};
 use backtrail_sdk::{InSpan, Inbound, Peer, Recorder, current, span};
 use futures::{FutureExt, StreamExt, future, stream};
 use http_body_util::BodyExt;
@@ -95,5 +95,5 @@ async fn main() -> anyhow::Result<()> {
     let unknown = async || rpc_response(&[], 12);
     let routes =
         axum::Router::new().route("/cases.Plans/Run", post(run_rpc)).route("/cases.Plans/{other}", post(unknown));
-    Ok(axum::serve(listener, routes.fallback(run).with_state(recorder).layer(layer)).await?)
+    Ok(axum::serve(Watched::new(listener), routes.fallback(run).with_state(recorder).layer(layer)).await?)
 }

@@ -13,6 +13,7 @@ mod visit;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+pub use backtrail_model::ending::EndedBy;
 pub use backtrail_model::outcome::is_status_key;
 pub use backtrail_model::trail::mark_span_id;
 pub use backtrail_model::{TraceId, delivery, grpc};

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use backtrail_model::TraceId;
+use backtrail_model::ending::{ENDED_BY_KEY, EndedBy};
 use backtrail_model::record::{CANCELLED_KEY, flag};
 use backtrail_sdk::manual::{self, Cause, Finished, Status, Tracestate};
 use backtrail_sdk::{Attributes, Kind, Route, Value};
@@ -109,6 +110,8 @@ pub struct Marks {
     pub is_copy: bool,
     /// The client of this inner request has given up. The agent fires for that if the request is a queue's delivery.
     is_cancelled: bool,
+    /// The side that was seen to end the request's response early.
+    pub ended_by: Option<EndedBy>,
     /// The number and address of its last call, which is the one that a response answers.
     call: Option<(u32, String)>,
     is_recorded: bool,
@@ -237,8 +240,15 @@ impl Place {
 
     /// For a request whose client has given up before the response.
     pub fn cancel(&self) {
+        self.end_early(EndedBy::Client, false);
+    }
+
+    /// Reports that the request's response was seen to end early, and whether it had begun. The agent judges that.
+    pub fn end_early(&self, side: EndedBy, has_begun: bool) {
         let marks = &mut *self.marks();
+        marks.ended_by = Some(side);
         match marks.role {
+            _ if side == EndedBy::Server || side == EndedBy::Client && has_begun => {}
             Role::Entry if marks.visit.is_some() => marks.role = Role::Cancelled,
             Role::Top => marks.is_cancelled = true,
             _ => {}
@@ -291,6 +301,8 @@ impl Place {
         let span = if marks.is_moved { &moved() } else { span };
         let cancelled = marks.is_cancelled.then(|| with_value(span.attributes, CANCELLED_KEY, true));
         let span = &Finished { attributes: cancelled.as_deref().unwrap_or(span.attributes), ..*span };
+        let ended = marks.ended_by.map(|side| with_value(span.attributes, ENDED_BY_KEY, side.name()));
+        let span = &Finished { attributes: ended.as_deref().unwrap_or(span.attributes), ..*span };
         let status = if marks.is_excused { Status::Unset } else { span.status };
         match marks.fault.take().filter(|fault| fault.overrides_status || status == Status::Unset) {
             Some(fault) => {

@@ -63,6 +63,8 @@ impl Relay {
 impl Carrier {
     fn line(&self, source: &Source, delay_ms: u32) -> Line {
         let Header { trace, visit, flags, .. } = self.header;
+        // The span's own attribute says that it has stalled.
+        let flags = if flags & flag::TOP == 0 { flags & !flag::STALLED } else { flags };
         let role =
             Role::ALL.into_iter().find(|role| self.span.is_some() && role.flags() == flags & Role::Cancelled.flags());
         let stamp = format!("1 {visit:x} {} {delay_ms}\n{}.", role.map_or("note", Role::name), self.records);

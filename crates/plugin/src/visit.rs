@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
-use backtrail_model::record::{SPAN_ID_STEP, WITHHELD_KEY};
+use backtrail_model::ending::{ABORTED_RULE, ENDED_BY_KEY, EndedBy};
+use backtrail_model::record::{SPAN_ID_STEP, STALLED_KEY, WITHHELD_KEY, flag};
 use backtrail_model::{Class, TraceId};
+use backtrail_sdk::Value;
 use backtrail_sdk::manual::{Beginning, Cause, Finished, OpenVisit, Passed, Status, with_reserve};
 
 use crate::{Origin, Outlet, Role, has_failed, lock, unix_ns};
@@ -181,16 +183,19 @@ impl Visit {
         let withheld = (begins_response && self.is_withheld.load(Ordering::Relaxed))
             .then(|| crate::place::with_value(span.attributes, WITHHELD_KEY, true));
         let span = &Finished { attributes: withheld.as_deref().unwrap_or(span.attributes), ..*span };
+        let find = |key| span.attributes.iter().find(|(other, _)| *other == key).map(|(_, value)| value);
+        let is_stalled = role == Role::Span && find(STALLED_KEY).is_some();
+        let flags = role.flags() | if is_stalled { flag::STALLED } else { 0 };
         let record = |visit: &mut OpenVisit| {
             if begins_response && withheld.is_none() {
                 visit.note_response();
             }
             let is_written = match self.outlet.as_ref().and_then(|outlet| outlet.number_of(origin)) {
-                Some(source) => visit.span(span, source, role.flags()),
+                Some(source) => visit.span(span, source, flags),
                 None => {
                     let attributes =
                         crate::place::with_value(span.attributes, "otel.scope.name", origin.scope_name.as_str());
-                    visit.span(&Finished { attributes: &attributes, ..*span }, 0, role.flags())
+                    visit.span(&Finished { attributes: &attributes, ..*span }, 0, flags)
                 }
             };
             match role {
@@ -198,6 +203,10 @@ impl Visit {
                 _ if is_failure => {
                     let message = if let Status::Error(message) = span.status { message } else { "" };
                     visit.fire(Class::Error, "failed", span.name, message);
+                }
+                Role::Cancelled if matches!(find(ENDED_BY_KEY), Some(Value::Text(side)) if *side != EndedBy::Client.name()) =>
+                {
+                    visit.fire(Class::Error, ABORTED_RULE, span.name, "");
                 }
                 Role::Cancelled => visit.fire(Class::Slow, "cancelled", span.name, ""),
                 _ => {}

@@ -180,6 +180,15 @@ impl Place {
         self.inner.cancel();
     }
 
+    fn end_early(&self, side: &str, has_begun: bool) {
+        self.inner.end_early(backtrail_plugin::EndedBy::named(side.as_bytes()), has_begun);
+    }
+
+    #[getter]
+    fn has_ended_early(&self) -> bool {
+        self.inner.marks().ended_by.is_some()
+    }
+
     fn excuse(&self) {
         self.inner.marks().is_excused = true;
     }

@@ -196,10 +196,16 @@ impl Draft {
     }
 
     /// The span's name, if it is an entry's and has automatic triggers.
-    #[cfg(feature = "tower")]
+    #[cfg(any(feature = "tower", feature = "tracing"))]
     pub fn name_at_entry(&self) -> Option<&[u8]> {
         const AUTOMATIC_ENTRY: u8 = flag::AUTOMATIC | flag::ENTRY;
         (self.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY).then(|| self.fields.iter().name())
+    }
+
+    /// Has the agent judge the span as one that ended early.
+    #[cfg(any(feature = "tower", feature = "tracing"))]
+    pub fn mark_aborted(&mut self) {
+        self.flags |= if self.flags & flag::ENTRY == 0 { 0 } else { flag::CANCELLED };
     }
 
     pub fn fail_unless_failed(&mut self, message: &str) {
@@ -344,6 +350,8 @@ impl Draft {
         let values = [&head[..], fields.layout, fields.values].concat();
         if inline::decode(&[], inline::TEMPLATE, &values, &mut span).is_ok() && has_failed(&span) {
             visit.shared.fire(visit.trace, Class::Error, "failed", fields.name(), b"");
+        } else if self.flags & flag::CANCELLED != 0 {
+            visit.shared.fire(visit.trace, Class::Error, backtrail_model::ending::ABORTED_RULE, fields.name(), b"");
         }
     }
 

@@ -38,6 +38,7 @@ mod recorder;
 #[cfg(feature = "tracing")]
 mod request_span;
 mod span;
+mod stalls;
 mod templates;
 mod text;
 #[cfg(feature = "tower")]

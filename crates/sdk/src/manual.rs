@@ -99,6 +99,7 @@ impl Ring {
     fn new(writer: Writer, key: Key) -> io::Result<Self> {
         let templates = Templates::new(RING_BYTES);
         let shared = Arc::new(Shared {
+            stalls: Default::default(),
             writer,
             templates,
             key,

@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub writer: Writer,
     pub templates: Templates,
     pub key: Key,
+    pub stalls: crate::stalls::Stalls,
     pub clock: &'static Clock,
     pub automatic: bool,
     /// A forked child goes on recording, in a ring of its own.
@@ -153,9 +154,19 @@ impl Shared {
         self.fire_now(Firing { trace, class, unix_us: 0, rule: rule.as_bytes(), operation, error, related: &[] })
     }
 
+    /// For the SDK's own thread, which holds the lock that leaving a parent takes.
+    pub fn fire_for_stall(&self, trace: TraceId, operation: &[u8]) {
+        let (class, rule) = (Class::Slow, b"still_open");
+        self.write_trigger(Firing { trace, class, unix_us: 0, rule, operation, error: b"", related: &[] });
+    }
+
     fn fire_now(&self, firing: Firing<'_>) -> bool {
         // The parent's ring ends with the parent.
         crate::upkeep::leave_parent();
+        self.write_trigger(firing)
+    }
+
+    fn write_trigger(&self, firing: Firing<'_>) -> bool {
         let unix_us = self.clock.watch().unix_ns() / 1000;
         !firing.trace.is_zero() && self.writer.fire(&Firing { unix_us, ..firing })
     }
@@ -233,6 +244,7 @@ impl Builder {
             writer,
             templates: Templates::new(self.ring_bytes),
             key: Key::in_folder(std::path::absolute(&self.data_dir)?.join(RINGS_FOLDER)),
+            stalls: Default::default(),
             clock: &CLOCK,
             automatic: self.automatic,
             follows_forks: true,

@@ -259,6 +259,26 @@ impl Span {
         }
     }
 
+    /// Has the SDK's thread fire if this is an entry's span, and its response stops moving.
+    #[cfg(feature = "tower")]
+    pub(crate) fn watch_progress(&self) -> Option<std::sync::Arc<crate::stalls::Progress>> {
+        let (visit, draft) = (self.context.visit.as_ref()?, (*self.draft).as_ref()?);
+        Some(visit.shared.stalls.watch(visit.trace, draft.name_at_entry()?))
+    }
+
+    #[cfg(feature = "tracing")]
+    pub(crate) fn is_entry(&self) -> bool {
+        (*self.draft).as_ref().is_some_and(|draft| draft.name_at_entry().is_some())
+    }
+
+    /// For work that ended early, with nothing to show who ended it. An entry then fires `aborted`, unless it has failed.
+    #[cfg(any(feature = "tower", feature = "tracing"))]
+    pub(crate) fn abort(&mut self) {
+        use backtrail_model::ending::{ENDED_BY_KEY, EndedBy};
+        self.attribute(ENDED_BY_KEY, EndedBy::Unknown.name()).attribute(backtrail_model::record::CANCELLED_KEY, true);
+        self.edit(|draft| draft.mark_aborted());
+    }
+
     /// Keeps an error that was set before, which says more.
     pub(crate) fn fail_unless_failed(&mut self, message: &str) {
         self.edit(|draft| draft.fail_unless_failed(message));

@@ -231,9 +231,13 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>> Layer<S> for TracingLayer {
     }
 
     fn on_exit(&self, id: &Id, registry: Context<'_, S>) {
-        // A task that still has a clone of the span puts its end off until the panic is over.
+        // A span that closes as the panic unwinds fails then. One that is shared may be a consumer's that survives the panic.
         if thread::panicking() {
-            let fail = || edit(&registry, id, |span| span.fail_unless_failed("panicked"));
+            let note = |span: &mut Span| match span.is_entry() {
+                true => span.attribute("backtrail.panicked", true).abort(),
+                false => span.fail_unless_failed("panicked"),
+            };
+            let fail = || edit(&registry, id, note);
             // The panic may have poisoned the span's lock, and a second one here would abort the process.
             let _ = panic::catch_unwind(AssertUnwindSafe(fail));
         }

@@ -107,6 +107,7 @@ impl Recorders {
         self.all.retain(|recorder| recorder.strong_count() > 0);
         let maintain = |shared: Arc<Shared>| {
             shared.key.refresh();
+            shared.stalls.sweep(Instant::now(), |trace, operation| shared.fire_for_stall(trace, operation));
             shared.templates.learn(&shared.writer);
             shared.writer.maintain(Instant::now()).err()
         };

@@ -79,7 +79,7 @@ impl Unchecked {
         let has = |key| attribute::find(span, attribute::field::SPAN_ATTRIBUTES, key).is_some();
         let fired = match Ending::of(header.flags, span) {
             _ if header.flags & flag::FIRED != 0 => Some("failed"),
-            _ if header.flags & flag::REPEATABLE != 0 => None,
+            _ if header.flags & (flag::REPEATABLE | flag::CANCELLED) != 0 => None,
             Ending::Aborted => Some(ABORTED_RULE),
             _ => has(CANCELLED_KEY).then_some("cancelled"),
         };

@@ -60,7 +60,9 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
         tokio::net::TcpListener::bind(args.http).await.with_context(|| format!("cannot listen on {}", args.http))?;
     // A service that died amid a request would rightly be flagged for it.
     let stop = process::stop_on(&[tokio::signal::unix::SignalKind::terminate()])?;
-    Ok(axum::serve(listener, app).with_graceful_shutdown(stop.cancelled_owned()).await?)
+    Ok(axum::serve(backtrail_sdk::tower::Watched::new(listener), app)
+        .with_graceful_shutdown(stop.cancelled_owned())
+        .await?)
 }
 
 /// Plays the customers, for ever.

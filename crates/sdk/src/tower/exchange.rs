@@ -3,18 +3,22 @@
 
 use std::fmt::{Display, Write};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use arrayvec::ArrayString;
+use backtrail_model::ending::{ENDED_BY_KEY, EndedBy};
 use backtrail_model::grpc;
+use backtrail_model::record::CANCELLED_KEY;
 use bytes::Buf;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::{Body, Frame, SizeHint};
 use pin_project_lite::pin_project;
 
-use super::runtime;
+use super::{connection, runtime};
+use crate::stalls::Progress;
 use crate::{Class, Span};
 
 static GRPC_STATUS: HeaderName = HeaderName::from_static("grpc-status");
@@ -66,7 +70,7 @@ pub enum Side {
     Client,
 }
 
-/// Dropped before a response has come, it marks its span as cancelled, which is no error unless its server stops.
+/// Dropped before a response has come, it records who was seen to end it.
 pub struct Exchange {
     pub span: Span,
     /// On a server, the span that stands for it in `tracing`.
@@ -153,6 +157,8 @@ impl Exchange {
             first_sent: None,
             sent_bytes: 0,
             promised_bytes,
+            is_midway: false,
+            progress: None,
         })
     }
 }
@@ -172,11 +178,25 @@ impl Exchange {
     fn cancel(&mut self) {
         if self.is_in_handler || std::thread::panicking() {
             fail_as(&mut self.span, "panic", "panicked");
-        } else if self.side == Side::Server && runtime::is_stopping() {
-            fail_as_stopped(&mut self.span);
-        } else {
-            self.span.attribute(backtrail_model::record::CANCELLED_KEY, true).fire_at_entry(Class::Slow, "cancelled");
+        } else if self.side == Side::Client || note_early_end(&mut self.span) == EndedBy::Client {
+            self.span.attribute(CANCELLED_KEY, true).fire_at_entry(Class::Slow, "cancelled");
         }
+    }
+}
+
+/// For a server's span whose request or body is being dropped before its end.
+#[cold]
+fn note_early_end(span: &mut Span) -> EndedBy {
+    if connection::has_client_left() {
+        span.attribute(ENDED_BY_KEY, EndedBy::Client.name());
+        EndedBy::Client
+    } else if runtime::is_stopping() {
+        span.attribute(ENDED_BY_KEY, EndedBy::Server.name());
+        fail_as(span, "shutdown", "the server stopped before the end of its response");
+        EndedBy::Server
+    } else {
+        span.abort();
+        EndedBy::Unknown
     }
 }
 
@@ -186,10 +206,11 @@ fn promised_bytes<B>(response: &Response<B>) -> Option<u64> {
     response.headers().get(CONTENT_LENGTH).filter(|_| has_body)?.to_str().ok()?.parse().ok()
 }
 
-/// This span tells the agent that the request has not hung.
-fn announce(span: &Span, status: StatusCode) {
+/// This span tells the agent that the request has not hung. The SDK itself then watches a response that owes bytes.
+fn announce(span: &Span, status: StatusCode, promised_bytes: u64) -> Option<Arc<Progress>> {
     span.visit.iter().for_each(|visit| visit.set_unanswered(false));
     span.span("http send").attribute("http.response.status_code", status.as_u16());
+    (promised_bytes > 0).then(|| span.watch_progress()).flatten()
 }
 
 /// Ends the span with an error.
@@ -206,10 +227,6 @@ fn fail_as(span: &mut Span, error_type: &str, message: &str) {
         span.attribute("error.type", error_type);
     }
     span.fail_unless_failed(message);
-}
-
-fn fail_as_stopped(span: &mut Span) {
-    fail_as(span, "shutdown", "the server stopped before the end of its response");
 }
 
 fn note_grpc_status(span: &mut Span, side: Side, headers: &HeaderMap) {
@@ -235,14 +252,18 @@ pin_project! {
         sent_bytes: u64,
         // By a server's `Content-Length`.
         promised_bytes: u64,
+        // It has been polled, and has more to give. A body that is never polled may be one that no client asked for.
+        is_midway: bool,
+        progress: Option<Arc<Progress>>,
     }
 
     impl<B> PinnedDrop for TracedBody<B> {
         fn drop(this: Pin<&mut Self>) {
             // A server does not poll a body again once it has its length.
             let is_whole = (1..=this.sent_bytes).contains(&this.promised_bytes);
-            if this.span.is_recording() && this.side == Side::Server && !is_whole && runtime::is_stopping() {
-                fail_as_stopped(this.project().span);
+            let is_open = this.span.is_recording() && this.side == Side::Server && !is_whole;
+            if is_open && (this.is_midway || this.sent_bytes == 0 && runtime::is_stopping()) {
+                note_early_end(this.project().span);
             }
         }
     }
@@ -259,6 +280,8 @@ impl<B: Default> Default for TracedBody<B> {
             first_sent: None,
             sent_bytes: 0,
             promised_bytes: 0,
+            is_midway: false,
+            progress: None,
         }
     }
 }
@@ -270,10 +293,11 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
     fn poll_frame(self: Pin<&mut Self>, task: &mut Context<'_>) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
         let mut this = self.project();
         let polled = this.span.as_current(|| this.scope.in_scope(|| this.body.as_mut().poll_frame(task)));
+        *this.is_midway = this.body.size_hint().exact() != Some(0);
         let Poll::Ready(frame) = polled else {
             // A body of no fixed length that waits is a stream.
             if let Some(status) = this.unannounced.take_if(|_| this.body.size_hint().exact().is_none()) {
-                announce(this.span, status);
+                *this.progress = announce(this.span, status, *this.promised_bytes);
             }
             return Poll::Pending;
         };
@@ -294,12 +318,14 @@ impl<B: Body<Error: Display>> Body for TracedBody<B> {
             if this.sent_bytes < this.promised_bytes {
                 fail(this.span, OTHER, &"the body is shorter than its Content-Length");
             }
-            *this.span = Span::default();
+            (*this.span, *this.progress) = (Span::default(), None);
         } else if let Some(status) = this.unannounced.take_if(|_| {
             *this.sent_bytes >= DOWNLOAD_BYTES
                 || this.first_sent.get_or_insert_with(Instant::now).elapsed() >= DOWNLOAD_AGE
         }) {
-            announce(this.span, status);
+            *this.progress = announce(this.span, status, *this.promised_bytes);
+        } else if let Some(progress) = this.progress {
+            progress.note();
         }
         Poll::Ready(frame)
     }

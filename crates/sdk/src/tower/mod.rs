@@ -9,11 +9,13 @@
 //! ```
 
 mod client;
+mod connection;
 mod exchange;
 mod runtime;
 mod server;
 
 pub use client::{Client, ClientFuture, ClientLayer};
+pub use connection::Watched;
 pub use exchange::TracedBody;
 pub use server::{Server, ServerFuture, ServerLayer};
 

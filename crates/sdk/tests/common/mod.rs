@@ -129,6 +129,17 @@ impl Host {
         spans
     }
 
+    /// How the agent will judge each visit's own span.
+    pub fn endings(&self) -> Vec<backtrail_model::ending::Ending> {
+        let judge = |Record { header, body }| match body {
+            Body::Span(span) if header.flags & backtrail_model::record::flag::TOP != 0 => {
+                Some(backtrail_model::ending::Ending::of(header.flags, span))
+            }
+            _ => None,
+        };
+        self.records().into_iter().filter_map(judge).collect()
+    }
+
     /// The visits that have a Begin, an End, and as many records as the End says.
     pub fn whole_visits(&self) -> usize {
         let mut visits = std::collections::HashMap::<_, (u32, u32, Vec<u32>)>::new();

@@ -32,7 +32,7 @@ async fn listen() -> (TcpListener, SocketAddr) {
 async fn serve(host: &Host, router: Router) -> SocketAddr {
     let (listener, address) = listen().await;
     let router = router.layer(ServerLayer::new(host.recorder.clone()).listening_on(address));
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(axum::serve(backtrail_sdk::tower::Watched::new(listener), router).into_future());
     address
 }
 

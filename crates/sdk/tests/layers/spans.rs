@@ -6,6 +6,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::Request;
 use axum::routing::get;
+use backtrail_model::ending::Ending;
 use backtrail_sdk::tower::{ClientLayer, ServerLayer};
 use backtrail_sdk::{InSpan, Inbound, TracingLayer, span};
 use http_body_util::BodyExt;
@@ -230,13 +231,13 @@ fn a_consumers_span_fires_inside_another_span_and_in_its_messages_trace() {
 }
 
 #[test]
-fn a_panic_fails_a_tracing_span_that_a_task_keeps_open() {
+fn a_panic_aborts_a_consumers_span_that_outlives_it() {
     let mut host = Host::new("host-0");
     let _subscriber = subscribe(&host);
     let job = info_span!("job", otel.kind = "consumer");
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.in_scope(|| panic!("bad message")))).unwrap_err();
     drop(job);
-    assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
+    assert_eq!((host.drain().endings(), host.triggers.len()), (vec![Ending::Aborted], 0));
 }
 
 /// A layer that notes the span and the values of each `record`.
@@ -287,15 +288,14 @@ fn a_task_under_a_tracing_span_from_outside_its_visit_stays_in_its_trace() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a task's panic")]
-fn known_issue_a_consumer_that_survives_the_panic_of_a_task_in_its_span_does_not_fire() {
+fn a_consumer_that_survives_the_panic_of_a_task_in_its_span_has_not_failed() {
     let mut host = Host::new("host-0");
     let _subscriber = subscribe(&host);
     info_span!("job", otel.kind = "consumer").in_scope(|| {
         let task = tracing::Span::current();
         std::thread::spawn(move || task.in_scope(|| panic!("no preview"))).join().unwrap_err();
     });
-    assert!(host.drain().triggers.is_empty(), "KNOWN ISSUE: a task's panic looks like its consumer's own");
+    assert_eq!((host.drain().endings(), host.triggers.len()), (vec![Ending::Aborted], 0));
 }
 
 #[tokio::test]
@@ -307,7 +307,7 @@ async fn a_handlers_panic_fires_though_its_dispatcher_logs_in_its_span() {
     tokio::spawn(async { panic!("bad message") }.instrument(job.clone())).await.unwrap_err();
     job.in_scope(|| info!("done"));
     drop(job);
-    assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
+    assert_eq!((host.drain().endings(), host.triggers.len()), (vec![Ending::Aborted], 0));
 }
 
 #[tokio::test]
@@ -325,6 +325,15 @@ async fn a_consumers_panic_fires_though_a_task_in_its_span_goes_on() {
         };
         tokio::spawn(consume.instrument(job)).await.unwrap_err();
         task.await.unwrap().await.unwrap();
-        assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
+        assert_eq!((host.drain().endings(), host.triggers.len()), (vec![Ending::Aborted], 0));
     }
+}
+
+#[test]
+fn a_panic_fails_a_consumers_span_that_closes_as_it_unwinds() {
+    let mut host = Host::new("host-0");
+    let _subscriber = subscribe(&host);
+    std::panic::catch_unwind(|| info_span!("job", otel.kind = "consumer").in_scope(|| panic!("bad message")))
+        .unwrap_err();
+    assert_eq!((host.drain().tree().as_str(), host.triggers.len()), ("job !panicked\n", 1));
 }

@@ -8,6 +8,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::Request;
 use axum::routing::get;
+use backtrail_model::ending::Ending;
 use backtrail_sdk::Class;
 use backtrail_sdk::tower::ServerLayer;
 use futures::{StreamExt, stream};
@@ -68,7 +69,7 @@ fn a_stream_that_its_client_leaves_has_not_failed() {
         let mut host = Host::new("host-0");
         drop(runtime.block_on(open_request(&host, true)));
         assert_eq!(runtime.block_on(tree_of(&mut host, 1)), "GET /\n  http send\n");
-        assert_eq!(fired(&mut host), []);
+        assert_eq!((host.endings(), fired(&mut host)), (vec![Ending::Answered], vec![]));
     }
 }
 
@@ -91,8 +92,7 @@ fn a_grpc_stream_that_is_dropped_with_its_runtime_has_failed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: an abort")]
-async fn known_issue_a_rust_request_whose_task_its_server_aborts_has_failed() {
+async fn a_rust_request_whose_task_its_server_aborts_is_aborted() {
     let mut host = Host::new("host-0");
     let router = Router::new().route("/", get(std::future::pending::<()>));
     let connection =
@@ -100,5 +100,17 @@ async fn known_issue_a_rust_request_whose_task_its_server_aborts_has_failed() {
     tokio::task::yield_now().await;
     connection.abort();
     connection.await.unwrap_err();
-    assert_eq!(fired(&mut host), [Class::Error], "KNOWN ISSUE: an abort looks like a client that left");
+    assert_eq!((host.drain().endings(), fired(&mut host)), (vec![Ending::Aborted], vec![]));
+}
+
+#[tokio::test]
+async fn a_body_is_aborted_only_if_it_is_dropped_midway() {
+    for (frames_read, ending) in [(0, Ending::Answered), (1, Ending::Aborted), (3, Ending::Answered)] {
+        let mut host = Host::new("host-0");
+        let parts = async || Body::from_stream(stream::iter(["first", "last"].map(Ok::<_, String>)));
+        let router = Router::new().route("/", get(parts)).layer(ServerLayer::new(host.recorder.clone()));
+        let body = router.oneshot(Request::<Body>::default()).await.unwrap().into_body();
+        body.into_data_stream().take(frames_read).count().await;
+        assert_eq!(host.drain().endings(), [ending]);
+    }
 }
