@@ -70,6 +70,11 @@ impl Outlet {
         Ok((Self::new(ring), Relay(tap)))
     }
 
+    /// For a shared outlet whose folder has turned out not to be the agent's. The process must send what the relay gives it.
+    pub fn take_over(&self) -> io::Result<Relay> {
+        Relay::open(&self.ring.path().ok_or(io::ErrorKind::NotFound)?)
+    }
+
     fn new(ring: Ring) -> Self {
         Self { ring, forks: manual::forks(), numbers: Mutex::default(), open: Mutex::default() }
     }

@@ -25,6 +25,10 @@ impl Outlet {
         Ok((Self(outlet.into()), Relay(relay.into())))
     }
 
+    fn take_over(&self) -> PyResult<Relay> {
+        Ok(Relay(self.0.take_over()?.into()))
+    }
+
     fn introduce(&self, crumb: &str, key: &str) {
         self.0.introduce(crumb, key);
     }

@@ -353,6 +353,11 @@ impl Writer {
         self.ring().header().dropped.0[DROPPED_RECORDS].load(Ordering::Relaxed)
     }
 
+    /// Its file, unless it is private.
+    pub fn path(&self) -> Option<PathBuf> {
+        self.upkeep().file.as_ref().map(|file| file.path.clone())
+    }
+
     /// Returns the source's number, or an error if the table's 48 KiB are used up. It may block.
     pub fn add_source(&self, source: &Source) -> io::Result<u32> {
         let mut upkeep = self.upkeep();

@@ -128,6 +128,11 @@ impl Ring {
         self.0.writer.count_lost_record();
     }
 
+    /// Its file, unless it is private.
+    pub fn path(&self) -> Option<std::path::PathBuf> {
+        self.0.writer.path()
+    }
+
     /// An error says that the ring was removed or damaged, and cannot be replaced.
     pub fn maintain(&self) -> io::Result<()> {
         self.0.writer.maintain(Instant::now())

@@ -48,11 +48,29 @@ def test_a_process_that_starts_while_its_agent_is_down_writes_to_a_ring(sdk, age
     assert outlet and (link.ring, link.outlet(), agent.spans) == (outlet, outlet, [])
 
 
-def test_with_no_agent_and_no_folder_spans_are_left_to_the_exporter(sdk, agent):
+def test_with_no_agent_and_a_folder_that_cannot_be_made_spans_are_left_to_the_exporter(sdk, agent):
     agent.up = False
     link = link_to(sdk, agent)
-    os.rename(agent.rings, agent.rings.with_name("away"))
+    agent.rings.rmdir()
+    agent.rings.touch()
     assert link.outlet() is None
+
+
+@pytest.mark.parametrize("is_agents", [True, False])
+def test_a_process_that_starts_before_any_agent_makes_the_folder_and_sends_what_no_agent_reads_there(
+    sdk, agent, monkeypatch, is_agents
+):
+    agent.up, agent.mounted = False, is_agents
+    agent.rings.rmdir()
+    monkeypatch.setattr(sdk.processor, "_link", link := link_to(sdk, agent))
+    sdk.processor.hub.forget()
+    sdk.tracer.start_span("early").end()
+    assert len(list(agent.rings.glob("*.ring"))) == 1
+    agent.up = True
+    link.flush()
+    link.flush()
+    sdk.processor.hub.forget()
+    assert ("early" in [span.get("name") for span in agent.spans]) == (not is_agents)
 
 
 def test_without_the_agents_folder_lines_go_by_otlp_after_a_heartbeat_and_wait_for_the_agent(sdk, agent):

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import grpc
 import pytest
 import uvicorn
-from conftest import KnownIssue, outlines
+from conftest import outlines
 from gunicorn.asgi.protocol import ASGIProtocol
 from gunicorn.config import Config
 from gunicorn.workers.gasgi import ASGIWorker
@@ -19,6 +19,11 @@ from servers import flask_client, traced
 
 def failures(sdk):
     return [span.get("status", {}).get("code") for span in sdk.recorded()].count(2)
+
+
+def sides(sdk):
+    pairs = [pair for span in sdk.recorded() for pair in span["attributes"]]
+    return [pair["value"]["stringValue"] for pair in pairs if pair["key"] == "backtrail.ended_by"]
 
 
 def listen(server, handler):
@@ -49,7 +54,7 @@ def test_a_grpc_call_that_a_stop_cuts_off_has_failed_and_one_that_is_left_meanwh
             call.cancel()
         stopped.wait()
     assert call.code() is not grpc.StatusCode.OK
-    assert failures(sdk) == (not leaves)
+    assert (failures(sdk), sides(sdk)) == ((0, ["unknown"]) if leaves else (1, ["server"]))
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
@@ -79,7 +84,7 @@ def test_so_it_is_with_an_asynchronous_server(sdk, messages, grace, leaves):
         return call
 
     asyncio.run(run()).cancel()
-    assert failures(sdk) == (not leaves)
+    assert (failures(sdk), sides(sdk)) == ((0, ["unknown"]) if leaves else (1, ["server"]))
     assert leaves or outlines(sdk)[-1][0] == "entry"
 
 
@@ -126,14 +131,12 @@ def test_a_request_over_uvicorns_limit_has_failed(sdk):
     assert (asyncio.run(run()).split()[1], failures(sdk)) == (b"503", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the instrumentation lies inside the middleware")
-def test_known_issue_a_request_that_an_outer_wsgi_middleware_fails_has_failed(sdk):
+def test_a_request_that_an_outer_wsgi_middleware_fails_has_failed(sdk):
     client = flask_client(sdk, lambda: "ok")
     client.application.wsgi_app = Mock(side_effect=ConnectionError("the store of sessions is down"))
     with pytest.raises(ConnectionError):
         client.get("/")
-    if not failures(sdk):
-        raise KnownIssue
+    assert failures(sdk) == 1
 
 
 async def serve_one_call(sdk, finish):
@@ -152,8 +155,7 @@ async def serve_one_call(sdk, finish):
     return server, call
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the loop's exception is taken for each span's own")
-def test_known_issue_a_call_that_ends_while_its_loop_drains_after_an_interrupt_has_not_failed(sdk):
+def test_a_call_that_ends_while_its_loop_drains_after_an_interrupt_has_not_failed(sdk):
     finish = asyncio.Event()
     with asyncio.Runner() as runner:
         server, call = runner.run(serve_one_call(sdk, finish))
@@ -163,13 +165,11 @@ def test_known_issue_a_call_that_ends_while_its_loop_drains_after_an_interrupt_h
             finish.set()
             runner.run(server.stop(1))
     call.cancel()
-    if failures(sdk):
-        raise KnownIssue
+    assert (failures(sdk), sides(sdk)) == (0, [])
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the cut is not seen as the server's")
-def test_known_issue_a_call_that_a_stop_cuts_off_after_a_cancelled_wait_has_failed(sdk):
+def test_a_call_that_a_stop_cuts_off_after_a_cancelled_wait_is_aborted(sdk):
     async def run():
         server, call = await serve_one_call(sdk, asyncio.Event())
         waiting = asyncio.ensure_future(server.wait_for_termination())
@@ -180,13 +180,10 @@ def test_known_issue_a_call_that_a_stop_cuts_off_after_a_cancelled_wait_has_fail
         return call
 
     asyncio.run(run()).cancel()
-    assert sdk.recorded()
-    if not failures(sdk):
-        raise KnownIssue
+    assert (sides(sdk), outlines(sdk)[-1][0]) == (["unknown"], "cancelled")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="only `stop` is watched")
-def test_known_issue_a_python_call_that_its_connections_age_cuts_off_has_failed(sdk):
+def test_a_python_call_that_its_connections_age_cuts_off_is_aborted(sdk):
     def handler(_, context):
         ended = threading.Event()
         if context.add_callback(ended.set):
@@ -201,5 +198,20 @@ def test_known_issue_a_python_call_that_its_connections_age_cuts_off_has_failed(
         code = send(b"").code()
     server.stop(None).wait()
     assert code is grpc.StatusCode.UNAVAILABLE
-    if not failures(sdk):
-        raise KnownIssue
+    assert (sides(sdk), outlines(sdk)[-1][0]) == (["unknown"], "cancelled")
+
+
+def test_a_call_that_its_deadline_ends_was_given_up_by_its_client(sdk):
+    def handler(_, context):
+        ended = threading.Event()
+        if context.add_callback(ended.set):
+            ended.wait(30)
+        yield from ()
+
+    with ThreadPoolExecutor(1) as pool:
+        server = grpc.server(pool, interceptors=[server_interceptor(sdk.provider)])
+        send = listen(server, handler)
+        server.start()
+        assert send(b"", timeout=2).code() is grpc.StatusCode.DEADLINE_EXCEEDED
+    server.stop(None).wait()
+    assert (failures(sdk), sides(sdk), outlines(sdk)[-1][0]) == (0, ["client"], "cancelled")

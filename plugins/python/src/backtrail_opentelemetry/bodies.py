@@ -15,7 +15,7 @@ from typing import Any
 from opentelemetry import context as contexts
 from opentelemetry.trace import Span, get_current_span
 
-from . import clients
+from . import boundary, clients
 from .api import LAST_REQUEST, MAY_STREAM
 from .guard import suppress
 from .patches import STOCK, on_import
@@ -162,12 +162,15 @@ class _Watcher:
             if not sent:
                 self._processor.streams.sending.add(span)
             sent, last = sent + _size(chunk), chunk
+            self._processor.streams.note_progress(span, sent < promised())
 
         try:
             yield count
             failure = _shortfall(sent, promised())
-        except (GeneratorExit, asyncio.CancelledError):
-            # The client has left, or the server has refused the last chunk.
+        except (GeneratorExit, asyncio.CancelledError) as error:
+            # A server closes a body whose client has left, or whose last chunk it has refused.
+            if isinstance(error, asyncio.CancelledError) and not clients.has_left():
+                self._processor.end_early(sequel or span, "unknown")
             if not isinstance(last, bytes | bytearray | memoryview):
                 failure = TypeError("a part of the body is no bytes")
             raise
@@ -233,6 +236,9 @@ class _Watcher:
                     self._processor.streams.sending.update(spans[:1])
             elif headers:
                 sent += _size(message.get("body", b""))
+                if spans and (message.get("more_body") or self._processor.streams.owing):
+                    is_fixed = any(pair[0].lower() == b"content-length" for pair in headers)
+                    self._processor.streams.note_progress(spans[0], is_fixed and bool(message.get("more_body")))
                 may_be_whole = message.get("more_body") or (b"content-length", b"%d" % sent) in headers
                 if spans and not (may_be_whole or clients.has_left()):
                     texts = ((name.decode("latin1"), value) for name, value in headers)
@@ -255,6 +261,7 @@ class _Watcher:
 
     def _watch_wsgi(self, app: _Wsgi, environ: dict[str, Any], start_response: Any, span_key: str) -> Any:
         """Leaves alone a body that is made already, and a file, for which a server has quicker ways."""
+        boundary.claim()
         method = environ.get("REQUEST_METHOD")
         head: tuple[str, list[Any]] = "", []
 
@@ -306,6 +313,7 @@ class _Watcher:
 
         def wrap(middleware: object, server_span: Span, name: str, scope: Any, *args: Any, **kwargs: Any) -> Any:
             spans.get([]).append(server_span)
+            boundary.claim(server_span)
             if _holds_head_back(()) and scope.get("type") == "http":
                 self._processor.streams.withhold(server_span, None)
             return stock_wrap(middleware, server_span, name, scope, *args, **kwargs)
@@ -314,6 +322,7 @@ class _Watcher:
         async def call(middleware: object, scope: Mapping[str, Any], receive: object, send: object) -> Any:
             own: list[Span] = []
             spans.set(own)
+            boundary.claim()
             reply = _Reply()
             if scope.get("type") == "http":
                 reply.is_unfinished = True

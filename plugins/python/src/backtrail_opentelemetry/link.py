@@ -79,10 +79,14 @@ class Link:
         self._address, self._tracer, self._hub, self._on_agent = address, tracer, hub, on_agent
         self._folder = Path(os.environ.get("BACKTRAIL_DATA_DIR") or "/dev/shm/backtrail", "rings").absolute()
         self._headers = {**agent_headers(), "Content-Type": "application/x-protobuf"}
+        # By this the agent notices the death of a process that lacks its folder.
+        self._headers["backtrail-process"] = os.urandom(8).hex()
         self.outbox = Outbox(tracer, self._headers)
         # Open visits may still write to an outlet that has been given up, so each is kept.
         self._rings: dict[Path, Outlet] = {}
         self._relayed: tuple[Outlet, Relay] | None = None
+        #: Reads the ring of a folder that was taken for the agent's before any had answered, and is not.
+        self._stray: Relay | None = None
         self._attaching = threading.RLock()
         self._introduction_expires = 0.0
         self._misfits_told = 0
@@ -123,7 +127,10 @@ class Link:
             # Without a master, the process that has forked the workers becomes one itself.
             self._start_thread()
         if self.ring is None and self._introduction is None:
-            # The agent is down. If it has left a folder here, it will read that when it is back.
+            # The agent is down, or has yet to start. It will read its folder when it is up.
+            with contextlib.suppress(OSError):
+                self._folder.parent.mkdir(0o700, parents=True, exist_ok=True)
+                self._folder.mkdir(0o700, exist_ok=True)
             self._attach(self._folder)
             return self.ring
         return self.ring or self._relayed_outlet()
@@ -145,8 +152,9 @@ class Link:
 
     def relay(self) -> None:
         """Moves what has been recorded without the agent's folder to the outbox."""
-        for line in self._relayed[1].read(Outbox.delay_ms) if self._relayed else ():
-            self.outbox.write(*line)
+        for relay in filter(None, (self._stray, self._relayed and self._relayed[1])):
+            for line in relay.read(Outbox.delay_ms):
+                self.outbox.write(*line)
 
     def stop(self) -> None:
         self._stopped.set()
@@ -181,7 +189,10 @@ class Link:
             raise ValueError("malformed crumb")
         folders = (self._folder, Path(agent["rings"]))
         with self._attaching:
+            guessed = self.ring if self._introduction is None else None
             self._attach(next((path for path in folders if _identify(path) == agent["rings_id"]), None), (crumb, key))
+            if guessed and guessed is not self.ring:
+                self._stray = guessed.take_over()
         self._introduction_expires = time.monotonic() + _INTRODUCTION_LIFE_S
         self._misfits_told, is_counting = len(misfits), self._on_agent()
         self._hub.forget()

@@ -1,14 +1,14 @@
 """How a request or a call ended, where its span's status does not say."""
 
-import asyncio
 import errno
+import inspect
 import socket
-from types import CoroutineType
+import sys
+from types import FrameType
 
 from opentelemetry.trace import SpanKind, StatusCode
 
 from ._native import grpc_blames_server, grpc_code
-from .guard import suppress
 from .patches import STOCK
 from .spans import Span
 from .unsent import is_unsent
@@ -54,24 +54,16 @@ def ending_error(error: BaseException | None) -> BaseException | None:
     """
     if error is None:
         return None
-    traceback = error.__traceback__
-    with suppress(RuntimeError):
-        task = asyncio.current_task()
-        # In Python 3.10, the frame of a Cython coroutine, such as gRPC's, leads back to whoever asks for it.
-        frame = work.cr_frame if task and isinstance(work := task.get_coro(), CoroutineType) else None
-        while frame and (frame := frame.f_back):
-            if traceback and frame is traceback.tb_frame:
-                return None
-    return error
-
-
-def is_abandoned(span: Span) -> bool:
-    """For a request that ends in `CancelledError`. gRPC cancels a handler's own task when its client gives up."""
-    if has_grpc_code_ok(span):
-        with suppress(RuntimeError):
-            # In Python 3.10, only the tasks of gRPC's calls have this method, from `rpc`.
-            return bool(getattr(asyncio.current_task(), "cancelling", lambda: True)())
-    return False
+    # The frames of the running task end with its outermost coroutine of Python's own.
+    frame: FrameType | None = sys._getframe()
+    is_in_task = is_handled_outside = False
+    while frame and error.__traceback__:
+        if frame.f_code.co_flags & (inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR):
+            is_in_task, is_handled_outside = True, False
+        elif is_in_task and frame is error.__traceback__.tb_frame:
+            is_handled_outside = True
+        frame = frame.f_back
+    return None if is_handled_outside else error
 
 
 def interruption(span: Span, error: BaseException | None, is_request: bool) -> BaseException | None:

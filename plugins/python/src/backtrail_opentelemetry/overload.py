@@ -4,10 +4,9 @@ import functools
 from types import ModuleType
 from typing import Any
 
-from opentelemetry import propagate
-from opentelemetry.context import Context
-from opentelemetry.trace import SpanKind, StatusCode, Tracer
+from opentelemetry.trace import StatusCode, Tracer
 
+from .boundary import claim, start_request_span
 from .guard import suppress
 from .patches import on_import
 
@@ -21,13 +20,10 @@ def _trace_refusals(tracer: Tracer, module: ModuleType) -> None:
     stock_refuse = module.service_unavailable
 
     async def refuse(scope: Any, receive: object, send: object) -> None:
+        claim()
         with suppress(Exception):
-            headers: dict[str, list[str]] = {}
-            for name, value in scope["headers"]:
-                headers.setdefault(name.decode("latin-1"), []).append(value.decode("latin-1"))
-            attributes = {"http.request.method": scope["method"], "url.path": scope["path"]}
-            attributes["http.response.status_code"] = 503
-            span = tracer.start_span("HTTP", propagate.extract(headers, Context()), SpanKind.SERVER, attributes)
+            span = start_request_span(tracer, scope)
+            span.set_attribute("http.response.status_code", 503)
             span.set_status(StatusCode.ERROR, "the server is at its limit of concurrency")
             span.end()
         await stock_refuse(scope, receive, send)

@@ -8,6 +8,7 @@ from opentelemetry.sdk.trace import Tracer, TracerProvider
 
 from . import (
     amqp,
+    boundary,
     overload,
     patches,
     pools,
@@ -59,6 +60,7 @@ def _patch_libraries(processor: Processor, tracer: Tracer) -> None:
     w3c.install(processor)
     quick.install()
     servers.install(processor)
+    boundary.install(processor, tracer)
     overload.install(tracer)
     untraced.install(processor)
     unsent.install()

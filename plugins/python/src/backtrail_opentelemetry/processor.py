@@ -6,6 +6,8 @@ import os
 import sys
 import threading
 import time
+from collections.abc import Callable
+from typing import Any, Literal
 
 from opentelemetry import propagate
 from opentelemetry.context import Context
@@ -44,6 +46,10 @@ class Processor(SpanProcessor):
         self.streams = Streams(tracer, self.hub.requests)
         #: The keys of `streams.held` whose body has not begun, and since when.
         self._unread: dict[_native.Place, float] = {}
+        #: What the link's thread does about once a second, beside the processor's own work.
+        self.chores: list[Callable[[], object]] = []
+        #: The requests that have ended, and the transports that have yet to send the last of their responses.
+        self._unsent: dict[AnySpan, Any] = {}
         self._forking = threading.RLock()
         self._start_link(None)
 
@@ -83,14 +89,20 @@ class Processor(SpanProcessor):
         self.streams.requests.clear()
         self.streams.held.clear()
         self._unread.clear()
+        self._unsent.clear()
 
     def catch_up(self) -> None:
         """Records what no hook is called for. The link's thread does so about once a second."""
         self._release_unread(_UNREAD_BODY_WAIT_S)
         self.streams.mark()
         for request, name in self.streams.renamed():
-            self._rename(request, name)
+            self._note(request, name, "backtrail.names_request")
+        for request in self.streams.stalled():
+            self._note(request, request.name, "backtrail.stalled")
         self._record_unended()
+        self._forget_sent()
+        for chore in self.chores:
+            chore()
 
     def count_loss(self) -> None:
         """Without the agent's folder, the agent learns of a loss from the visit that it leaves short or open."""
@@ -133,7 +145,9 @@ class Processor(SpanProcessor):
         """For the span of a request or a message that ends while an exception is being handled."""
         place, error = span._place, outcome.ending_error(handled)
         is_cancelled = place.is_request and isinstance(error, asyncio.CancelledError)
-        if is_cancelled and (clients.has_left() or outcome.is_abandoned(span)):
+        if place.has_ended_early and not isinstance(error, Exception):
+            return
+        if is_cancelled and clients.has_left():
             if not (self.streams.status_of(span) or span._has_failed() or place.has_fault):
                 place.cancel()
         elif place.role != "cancelled" and not place.has_fault:
@@ -189,6 +203,38 @@ class Processor(SpanProcessor):
             _blame(place, error)
 
     @guarded
+    def end_early(self, request: AnySpan, side: Literal["server", "client", "unknown"]) -> None:
+        """Reports who was seen to end a response before its end. The agent judges that."""
+        if not isinstance(request, Span) or request._place.has_fault:
+            return
+        has_begun = bool(self.streams.status_of(request))
+        if request.is_recording() or request._place in self.streams.held:
+            request._place.end_early(side, has_begun)
+        elif not (_has_failed(request) or request._place.has_ended_early):
+            request._place.end_early(side, has_begun)
+            if sequel := _start_sequel(request, request.name, request.end_time or request.start_time):
+                sequel._place.end_early(side, has_begun)
+                _record_sequel(sequel, request, request._place.role, time.time_ns(), None)
+
+    def note_unsent(self, request: AnySpan, transport: Any) -> None:
+        """A response is whole only once its last byte has left the process."""
+        self._unsent[request] = transport
+
+    @guarded
+    def _forget_sent(self) -> None:
+        for request, transport in self._unsent.copy().items():
+            with suppress(Exception):
+                if transport.get_write_buffer_size():
+                    continue
+            self._unsent.pop(request, None)
+
+    def fail_unsent(self) -> None:
+        self._forget_sent()
+        while self._unsent:
+            request, _ = self._unsent.popitem()
+            self.fail_late(request, clients.HangUpError("the process ended before its response had left"))
+
+    @guarded
     def fail_late(self, request: AnySpan, error: BaseException) -> None:
         """Fails a request whose span has ended. If it has been recorded, that takes one more span of the same name."""
         if self.release(request, error) or not isinstance(request, Span) or _has_failed(request):
@@ -221,10 +267,10 @@ class Processor(SpanProcessor):
             _record_sequel(sequel, request, role, time.time_ns(), error)
 
     @guarded
-    def _rename(self, request: Span, name: str) -> None:
-        """Tells the agent the name of a request that is still open, by one more span."""
+    def _note(self, request: Span, name: str, key: str) -> None:
+        """Tells the agent about a request that is still open, by one more span with that attribute."""
         if sequel := _start_sequel(request, name, request.start_time):
-            sequel._values["backtrail.names_request"] = True
+            sequel._values[key] = True
             _record_sequel(sequel, request, "span", request.start_time, None)
 
     @guarded
@@ -234,6 +280,7 @@ class Processor(SpanProcessor):
     @guarded
     def before_exit(self) -> None:
         """Ends the spans that would make an orderly exit a crash, though it cuts no work short."""
+        self.fail_unsent()
         ring = self._link.ring if self._link.pid == os.getpid() else None
         if ring and ring.has_open_visits() and not hasattr(sys, "last_value"):
             for span in leaks.leaked_spans():

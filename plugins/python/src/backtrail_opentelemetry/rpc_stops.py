@@ -1,15 +1,21 @@
-"""The calls that a gRPC server cuts off as it stops. To their handlers, that looks as if their clients had left."""
+"""gRPC calls that end before their status is sent. A handler sees the same whichever side ended its call.
+
+A call's deadline shows that its client gave up, and a forced stop that its server cut it off. Nothing else does.
+"""
 
 import asyncio
 import contextlib
 import functools
 import importlib
+import math
+import sys
+import time
 from collections.abc import Iterator
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from types import ModuleType
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 import wrapt
 from opentelemetry.trace import Span
@@ -21,30 +27,82 @@ from .patches import STOCK, on_import
 from .processor import Processor
 from .rpc import count_cancellations
 
+# A server's copy of a deadline is later than its client's, by the time that the request took to arrive.
+_DEADLINE_SLACK_S = 0.05
+
 
 @dataclass(slots=True)
 class _AioServer:
     #: The task that takes its calls. A program that cancels all its tasks, as `asyncio.run` does, cancels this too.
     task: Any = None
-    #: The task of each open call.
-    calls: dict[Span, Any] = field(default_factory=dict)
+    #: When a stop's grace ends, by `time.monotonic`.
+    cuts_at: float = math.inf
+
+    def has_cut_its_calls(self) -> bool:
+        return _is_cancelled(self.task) or time.monotonic() >= self.cuts_at
 
 
 _SERVER = ContextVar[_AioServer | None]("backtrail-grpc-server", default=None)
+#: The spans of the calls that were open when a synchronous server cancelled them all.
+_stopped: WeakSet[Span] = WeakSet()
 
 
 def install(processor: Processor) -> None:
     on_import(f"{STOCK}.grpc", lambda _: _watch_plain_servers(processor))
-    on_import(f"{STOCK}.grpc", lambda _: _watch_aio_servers(processor))
-    on_import(f"{STOCK}.grpc", lambda grpc: _watch_aio_calls(processor, grpc))
-
-
-def _fail(processor: Processor, span: Span) -> None:
-    processor.fail(span, HangUpError("the server stopped before the end of the call"))
+    on_import(f"{STOCK}.grpc", lambda _: _watch_aio_servers())
+    on_import(f"{STOCK}.grpc", lambda grpc: _watch_calls(processor, grpc))
 
 
 def _is_cancelled(task: object) -> bool:
     return bool(getattr(task, "cancelling", int)())
+
+
+def _report_cut(processor: Processor, span: Span, context: Any, was_stopped: bool) -> None:
+    remaining_s = context.time_remaining()
+    if remaining_s is not None and remaining_s <= _DEADLINE_SLACK_S:
+        processor.end_early(span, "client")
+    elif was_stopped:
+        processor.end_early(span, "server")
+        processor.fail(span, HangUpError("the server stopped before the end of the call"))
+    else:
+        processor.end_early(span, "unknown")
+
+
+def _watch_calls(processor: Processor, grpc: ModuleType) -> None:
+    modules: list[Any] = [importlib.import_module(f"{grpc.__name__}.{name}") for name in ("_server", "_aio_server")]
+    plain, aio = modules[0].OpenTelemetryServerInterceptor, modules[1].OpenTelemetryAioServerInterceptor
+    # The asynchronous interceptor inherits this.
+    stock_start = plain._start_span
+
+    @contextlib.contextmanager
+    def start_plain(self: object, details: object, context: Any, *args: Any, **kwargs: Any) -> Iterator[Span]:
+        with stock_start(self, details, context, *args, **kwargs) as span:
+            try:
+                yield span
+            finally:
+                with suppress(Exception):
+                    if not context.is_active():
+                        _report_cut(processor, span, context, span in _stopped)
+                    elif span in _stopped:
+                        # Its status races with the stop.
+                        processor.end_early(span, "unknown")
+
+    @contextlib.contextmanager
+    def start_aio(self: object, details: object, context: Any, *args: Any, **kwargs: Any) -> Iterator[Span]:
+        server, task = _SERVER.get() or _AioServer(), asyncio.current_task()
+        with stock_start(self, details, context, *args, **kwargs) as span:
+            try:
+                yield span
+            finally:
+                # Python 3.10 cannot take back a cancellation that a handler's own time limit has made.
+                is_sure = hasattr(task, "uncancel") or isinstance(
+                    sys.exc_info()[1], asyncio.CancelledError | GeneratorExit
+                )
+                with suppress(Exception):
+                    if is_sure and _is_cancelled(task):
+                        _report_cut(processor, span, context, server.has_cut_its_calls())
+
+    plain._start_span, aio._start_span = start_plain, start_aio
 
 
 def _watch_plain_servers(processor: Processor) -> None:
@@ -65,7 +123,9 @@ def _watch_plain_servers(processor: Processor) -> None:
             with suppress(Exception):
                 for call in filter(is_active, self._self_calls):
                     if span := call.context.get(LAST_REQUEST):
-                        _fail(processor, span)
+                        _stopped.add(span)
+                        if not span.is_recording():
+                            processor.end_early(span, "unknown")
             self.__wrapped__.cancel_all_calls()
 
     def stop(state: Any, grace: float | None) -> Any:
@@ -76,7 +136,7 @@ def _watch_plain_servers(processor: Processor) -> None:
     module._stop = stop
 
 
-def _watch_aio_servers(processor: Processor) -> None:
+def _watch_aio_servers() -> None:
     kind, servers = importlib.import_module("grpc.aio._server").Server, WeakKeyDictionary[object, _AioServer]()
     stock_start, stock_stop = kind.start, kind.stop
 
@@ -93,39 +153,10 @@ def _watch_aio_servers(processor: Processor) -> None:
                 server.task = task
                 count_cancellations(task)
 
-    def cut(server: _AioServer) -> None:
-        for span, task in server.calls.copy().items():
-            if not (task.done() or _is_cancelled(task)):
-                _fail(processor, span)
-
     @functools.wraps(stock_stop)
     async def stop(self: object, grace: float | None) -> None:
         server = servers.get(self, _AioServer())
-        with contextlib.ExitStack() as timers:
-            if grace:
-                # This timer comes just before gRPC's own.
-                timers.callback(asyncio.get_running_loop().call_later(grace, cut, server).cancel)
-            else:
-                cut(server)
-            await stock_stop(self, grace)
+        server.cuts_at = min(server.cuts_at, time.monotonic() + (grace or 0))
+        await stock_stop(self, grace)
 
     kind.start, kind.stop = start, stop
-
-
-def _watch_aio_calls(processor: Processor, grpc: ModuleType) -> None:
-    kind = importlib.import_module(f"{grpc.__name__}._aio_server").OpenTelemetryAioServerInterceptor
-    stock_start = kind._start_span
-
-    @contextlib.contextmanager
-    def start_span(*args: Any, **kwargs: Any) -> Iterator[Span]:
-        server = _SERVER.get() or _AioServer()
-        with stock_start(*args, **kwargs) as span:
-            server.calls[span] = asyncio.current_task()
-            try:
-                yield span
-            finally:
-                server.calls.pop(span, None)
-                if _is_cancelled(server.task):
-                    _fail(processor, span)
-
-    kind._start_span = start_span

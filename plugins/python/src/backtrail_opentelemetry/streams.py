@@ -17,6 +17,8 @@ from .spans import Span
 _STREAM_AGE_NS = 1_000_000_000
 # An inner request is left longer. It can hang for the agent only if a `[[push]]` table names it.
 _INNER_AGE_NS = 5_000_000_000
+#: Half the default horizon, as for a request that has not begun its response.
+STALLED_AFTER_S = 30.0
 # The attribute of a span object that has the name by which the agent knows its request.
 _KNOWN_NAME = "_backtrail_known_name"
 _IS_WITHHELD = "_backtrail_is_withheld"
@@ -33,6 +35,21 @@ class Streams:
         self.sending: weakref.WeakSet[object] = weakref.WeakSet()
         #: The requests' spans that have ended, and wait for a body to be recorded.
         self.held: dict[Place, Span] = {}
+        #: The requests whose responses owe bytes of their `Content-Length`, and when each last wrote some.
+        self.owing: weakref.WeakKeyDictionary[Span, float] = weakref.WeakKeyDictionary()
+
+    def note_progress(self, span: object, owes_more: bool) -> None:
+        if isinstance(span, Span) and owes_more:
+            self.owing[span] = time.monotonic()
+        elif isinstance(span, Span):
+            self.owing.pop(span, None)
+
+    def stalled(self) -> Iterator[Span]:
+        """Gives each once, unless it moves again."""
+        for span, moved_at in list(self.owing.items()):
+            is_over = not span._place.is_visit_open
+            if (is_over or time.monotonic() >= moved_at + STALLED_AFTER_S) and self.owing.pop(span, 0.0):
+                yield from () if is_over or span._place.role == "top" else (span,)
 
     def withhold(self, span: object, write: Any) -> Any:
         """For a server that sends nothing before the body's first part. The response begins only with `sending`.

@@ -1,0 +1,149 @@
+"""Requests that a middleware outside the instrumentation answers, fails or holds up, and unsent responses."""
+
+import asyncio
+import socket
+import threading
+
+import flask
+import pytest
+import uvicorn
+from conftest import INBOUND, outlines
+from opentelemetry.instrumentation.flask import FlaskInstrumentor
+from servers import answering, traced
+from werkzeug.serving import make_server
+
+
+def judged(sdk):
+    """The name and the status of each span that the agent judges."""
+    pairs = zip(sdk.recorded(), outlines(sdk), strict=True)
+    return [(span["name"], span["status"].get("code", 0)) for span, lines in pairs if lines[0] in ("entry", "top")]
+
+
+def flask_app(sdk, **settings):
+    app = flask.Flask("app")
+    app.get("/")(lambda: "ok")
+    FlaskInstrumentor.instrument_app(app, tracer_provider=sdk.provider, **settings)
+    return app
+
+
+def ask_werkzeug(app):
+    server = make_server("127.0.0.1", 0, app)
+    serving = threading.Thread(target=server.handle_request)
+    serving.start()
+    with socket.create_connection(server.server_address) as client:
+        client.sendall(f"GET / HTTP/1.0\r\ntraceparent: {INBOUND['traceparent']}\r\n\r\n".encode())
+        answer = client.makefile("rb").read()
+    serving.join()
+    server.server_close()
+    return int(answer.split()[1])
+
+
+def answers(status):
+    return lambda _: lambda environ, start: (start(status, []), [b""])[1]
+
+
+def passes_lazily(inner):
+    def app(environ, start):
+        yield from inner(environ, start)
+
+    return app
+
+
+def overrules(inner):
+    def app(environ, start):
+        inner(environ, lambda *_: None).close()
+        return answers("502 Bad Gateway")(None)(environ, start)
+
+    return app
+
+
+@pytest.mark.parametrize(
+    ("middleware", "status", "spans"),
+    [
+        (lambda inner: inner, 200, [("GET /", 0)]),
+        (passes_lazily, 200, [("GET /", 0)]),
+        (answers("401 Unauthorized"), 401, [("HTTP", 0)]),
+        (answers("503 Service Unavailable"), 503, [("HTTP", 2)]),
+        (overrules, 502, [("GET /", 0), ("GET /", 2)]),
+    ],
+)
+def test_a_wsgi_request_is_judged_by_what_its_server_sends(sdk, middleware, status, spans):
+    assert (ask_werkzeug(middleware(flask_app(sdk))), judged(sdk)) == (status, spans)
+    assert {span["traceId"] for span in sdk.recorded()} == {"ab" * 16}
+
+
+def test_an_excluded_url_gets_no_span_at_the_boundary(sdk):
+    assert (ask_werkzeug(flask_app(sdk, excluded_urls="/")), judged(sdk)) == (200, [])
+
+
+def test_a_request_that_an_outer_middleware_holds_up_has_a_visit_meanwhile(sdk, monkeypatch):
+    monkeypatch.setattr("backtrail_opentelemetry.boundary._UNSEEN_FOR_NS", 0)
+    meanwhile = []
+
+    def app(environ, start):
+        (watcher := threading.Thread(target=sdk.processor.catch_up)).start()
+        watcher.join()
+        meanwhile.extend(outlines(sdk))
+        return answers("200 OK")(None)(environ, start)
+
+    assert (ask_werkzeug(app), meanwhile, judged(sdk)) == (200, [["note", "begin entry"]], [("HTTP", 0)])
+
+
+def ask_uvicorn(app, read):
+    async def run():
+        config = uvicorn.Config(app, lifespan="off", log_config=None, timeout_graceful_shutdown=1)
+        server = uvicorn.Server(config)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            reader, writer = await asyncio.open_connection(*listener.getsockname())
+            serving = asyncio.create_task(server.serve([listener]))
+            writer.write(b"GET / HTTP/1.1\r\nhost: x\r\nconnection: close\r\n\r\n")
+            answer = await read(reader)
+            server.should_exit = True
+            await serving
+        return int(answer.split()[1]), writer
+
+    return asyncio.run(run())
+
+
+async def refuse(*_):
+    raise ConnectionError("the store of sessions is down")
+
+
+@pytest.mark.parametrize(("is_reached", "status", "spans"), [(True, 200, [("GET /", 0)]), (False, 500, [("HTTP", 2)])])
+def test_so_is_an_asgi_request(sdk, is_reached, status, spans):
+    inner = traced(sdk, answering(lambda: {"type": "http.response.start", "status": 200}))
+
+    async def app(*arguments):
+        await asyncio.create_task((inner if is_reached else refuse)(*arguments))
+
+    assert (ask_uvicorn(app, lambda reader: reader.read())[0], judged(sdk)) == (status, spans)
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning", "ignore::ResourceWarning")
+@pytest.mark.parametrize(("wanted", "failures"), [(-1, 0), (100, 1)])
+def test_a_response_that_has_not_all_left_when_its_process_ends_has_failed(sdk, wanted, failures):
+    async def app(scope, receive, send):
+        await send({"type": "http.response.start", "status": 200})
+        await send({"type": "http.response.body", "body": bytes(30 << 20)})
+
+    ask_uvicorn(traced(sdk, app), lambda reader: reader.read(wanted))
+    sdk.processor.fail_unsent()
+    assert [code for _, code in judged(sdk)].count(2) == failures
+
+
+@pytest.mark.parametrize(("headers", "stalls"), [({"content-length": "8"}, 1), ({}, 0)])
+def test_a_body_that_owes_bytes_and_stops_is_reported_once(sdk, monkeypatch, headers, stalls):
+    monkeypatch.setattr("backtrail_opentelemetry.streams.STALLED_AFTER_S", 0)
+
+    def parts():
+        yield b"head"
+        sdk.processor.catch_up()
+        sdk.processor.catch_up()
+        yield b"tail"
+
+    app = flask_app(sdk)
+    app.get("/label", endpoint="label")(lambda: flask.Response(parts(), headers=headers))
+    assert app.test_client().get("/label").data == b"headtail"
+    sdk.processor.catch_up()
+    noted = [span["name"] for span in sdk.recorded() if "backtrail.stalled" in str(span["attributes"])]
+    assert noted == ["GET /label"] * stalls
