@@ -45,7 +45,7 @@ func Start(options ...sdktrace.TracerProviderOption) *sdktrace.TracerProvider {
 	}
 	provider := sdktrace.NewTracerProvider(append(slices.Clip(options),
 		sdktrace.WithSampler(visits.Sampler{Sampler: sampler, Processor: processor, MakesIDs: ids == nil}),
-		sdktrace.WithIDGenerator(visits.IDs{Own: ids}),
+		sdktrace.WithIDGenerator(visits.IDs{Own: ids, Processor: processor}),
 		sdktrace.WithSpanProcessor(processor),
 	)...)
 	otel.SetTracerProvider(provider)

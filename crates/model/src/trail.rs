@@ -60,6 +60,35 @@ pub fn first_visit_id(trace: TraceId) -> u64 {
     mark_span_id(u128::from_be_bytes(trace.0) as u64)
 }
 
+/// A call's number has the top bit, 11 bits of the sender's boot clock in seconds, and 20 bits of count.
+const TIMED: u32 = 1 << 31;
+const COUNT_BITS: u32 = 20;
+const TIMED_SECONDS: u64 = 1 << 11;
+
+/// The number of a visit's `count`th call. A count that needs over 20 bits is its own number, and has no time.
+#[inline(always)]
+pub const fn call_number(count: u32, boot_s: u64) -> u32 {
+    if count >> COUNT_BITS == 0 { TIMED | ((boot_s % TIMED_SECONDS) as u32) << COUNT_BITS | count } else { count }
+}
+
+/// The second in which a call was sent, by its sender's boot clock and modulo 2,048.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SentSecond(u16);
+
+impl SentSecond {
+    #[inline]
+    pub fn of(number: u32) -> Option<Self> {
+        (number & TIMED != 0).then_some(Self(((number & !TIMED) >> COUNT_BITS) as u16))
+    }
+
+    /// How long ago the second last began, when that clock reads `clock_ms`.
+    #[inline]
+    pub fn age_ms(self, clock_ms: u64) -> u64 {
+        let lap_ms = TIMED_SECONDS * 1_000;
+        (clock_ms % lap_ms + lap_ms - u64::from(self.0) * 1_000) % lap_ms
+    }
+}
+
 const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const NOT_A_DIGIT: u8 = 0x80;
 const DIGITS: [u8; 256] = {
@@ -107,6 +136,28 @@ impl TrailKey {
     /// From the text of the [`KEY_FILE`].
     pub fn parse(text: &str) -> Option<Self> {
         u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32).map(|key| Self(key.to_be_bytes()))
+    }
+
+    /// Hides the pool's [epoch tag](Crumb::epoch_tag) in the first three bytes of a trace ID that was made there. The ID of a
+    /// process that does not know its pool stays random.
+    #[inline]
+    pub fn name_entry(self, mut trace: TraceId, epoch_tag: u32) -> TraceId {
+        if epoch_tag != 0 {
+            let hidden = epoch_tag ^ self.entry_mask(trace);
+            trace.0[..3].copy_from_slice(&hidden.to_be_bytes()[1..]);
+        }
+        trace
+    }
+
+    /// Undoes [`Self::name_entry`]. Any other ID gives random bits.
+    pub fn entry_of(self, trace: TraceId) -> u32 {
+        u32::from_be_bytes([0, trace.0[0], trace.0[1], trace.0[2]]) ^ self.entry_mask(trace)
+    }
+
+    #[inline]
+    fn entry_mask(self, trace: TraceId) -> u32 {
+        let digest = Sha256::new().chain_update(self.0).chain_update(&trace.0[8..]).finalize();
+        u32::from_be_bytes([0, digest[0], digest[1], digest[2]])
     }
 
     /// The first 48 bits of SHA-256(key, trace ID). The input has a fixed length, so it needs no HMAC.
@@ -192,6 +243,13 @@ pub fn caller_and_entry(trail: &[u8]) -> Option<[&[u8; CRUMB_LEN]; 2]> {
     Some([caller, crumbs.get(1).unwrap_or(caller)])
 }
 
+/// When a trail's call was sent, if its number says so. It reads only the number's first three digits.
+#[inline]
+pub fn sent_second(trail: &[u8]) -> Option<SentSecond> {
+    let [digits @ .., b'.'] = trail.get(17..26)? else { return None };
+    SentSecond::of((hex(&digits[..3])? as u32) << COUNT_BITS).filter(|_| !digits.contains(&b'.'))
+}
+
 fn hex(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0, |value, &digit| Some(value << 4 | u64::from(char::from(digit).to_digit(16)?)))
 }
@@ -207,6 +265,15 @@ mod tests {
         let ids = 2f64.powi((mark_span_id(u64::MAX) ^ mark_span_id(0)).count_ones() as i32);
         let chance = 1e6 * 1e6 / 2.0 / ids;
         assert!(chance < 1e-6, "KNOWN ISSUE: span IDs collide in one trace of a million spans in {:.0}", 1.0 / chance);
+    }
+
+    #[test]
+    fn a_calls_number_gives_its_age_across_the_clocks_lap_and_an_untimed_one_gives_none() {
+        let age_ms = |number: u32, clock_ms| {
+            sent_second(format!("100f067aa0ba902b7{number:x}.AAAAAAAAAAAA").as_bytes()).map(|it| it.age_ms(clock_ms))
+        };
+        assert_eq!(age_ms(call_number(1, 4_095), 4_097_500), Some(2_500));
+        assert_eq!([1, 0xfff, call_number(1 << 20, 7), 0x7fff_ffff].map(|number| age_ms(number, 7_000)), [None; 4]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use backtrail_model::record::{HEADER_LEN, flag, kind};
+use backtrail_model::trail::call_number;
 
 use crate::local::Local;
 use crate::span::Context;
@@ -55,9 +56,10 @@ impl Context {
 
     #[inline]
     fn send(&self, peer: Peer<'_>, flags: u8) -> Call {
-        let Some((visit, number)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
+        let Some((visit, count)) = self.visit.as_ref().and_then(|visit| visit.share(1)) else {
             return Call::default();
         };
+        let number = call_number(count, visit.shared.clock.boot_s());
         append_call(&visit, self.span, number, peer, flags);
         Call { context: Context { visit: Some(visit), span: self.span }, number }
     }
@@ -96,12 +98,12 @@ impl Call {
     #[inline]
     pub fn tracestate(&self) -> HeaderText<MAX_TRACESTATE_LEN> {
         let Some(visit) = &self.context.visit else { return HeaderText::default() };
-        if self.number > 9 || !visit.others.is_empty() {
+        if self.number >> 28 == 0 || !visit.others.is_empty() {
             return long_tracestate(visit, self.context.span, self.number, &visit.others);
         }
         trail::down(
             self.context.span,
-            &[b'0' + self.number as u8],
+            &number_to_hex(self.number.into())[8..],
             &visit.shared.writer.crumb(),
             &visit.passed,
             visit.signature(),

@@ -43,6 +43,12 @@ impl Clock {
         (unix_ns.wrapping_sub(watch.origin).wrapping_add(self.boot_origin.load(Ordering::Relaxed)) / 1_000_000) as u32
     }
 
+    /// The boot clock's reading, for a call's number.
+    #[inline(always)]
+    pub fn boot_s(&self) -> u64 {
+        self.since_zero_ns().wrapping_add(self.boot_origin.load(Ordering::Relaxed)) / 1_000_000_000
+    }
+
     pub fn follow_system_time(&self) {
         self.origin.store(self.origin_of(|| unix_ns(SystemTime::now())), Ordering::Relaxed);
         self.boot_origin.store(self.origin_of(|| backtrail_ring::boot_clock().as_nanos() as u64), Ordering::Relaxed);

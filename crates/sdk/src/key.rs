@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use backtrail_model::TraceId;
-use backtrail_model::trail::{Signature, TrailKey};
+use backtrail_model::trail::{CRUMB_LEN, Signature, TrailKey};
+use backtrail_model::{Crumb, TraceId};
 
 use crate::w3c::{self, Traceparent};
 
@@ -17,6 +17,10 @@ pub struct Key {
 }
 
 impl Key {
+    pub const fn unknown() -> Self {
+        Self { folder: None, halves: [const { AtomicU64::new(0) }; 2] }
+    }
+
     pub fn in_folder(folder: PathBuf) -> Self {
         let key = Self { folder: Some(folder), halves: Default::default() };
         key.refresh();
@@ -41,7 +45,24 @@ impl Key {
 
     #[inline]
     pub fn sign(&self, trace: TraceId) -> Option<Signature> {
-        let halves = self.halves.each_ref().map(|half| half.load(Ordering::Relaxed));
-        (halves != [0; 2]).then(|| TrailKey(bytemuck::cast(halves)).sign(trace))
+        Some(self.get()?.sign(trace))
     }
+
+    /// As [`TrailKey::name_entry`], once the key is known.
+    #[inline]
+    pub fn name_entry(&self, trace: TraceId, epoch_tag: u32) -> TraceId {
+        self.get().map_or(trace, |key| key.name_entry(trace, epoch_tag))
+    }
+
+    #[inline]
+    pub fn get(&self) -> Option<TrailKey> {
+        let halves = self.halves.each_ref().map(|half| half.load(Ordering::Relaxed));
+        (halves != [0; 2]).then(|| TrailKey(bytemuck::cast(halves)))
+    }
+}
+
+/// Zero if the crumb names no pool.
+#[inline]
+pub fn epoch_tag(crumb: &[u8; CRUMB_LEN]) -> u32 {
+    Crumb::from_text(crumb).map_or(0, |crumb| crumb.epoch_tag)
 }

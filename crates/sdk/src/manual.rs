@@ -5,10 +5,11 @@ use std::cell::Cell;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
 use backtrail_model::record::flag;
-use backtrail_model::trail::{CRUMB_LEN, TrailKey, first_visit_id, mark_span_id};
+use backtrail_model::trail::{CRUMB_LEN, TrailKey, call_number, first_visit_id, mark_span_id};
 use backtrail_model::{Class, Source, TraceId};
 use backtrail_ring::{RINGS_FOLDER, Tap, Writer};
 
@@ -17,7 +18,7 @@ use crate::clock::CLOCK;
 use crate::draft::Draft;
 use crate::encode::Buffer;
 use crate::handle::Handle;
-use crate::key::Key;
+use crate::key::{Key, epoch_tag};
 use crate::local::Local;
 use crate::recorder::Shared;
 pub use crate::recorder::encode_scope;
@@ -44,8 +45,12 @@ thread_local! {
     static JUST_MADE: Cell<Option<TraceId>> = const { Cell::new(None) };
 }
 
+/// What the ring that was last looked after knows of its agent. A plug-in makes a trace's ID before it picks a ring.
+static KEY: Key = Key::unknown();
+static EPOCH_TAG: AtomicU32 = AtomicU32::new(0);
+
 pub fn new_trace_id() -> TraceId {
-    let trace = Local::with(Local::random_trace);
+    let trace = KEY.name_entry(Local::with(Local::random_trace), EPOCH_TAG.load(Ordering::Relaxed));
     JUST_MADE.set(Some(trace));
     trace
 }
@@ -110,13 +115,22 @@ impl Ring {
             has_tracing_layer: false.into(),
         });
         upkeep::look_after(&shared)?;
-        Ok(Self(shared))
+        let ring = Self(shared);
+        ring.name_new_traces();
+        Ok(ring)
+    }
+
+    fn name_new_traces(&self) {
+        let Some(key) = self.0.key.get() else { return };
+        KEY.set(key);
+        EPOCH_TAG.store(epoch_tag(&self.0.writer.crumb()), Ordering::Relaxed);
     }
 
     /// Takes the agent's crumb and key from its answer over HTTP, which may come before it has found the ring.
     pub fn introduce(&self, crumb: [u8; CRUMB_LEN], key: Option<TrailKey>) {
         self.0.writer.set_crumb(crumb);
         key.inspect(|&key| self.0.key.set(key));
+        self.name_new_traces();
     }
 
     pub fn add_source(&self, source: &Source) -> io::Result<u32> {
@@ -135,7 +149,7 @@ impl Ring {
 
     /// An error says that the ring was removed or damaged, and cannot be replaced.
     pub fn maintain(&self) -> io::Result<()> {
-        self.0.writer.maintain(Instant::now())
+        self.0.writer.maintain(Instant::now()).inspect(|()| self.name_new_traces())
     }
 
     /// Which of several `traceparent` lines, joined by commas, is the caller's, by the signature of its `trail`.
@@ -241,10 +255,11 @@ impl OpenVisit {
     pub fn call(&mut self, span: u64, dialled: &str, is_message: bool, inbound: &str) -> (u32, Tracestate) {
         self.calls += 1;
         let (visit, mut others) = (self.visit(), Vec::new());
+        let number = call_number(self.calls, visit.shared.clock.boot_s());
         visit.count_record();
-        call::append_call(visit, span, self.calls, Peer { dialled, service: "" }, u8::from(is_message) * flag::MESSAGE);
+        call::append_call(visit, span, number, Peer { dialled, service: "" }, u8::from(is_message) * flag::MESSAGE);
         split_tracestate(inbound.as_bytes(), &mut others);
-        (self.calls, call::long_tracestate(visit, span, self.calls, &others))
+        (number, call::long_tracestate(visit, span, number, &others))
     }
 
     pub fn reply(&self, span: u64, number: u32, trail: &str, route: Route<'_>) {

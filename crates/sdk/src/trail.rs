@@ -57,7 +57,7 @@ impl Passed {
     pub fn read<'a>(&mut self, value: &'a [u8]) -> Option<&'a [u8]> {
         let (span, rest) = value.strip_prefix(&[VERSION])?.split_first_chunk::<16>()?;
         let all = match rest {
-            [b'0'..=b'9', b'.', all @ ..] => all,
+            [_, _, _, _, _, _, _, _, b'.', all @ ..] if only(rest.first_chunk::<8>()?, HEX) => all,
             _ => after_number(rest)?,
         };
         let (mut rest, mut count) = (all, 0);

@@ -12,6 +12,7 @@ use crate::clock::Watch;
 use crate::draft::{Draft, MAX_NAME_LEN, RESERVED_BYTES};
 use crate::encode::cut;
 use crate::handle::Handle;
+use crate::key::epoch_tag;
 use crate::local::{Local, Spare};
 use crate::recorder::Shared;
 use crate::span::{Kind, Span};
@@ -195,7 +196,7 @@ impl Visit {
         let Some(parent) = Traceparent::parse(inbound.traceparent).or_else(recover) else {
             // The random flag would be true, but Go's SDK before 1.42 refuses a `traceparent` that has it.
             self.trace_flags = SAMPLED;
-            self.trace = if inbound.trace.is_zero() { Local::with(Local::random_trace) } else { inbound.trace };
+            self.trace = if inbound.trace.is_zero() { self.new_trace() } else { inbound.trace };
             return (0, &[]);
         };
         // Every request is recorded, so whatever flags came in, downstream is told so.
@@ -210,6 +211,11 @@ impl Visit {
             _ if inbound.tracestate.is_empty() => (parent.span, &[]),
             _ => (parent.span, self.trail_among_others(inbound).unwrap_or_default()),
         }
+    }
+
+    #[inline]
+    fn new_trace(&self) -> TraceId {
+        self.shared.key.name_entry(Local::with(Local::random_trace), epoch_tag(&self.shared.writer.crumb()))
     }
 
     /// For a request whose `traceparent` is missing or invalid. If that is because a hop has added a second one, the

@@ -2,9 +2,9 @@
 
 mod common;
 
-use backtrail_model::Epoch;
 use backtrail_model::record::{Body, flag};
-use backtrail_model::trail::{Crumbs, Trail, began_inside, first_visit_id};
+use backtrail_model::trail::{Crumbs, Trail, began_inside, call_number, first_visit_id, sent_second};
+use backtrail_model::{Crumb, Epoch};
 use backtrail_sdk::{Inbound, Peer, Route};
 use common::Host;
 use rand::prelude::*;
@@ -49,11 +49,39 @@ fn going_down() {
         }
         // The SDK chooses its own span IDs and numbers.
         let given = format!("{}{:x}.", text(&vector["span"]), vector["number"].as_u64().unwrap());
-        let expected = text(&vector["tracestate_out"]).replace(&given, &format!("{span}1."));
+        let Body::Call { number, .. } = records[1].body else { panic!("{name}") };
+        let expected = text(&vector["tracestate_out"]).replace(&given, &format!("{span}{number:x}."));
         assert_eq!(call.tracestate().as_str(), expected, "{name}");
         drop((call, visit));
         host.forget();
     }
+}
+
+#[test]
+fn a_calls_number_has_its_count_and_the_second_in_which_it_was_sent() {
+    let (host, vectors) = vectors("numbers");
+    for vector in vectors {
+        let [count, boot_ms, number] = ["count", "boot_ms", "number"].map(|key| vector[key].as_u64().unwrap());
+        assert_eq!(u64::from(call_number(count as u32, boot_ms / 1_000)), number, "{}", vector["name"]);
+    }
+    let (visit, boot_ms) =
+        (host.recorder.visit("op", with_trail()), || backtrail_ring::boot_clock().as_millis() as u64);
+    // The SDK's clock follows the boot clock closely, but not exactly.
+    let (before_ms, call, after_ms) = (boot_ms() - 100, visit.call(Peer::default()), boot_ms() + 100);
+    let sent = sent_second(&call.tracestate().as_str().as_bytes()["bt=".len()..]).unwrap();
+    assert!(sent.age_ms(after_ms) < after_ms - before_ms + 1_000);
+}
+
+#[test]
+fn a_new_traces_id_names_its_entrys_pool() {
+    let (host, vectors) = vectors("entries");
+    for vector in vectors {
+        let crumb = Crumb::from_text(text(&vector["crumb"]).as_bytes().try_into().unwrap());
+        let random = u128::from_str_radix(text(&vector["random"]), 16).unwrap().into();
+        let named = common::KEY.name_entry(random, crumb.map_or(0, |crumb| crumb.epoch_tag));
+        assert_eq!(named.to_string(), vector["trace_id"], "{}", vector["name"]);
+    }
+    assert_eq!(common::KEY.entry_of(host.recorder.visit("op", Inbound::default()).trace_id()), 0x12_3456);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-// Package trail reads and writes the text of trails, as plugins/trail-format.md specifies. It never decodes a crumb.
+// Package trail reads and writes the text of trails, as plugins/trail-format.md specifies.
 package trail
 
 import (
@@ -38,6 +38,25 @@ func (key Key) Sign(id trace.TraceID) string {
 	}
 	sum := sha256.Sum256(append(append(make([]byte, 0, 32), key...), id[:]...))
 	return base64.RawURLEncoding.EncodeToString(sum[:6])
+}
+
+// NameEntry hides the crumb's pool in the first three bytes of a new trace's ID, if the key and the pool are known.
+func (key Key) NameEntry(id trace.TraceID, crumb string) trace.TraceID {
+	pool, err := base64.RawURLEncoding.DecodeString(crumb[crumbLen-4:])
+	if len(key) == 0 || err != nil || strings.HasSuffix(crumb, "AAAA") {
+		return id
+	}
+	mask := sha256.Sum256(append(append(make([]byte, 0, 24), key...), id[8:]...))
+	subtle.XORBytes(id[:3], pool, mask[:3])
+	return id
+}
+
+// CallNumber returns the number of a visit's nth call. A boot clock that reads zero is unknown.
+func CallNumber(n uint32, bootMs uint64) uint32 {
+	if n >= 1<<20 || bootMs == 0 {
+		return n
+	}
+	return 1<<31 | uint32(bootMs/1000%2048)<<20 | n
 }
 
 // Down is a request's trail. The zero value stands for a missing or invalid one.

@@ -15,9 +15,12 @@ import (
 type vector struct {
 	Name, Traceparent, Tracestate, Span, Parent, Trail, Flags, Signature, Reply, Address, Dialled string
 
+	Random, Crumb string
+	BootMs        uint64 `json:"boot_ms"`
+
 	TraceID        string `json:"trace_id"`
 	TracestateOut  string `json:"tracestate_out"`
-	Number         uint32
+	Count, Number  uint32
 	Signed, Direct bool
 	Replies        []string
 }
@@ -26,6 +29,7 @@ func TestVectors(t *testing.T) {
 	var all struct {
 		Own, Key, Echo                   string
 		Down, Signed, Hops, Back, Direct []vector
+		Numbers, Entries                 []vector
 	}
 	text, err := os.ReadFile("../../../../docs/trail-vectors.json")
 	require.NoError(t, err)
@@ -72,6 +76,12 @@ func TestVectors(t *testing.T) {
 			served = ParseBack(header, trace.TraceID{1}, caller).AddTo(served, all.Own)
 		}
 		is.Equal(v.Reply, ParseDown(Down{}.Next(caller, 1, all.Own, "")).Reply(all.Own, served, v.Address))
+	})
+	each(all.Numbers, func(is *assert.Assertions, v vector) { is.Equal(v.Number, CallNumber(v.Count, v.BootMs)) })
+	each(all.Entries, func(is *assert.Assertions, v vector) {
+		random, _ := trace.TraceIDFromHex(v.Random)
+		is.Equal(v.TraceID, Key(key).NameEntry(random, v.Crumb).String())
+		is.Equal(random, Key(nil).NameEntry(random, v.Crumb))
 	})
 	each(all.Direct, func(is *assert.Assertions, v vector) {
 		is.Equal(v.Direct, ParseBack(v.Reply, trace.TraceID{1}, caller).IsDirect(v.Dialled, all.Own))

@@ -112,7 +112,7 @@ func (p *Processor) OnStart(ctx context.Context, span sdktrace.ReadWriteSpan) {
 }
 
 func (p *Processor) newVisit(id trace.TraceID, number uint64, from origin, source *otlp.Source) *visit {
-	return &visit{id: agent.VisitID{Trace: id, Number: number}, origin: from, source: source, outlet: p.Link.State().Outlet}
+	return &visit{id: agent.VisitID{Trace: id, Number: number}, origin: from, source: source, outlet: p.Link.State().Outlet, bootMs: p.bootMs}
 }
 
 // lateVisit begins a visit for work under a span that has ended. Its parent is the visit that the work came from.

@@ -72,7 +72,8 @@ func (s Sampler) originFor(span sdktrace.SamplingParameters) string {
 // IDs makes IDs that show a span or a trace to be the fleet's own.
 type IDs struct {
 	// Own is the application's generator, or nil. Its trace IDs are left alone.
-	Own sdktrace.IDGenerator
+	Own       sdktrace.IDGenerator
+	Processor *Processor
 }
 
 // NewIDs implements [sdktrace.IDGenerator].
@@ -80,6 +81,8 @@ func (ids IDs) NewIDs(ctx context.Context) (id trace.TraceID, _ trace.SpanID) {
 	if ids.Own == nil {
 		binary.BigEndian.PutUint64(id[:], rand.Uint64()<<32|trail.Mark<<16|trail.Mark)
 		binary.BigEndian.PutUint64(id[8:], rand.Uint64())
+		state := ids.Processor.Link.State()
+		id = state.Key.NameEntry(id, state.Crumb)
 	} else {
 		id, _ = ids.Own.NewIDs(ctx)
 	}

@@ -40,6 +40,7 @@ type visit struct {
 	origin origin
 	source *otlp.Source
 	outlet agent.Outlet
+	bootMs func() uint64
 
 	mu                   sync.Mutex
 	open, calls, records uint32
@@ -81,9 +82,10 @@ func (v *visit) leave() {
 func (v *visit) addCall(span trace.SpanID, isMessage bool, dialled string) uint32 {
 	v.calls++
 	v.records++
+	call := trail.CallNumber(v.calls, v.bootMs())
 	line := appendNumber(append(v.pending, either(isMessage, "call message", "call request")...), number(span), 16)
-	v.pending = append(appendWord(appendNumber(line, uint64(v.calls), 10), dialled), " \n"...)
-	return v.calls
+	v.pending = append(appendWord(appendNumber(line, uint64(call), 10), dialled), " \n"...)
+	return call
 }
 
 func (v *visit) addReply(call uint32, back trail.Back, isDirect bool) {

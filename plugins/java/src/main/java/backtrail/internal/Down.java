@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 
 /**
- * A request's trail, as plugins/trail-format.md specifies. Crumbs are spliced, never decoded.
+ * A request's trail, as plugins/trail-format.md specifies.
  *
  * @param text the trail without its signature
  */
@@ -39,13 +39,30 @@ record Down(String text, String crumbs, String signature) {
 
     /** What follows the crumbs of the fleet's own calls in this trace. The key is hex, or empty while it is unknown. */
     static String sign(String key, String traceId) {
-        if (key.isEmpty()) {
-            return "";
+        return key.isEmpty() ? "" : Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sha256(key + traceId), 6));
+    }
+
+    /** Hides the crumb's pool in the first three bytes of a new trace's ID, if the key and the pool are known. */
+    static String nameEntry(String key, String traceId, String crumb) {
+        if (key.isEmpty() || crumb.endsWith("AAAA")) {
+            return traceId;
         }
+        byte[] pool = Base64.getUrlDecoder().decode(crumb.substring(CRUMB_LEN - 4));
+        byte[] mask = sha256(key + traceId.substring(16));
+        for (int i = 0; i < pool.length; i++) {
+            pool[i] ^= mask[i];
+        }
+        return HexFormat.of().formatHex(pool) + traceId.substring(6);
+    }
+
+    /** The number of a visit's nth call, which is unsigned. */
+    static int callNumber(int n, long bootMs) {
+        return n >= 1 << 20 ? n : 1 << 31 | (int) (bootMs / 1000 % 2048) << 20 | n;
+    }
+
+    private static byte[] sha256(String hex) {
         try {
-            byte[] sum =
-                    MessageDigest.getInstance("SHA-256").digest(HexFormat.of().parseHex(key + traceId));
-            return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sum, 6));
+            return MessageDigest.getInstance("SHA-256").digest(HexFormat.of().parseHex(hex));
         } catch (NoSuchAlgorithmException impossible) {
             throw new IllegalStateException(impossible);
         }

@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param own the application's generator, whose trace IDs are left alone unless it is the stock one
  */
-record MarkedIds(IdGenerator own) implements IdGenerator {
+record MarkedIds(IdGenerator own, Link link) implements IdGenerator {
     static final String MARK = "b7ac";
 
     /** The trace ID that this thread has made since it last began a root. */
@@ -22,7 +22,9 @@ record MarkedIds(IdGenerator own) implements IdGenerator {
             return own.generateTraceId();
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
-        String id = TraceId.fromLongs(random.nextLong() << 32 | 0xb7acb7acL, random.nextLong());
+        Link.State state = link.state();
+        String marked = TraceId.fromLongs(random.nextLong() << 32 | 0xb7acb7acL, random.nextLong());
+        String id = Down.nameEntry(state.key(), marked, state.crumb());
         JUST_MADE.set(id);
         return id;
     }

@@ -105,7 +105,8 @@ public final class Processor implements SpanProcessor {
         Sampler usual = Sampler.parentBased(Sampler.alwaysOn());
         builder.setSampler(
                 new VisitSampler(sampler.filter(own -> !usual.equals(own)).orElse(Sampler.alwaysOn()), processor));
-        builder.setIdGenerator(new MarkedIds(setting(builder, IdGenerator.class).orElse(IdGenerator.random())));
+        builder.setIdGenerator(
+                new MarkedIds(setting(builder, IdGenerator.class).orElse(IdGenerator.random()), processor.link));
         builder.addSpanProcessor(processor);
         current = processor;
         StartedThreads.watch();

@@ -65,27 +65,27 @@ final class Visit {
 
     /** Records a call at once, leaves the visit, and returns the call's number. */
     synchronized int call(String spanId, boolean isMessage, String dialled) {
-        addCall(spanId, isMessage, dialled);
+        int number = addCall(spanId, isMessage, dialled);
         leave();
         writeNote();
-        return calls;
+        return number;
     }
 
     synchronized int addCall(String spanId, boolean isMessage, String dialled) {
         records++;
-        calls++;
+        int number = Down.callNumber(++calls, BootClock.nowMs());
         pending.append(isMessage ? "call message " : "call request ")
                 .append(spanId)
                 .append(' ')
-                .append(calls);
+                .append(Integer.toUnsignedLong(number));
         pending.append(' ').append(dialled).append(" \n");
-        return calls;
+        return number;
     }
 
     synchronized void addReply(int call, Back back, String dialled, String own) {
         records++;
         pending.append(back.isDirect(dialled, own) ? "reply direct " : "reply indirect ")
-                .append(call);
+                .append(Integer.toUnsignedLong(call));
         pending.append(' ').append(back.text()).append('\n');
         back.addTo(served, own);
     }

@@ -82,6 +82,23 @@ class VectorsTest {
     }
 
     @Test
+    void numbers() {
+        each(trails.get("numbers"), (vector, text) -> {
+            int count = vector.get("count").asInt();
+            int number = Down.callNumber(count, vector.get("boot_ms").asLong());
+            assertEquals(text.apply("number"), Integer.toUnsignedString(number), text.apply("name"));
+        });
+    }
+
+    @Test
+    void entries() {
+        each(trails.get("entries"), (vector, text) -> {
+            assertEquals(text.apply("trace_id"), Down.nameEntry(key, text.apply("random"), text.apply("crumb")));
+            assertEquals(text.apply("random"), Down.nameEntry("", text.apply("random"), text.apply("crumb")));
+        });
+    }
+
+    @Test
     void hops() {
         each(trails.get("hops"), (vector, text) -> {
             SpanContext parent = Headers.read(text.apply("traceparent"), text.apply("tracestate"), key);
