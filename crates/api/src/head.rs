@@ -74,8 +74,8 @@ struct ShownCause {
 
 impl ShownCause {
     fn of(evidence: &Evidence) -> Self {
-        let cause = Outline::cause(&evidence.headline, &evidence.triggers);
-        let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone());
+        let cause = Outline::cause(&evidence.headline, &evidence.triggers, &evidence.gaps);
+        let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps).map(|trigger| trigger.cause.rule.clone());
         Self {
             timed_out: cause.is_timeout(),
             basis: cause.basis,
@@ -193,6 +193,8 @@ struct ShownTrigger<'a> {
     threshold_ns: Option<u64>,
     related: Vec<String>,
     related_to: Option<String>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    silent_host: &'a str,
 }
 
 impl<'a> Head<'a> {
@@ -215,6 +217,7 @@ impl<'a> Head<'a> {
             operation: &note.cause.operation,
             error: &note.cause.error,
             threshold_ns: note.cause.threshold_ns,
+            silent_host: &note.cause.silent_host,
             related: note.cause.related.iter().map(ToString::to_string).collect(),
             related_to: note.cause.related_to.filter(|trace| !trace.is_zero()).map(|trace| trace.to_string()),
         };

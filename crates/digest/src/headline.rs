@@ -14,7 +14,7 @@ const WAIT_SLACK_DIVISOR: u64 = 10;
 impl Digest {
     /// The headline, without the counts of spans and hosts, which a digest does not keep.
     pub fn finish(&self, gaps: &[Gap], triggers: &[TriggerNote], clocks: &Clocks) -> Headline {
-        let trigger = TriggerNote::main(triggers);
+        let trigger = TriggerNote::main(triggers, gaps);
         let mut digest = Cow::Borrowed(self);
         if !self.is_as_it_seems(clocks) {
             digest.to_mut().set_clocks(clocks, gaps);

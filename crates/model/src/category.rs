@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ending::ABORTED_RULE;
-use crate::{Class, TriggerNote};
+use crate::{Class, Doubt, Gap, RosterEntry, TriggerNote};
 
 /// The rules that fire for a slow request and give no threshold. An orphaned pin's trigger has no rule, and formats
 /// before 4 have no thresholds.
@@ -43,8 +43,8 @@ impl Category {
     ];
 
     /// That of a trace's [main trigger](TriggerNote::main).
-    pub fn of(triggers: &[TriggerNote]) -> Self {
-        TriggerNote::main(triggers).map_or(Self::Slow, TriggerNote::category)
+    pub fn of(triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
+        TriggerNote::main(triggers, gaps).map_or(Self::Slow, |main| main.category_with(gaps))
     }
 
     pub fn name(self) -> &'static str {
@@ -79,8 +79,44 @@ impl TriggerNote {
         }
     }
 
-    /// The trigger that says most about a trace: the first error, or else the first undecided, slow, manual, sampled, related or baseline one.
-    pub fn main(triggers: &[Self]) -> Option<&Self> {
-        triggers.iter().min_by_key(|trigger| trigger.category().precedence())
+    /// The category in a revision that has these gaps.
+    pub fn category_with(&self, gaps: &[Gap]) -> Category {
+        let silent = &self.cause.silent_host;
+        // A host whose only gap is for its stock SDK has answered.
+        let may_be_its = |gap: &Gap| {
+            gap.cause != Some(Doubt::NoCounts)
+                && gap.host.as_ref().is_none_or(|host| host == silent || RosterEntry::stands_for_many(host))
+        };
+        match self.category() {
+            Category::Undecided if !silent.is_empty() && !gaps.iter().any(may_be_its) => Category::Cleared,
+            category => category,
+        }
+    }
+
+    /// The trigger that says most about a trace: the first error, or else the first undecided, slow, manual, sampled, related, baseline or cleared one.
+    pub fn main<'a>(triggers: &'a [Self], gaps: &[Gap]) -> Option<&'a Self> {
+        triggers.iter().min_by_key(|trigger| trigger.category_with(gaps).precedence())
+    }
+}
+
+#[test]
+fn a_revision_is_cleared_once_no_gap_may_be_the_silent_hosts_and_nothing_else_has_fired() {
+    use crate::{Cause, GapReason};
+    let note = |class, cause| TriggerNote { host: "callee".into(), class, unix_us: 0, cause };
+    let lost = note(Class::Error, Cause { is_undecided: true, silent_host: "entry".into(), ..Cause::default() });
+    for (host, cause, expected) in [
+        (Some("entry"), Doubt::Unreachable, Category::Undecided),
+        (Some(RosterEntry::OTHERS), Doubt::Unreachable, Category::Undecided),
+        (None, Doubt::Unreachable, Category::Undecided),
+        (Some("entry"), Doubt::NoCounts, Category::Cleared),
+        (Some("bystander"), Doubt::Unreachable, Category::Cleared),
+    ] {
+        let (host, cause, reason) = (host.map(Into::into), Some(cause), GapReason::Unverified);
+        let gaps = [Gap { host, reason, cause, detail: "".into(), parent_span: 0 }];
+        assert_eq!(Category::of(std::slice::from_ref(&lost), &gaps), expected, "{gaps:?}");
+    }
+    let aborted = note(Class::Error, Cause { is_undecided: true, ..Cause::default() });
+    for other in [note(Class::Slow, Cause::default()), note(Class::Error, Cause::default()), aborted] {
+        assert_eq!(Category::of(&[lost.clone(), other.clone()], &[]), other.category());
     }
 }

@@ -126,6 +126,9 @@ pub struct Cause {
     /// The request may have failed, and the records cannot tell. Whoever fires such a trigger sets this, with the class `Error`.
     #[serde(default, with = "crate::version::Since::<12>")]
     pub is_undecided: bool,
+    /// The host whose silence alone has left the request undecided.
+    #[serde(default, with = "crate::version::Since::<12>")]
+    pub silent_host: Text,
 }
 
 impl Cause {

@@ -70,9 +70,9 @@ pub struct Outline {
 
 impl Outline {
     pub fn of(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> Self {
-        let class = Category::of(triggers);
+        let class = Category::of(triggers, gaps);
         let fired_unix_ns = triggers.first().map_or(0, |trigger| trigger.unix_us.saturating_mul(1000));
-        let cause = Self::cause(headline, triggers);
+        let cause = Self::cause(headline, triggers, gaps);
         let parts = [&cause.site.service, &cause.site.operation, &cause.error];
         let start_unix_ns = if headline.start_unix_ns == 0 { fired_unix_ns } else { headline.start_unix_ns };
         let last_fired_unix_ns = triggers.iter().map(|trigger| trigger.unix_us.saturating_mul(1000)).max().unwrap_or(0);
@@ -130,11 +130,12 @@ impl Outline {
 
     /// What went wrong: the headline's cause, or else that of the [main trigger](TriggerNote::main). Where the
     /// trigger names no service or operation, the headline's stand in.
-    pub fn cause(headline: &Headline, triggers: &[TriggerNote]) -> RootCause {
+    pub fn cause(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap]) -> RootCause {
         // Up to 0.5.0, a manual trigger could replace a failure's cause with its longest wait.
-        let is_replaced = |cause: &RootCause| cause.basis == Basis::Wait && Category::of(triggers) == Category::Error;
+        let is_replaced =
+            |cause: &RootCause| cause.basis == Basis::Wait && Category::of(triggers, gaps) == Category::Error;
         headline.cause.as_deref().filter(|cause| !is_replaced(cause)).cloned().unwrap_or_else(|| {
-            let cause = TriggerNote::main(triggers).map(|trigger| trigger.cause.clone()).unwrap_or_default();
+            let cause = TriggerNote::main(triggers, gaps).map(|trigger| trigger.cause.clone()).unwrap_or_default();
             let service = if cause.service.is_empty() { headline.service.clone() } else { cause.service };
             let operation = if cause.operation.is_empty() { headline.operation.clone() } else { cause.operation };
             RootCause {

@@ -111,7 +111,7 @@ impl Key {
 
 /// The terms that a seal adds to those of its spans: its triggers' own, and the hosts and services whose spans are missing.
 pub fn of_seal(headline: &Headline, triggers: &[TriggerNote], gaps: &[Gap], each: &mut impl FnMut(Term<'_>)) {
-    let cause = Outline::cause(headline, triggers).site;
+    let cause = Outline::cause(headline, triggers, gaps).site;
     for (service, operation) in [(&headline.service, &headline.operation), (&cause.service, &cause.operation)] {
         of_service(service, each);
         of_operation(service.as_bytes(), operation.as_bytes(), each);

@@ -326,7 +326,7 @@ fn a_released_packs_evidence_opens_whole_and_has_its_triggers_cause() {
     assert_eq!((&gaps[..], &skeleton[..]), (&[gap][..], &b"bones"[..]));
     assert_eq!((&*triggers[1].host, triggers[1].unix_us, &*triggers[1].cause.rule), ("host-1", 4, "failed"));
     assert_eq!((&*headline.service, &*headline.operation, headline.hosts), ("gateway", "quote", 11));
-    let cause = Outline::cause(headline, triggers);
+    let cause = Outline::cause(headline, triggers, gaps);
     assert_eq!([&cause.site.service, &cause.site.operation, &cause.error], ["rates", "lookup", "HTTP 503"]);
     // The note's kind is still that of the cause, so old and new traces are counted together.
     assert_eq!(

@@ -118,7 +118,7 @@ impl Terms {
         let is_at = |service: &str, operation: &str, host: &str| {
             self.wants_service(service) && is_wanted(&self.operation, operation) && is_wanted(&self.host, host)
         };
-        let cause = Outline::cause(headline, triggers).site;
+        let cause = Outline::cause(headline, triggers, gaps).site;
         is_at(&headline.service, &headline.operation, "")
             || is_at(&cause.service, &cause.operation, &cause.host)
             || term::hosts_with_missing_work(gaps).any(|host| is_at("", "", host))

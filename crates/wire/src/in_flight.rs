@@ -12,12 +12,14 @@
 //! that began before it. Any request that was in flight at the loss is either listed or younger than that time.
 //!
 //! A list that has no room for them all keeps the oldest, and says how old the omitted ones may be. Every request of that age
-//! then fires, as a slow one, since many of them may have ended well.
+//! then fires.
+//!
+//! Nothing shows whether a silent host is dead, so the trigger is undecided and names the host.
 
 use std::sync::Arc;
 
-use backtrail_model::Crumb;
 use backtrail_model::version::Since;
+use backtrail_model::{Crumb, Text};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,9 @@ use serde::{Deserialize, Serialize};
 pub const MOST_OPEN: usize = 4096;
 /// A request is listed for half the horizon.
 pub const OLDEST_LISTED_MS: u64 = crate::link::HORIZON_MS / 2 + 1_000;
+
+/// A loss is matched against new calls for this long, which is half a lap of the time in their numbers.
+pub const REMEMBERED_MS: u64 = 1_024_000;
 
 /// A heartbeat with the state of the host's entries. It leaves with a link's other frames, about once a second or more often.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +45,9 @@ pub struct Checkpoint {
     /// Some of its entries are consumers of messages with a trail. Their calls name the sender's entry in place of this host.
     #[serde(default, with = "Since::<11>")]
     pub has_consumers: bool,
+    /// The times in the numbers of this host's calls are by the clock of `sent_at_ms`. Those of a process in a time namespace are not.
+    #[serde(default, with = "Since::<12>")]
+    pub has_true_numbers: bool,
 }
 
 /// The pools whose checkpoints have stopped, and those whose checkpoints have begun again.
@@ -74,6 +82,11 @@ pub struct LostEntry {
     pub omitted_ms: u32,
     #[serde(default, with = "Since::<11>")]
     pub has_consumers: bool,
+    #[serde(default, with = "Since::<12>")]
+    pub name: Text,
+    /// What the clock in its calls' numbers reads at [`LostEntries::at_ms`], if that is known.
+    #[serde(default, with = "Since::<12>")]
+    pub clock_ms: Option<u64>,
 }
 
 impl LostEntry {

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use backtrail_model::Fingerprint;
+use backtrail_model::trail::SentSecond;
 use backtrail_wire::in_flight::{Checkpoint, MOST_OPEN};
 use backtrail_wire::link::ToCoordinator;
 
@@ -18,6 +19,8 @@ const LISTED_AFTER_MS: u64 = 200;
 /// The longest that a Begin waits in a ring or a spool, and in a plug-in that exports over OTLP.
 const DRAIN_LAG_MS: u64 = 100;
 const EXPORT_LAG_MS: u64 = 1_000;
+/// A call's record comes within this time of the second in its number, if its process has the agent's clock.
+const CLOCK_SLACK_MS: u64 = 3_000;
 
 /// The requests that had been open for [`LISTED_AFTER_MS`] at `made_ms`.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +39,18 @@ pub struct Checkpoints {
     pub called_ms: Option<u64>,
     /// As in [`Checkpoint::has_consumers`].
     pub has_consumers: bool,
+    /// When a call last came whose number has a time by some other clock.
+    misdated_ms: Option<u64>,
+}
+
+impl Checkpoints {
+    #[inline]
+    pub fn note_call(&mut self, number: u32, now_ms: u64) {
+        self.called_ms = Some(now_ms);
+        if SentSecond::of(number).is_some_and(|sent| sent.age_ms(now_ms + 1_000) > 1_000 + CLOCK_SLACK_MS) {
+            self.misdated_ms = Some(now_ms);
+        }
+    }
 }
 
 impl Agent {
@@ -56,8 +71,15 @@ impl Agent {
         let former = std::mem::replace(&mut link.listing, self.checkpoints.latest.clone());
         former.open.symmetric_difference(&link.listing.open).for_each(|one| one.append_to(&mut toggled));
         let (omitted_ms, has_consumers) = (link.listing.omitted_ms, self.checkpoints.has_consumers);
-        let checkpoint =
-            Checkpoint { sent_at_ms: now_ms, unlisted_ms, toggled: toggled.into(), omitted_ms, has_consumers };
+        let has_true_numbers = self.checkpoints.misdated_ms.is_none_or(|ms| ms + self.settings.horizon_ms < now_ms);
+        let checkpoint = Checkpoint {
+            sent_at_ms: now_ms,
+            unlisted_ms,
+            toggled: toggled.into(),
+            omitted_ms,
+            has_consumers,
+            has_true_numbers,
+        };
         link.out.push(ToCoordinator::Checkpoint(Some(checkpoint)));
     }
 

@@ -1,6 +1,8 @@
 //! The way of a record into the pool.
 
-use backtrail_model::record::{Body, HEADER_LEN, Header, MAX_LEN, REFUSED_VISIT, Record, flag, kind, records};
+use backtrail_model::record::{
+    Body, HEADER_LEN, Header, LOOSE_VISIT, MAX_LEN, REFUSED_VISIT, Record, flag, kind, records,
+};
 use backtrail_model::trail::TrailKey;
 use backtrail_model::{Cause, Class, Rank, RefusalReason, RefusedTriggers, Source, TraceId};
 use backtrail_otlp::{LeftOut, Rejected};
@@ -146,9 +148,9 @@ impl Agent {
         self.take_records(None, &[], &mut FeedTemplates::default(), &ends);
     }
 
-    /// The key by which the signatures that a process could not check are checked.
+    /// The key by which the signatures that a process could not check are checked, and by which a trace's ID names its entry.
     pub fn set_trail_key(&mut self, key: TrailKey) {
-        self.unchecked.key = Some(key);
+        (self.unchecked.key, self.losses.trail_key) = (Some(key), Some(key));
     }
 
     /// Fires the rules for the spans that were left out because their source found no room.
@@ -227,14 +229,18 @@ impl Agent {
                     }
                     self.visits.begin(&header, process, now_ms);
                     if let Some(call) = Call::of(&record, now_ms, self.now) {
-                        self.recent_calls.push(call, now_ms);
-                        self.losses.note_call(call, now_ms);
+                        self.note_call(call);
                     } else if header.flags & flag::AUTOMATIC != 0 && !trail.is_empty() {
                         self.checkpoints.has_consumers = true;
+                    } else {
+                        self.note_untrailed(&record);
                     }
                 }
                 (Body::Span(_) | Body::Templated { .. }, Some(source)) => 'span: {
                     self.sources.mark_used(source, now_ms);
+                    if header.visit == LOOSE_VISIT {
+                        self.note_untrailed(&record);
+                    }
                     if let Some(process) = process
                         && last_visit.replace((header.trace, header.visit)) != Some((header.trace, header.visit))
                     {
@@ -285,7 +291,7 @@ impl Agent {
                         bytes = templated(&mut self.templates, header, span, &mut buffer).unwrap_or(bytes);
                     }
                 }
-                (Body::Call { .. }, _) => self.checkpoints.called_ms = Some(now_ms),
+                (Body::Call { number, .. }, _) => self.checkpoints.note_call(number, now_ms),
                 (Body::End { .. }, _) if header.visit != REFUSED_VISIT && self.visits.end(&header, process, now_ms) => {
                     self.put_off(header.trace, Some(now_ms))
                 }

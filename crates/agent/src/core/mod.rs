@@ -15,6 +15,7 @@ mod ingest;
 mod inquiries;
 mod links;
 mod long_visits;
+mod losses;
 mod lost_entries;
 mod notes;
 mod offers;
@@ -195,7 +196,7 @@ pub struct Agent {
     checkpoints: checkpoints::Checkpoints,
     stopping: Option<stopping::Stopping>,
     recent_calls: recent_calls::RecentCalls,
-    losses: lost_entries::Losses,
+    losses: losses::Losses,
     judge: Judge,
     rates: rates::Rates,
     searches: pool_search::PoolSearches,
@@ -276,7 +277,7 @@ impl Agent {
             checkpoints: Default::default(),
             stopping: None,
             recent_calls: recent_calls::RecentCalls::new(pool.memory.len() / 2048, now.ms),
-            losses: lost_entries::Losses::new(key),
+            losses: losses::Losses::new(key),
             cursors: Vec::new(),
             followed_ms: None,
             lost_follower_ms: None,

@@ -86,9 +86,8 @@ impl Agent {
             // It may have ended long ago, so the death is no evidence of a crash during it.
             let is_doubted = visit.doubted_ms.is_some();
             if visit.is_rewound {
-                // Most of these ended well, so none counts as an error.
                 if visit.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY {
-                    self.fire_for_visit(trace, Class::Slow, OUTCOME_LOST, survey);
+                    self.fire_for_visit(trace, Class::Error, OUTCOME_LOST, survey);
                 }
             } else if visit.flags & flag::AUTOMATIC != 0 && !(is_doubted && is_whole) {
                 let cause = if is_doubted { OUTCOME_LOST } else { ("crash", "the process died") };
@@ -334,8 +333,9 @@ impl Agent {
                 self.visits.forget(trace, visit.id);
                 ended.push(trace);
             } else if visit.flags != 0 && (visit.is_rewound || !predates_pool && self.has_hung(&visit, &survey)) {
-                let cause = if visit.is_rewound { OUTCOME_LOST } else { ("still_open", "") };
-                self.fire_for_visit(trace, Class::Slow, cause, survey);
+                let (class, cause) =
+                    if visit.is_rewound { (Class::Error, OUTCOME_LOST) } else { (Class::Slow, ("still_open", "")) };
+                self.fire_for_visit(trace, class, cause, survey);
             }
         }
         ended.into_iter().for_each(|trace| self.pins.touch(key.hash(trace)));
@@ -365,7 +365,9 @@ impl Agent {
     fn fire_for_visit(&mut self, trace: TraceId, class: Class, (rule, error): (&str, &str), survey: Survey) {
         let (service, operation) =
             (self.judge.redactor().service(&survey.service).into_owned(), survey.shown_operation);
-        let cause = Cause { rule: rule.into(), error: error.into(), service, operation, ..Cause::default() };
+        let is_undecided = rule == OUTCOME_LOST.0;
+        let cause =
+            Cause { rule: rule.into(), error: error.into(), service, operation, is_undecided, ..Cause::default() };
         self.fire(trace, class, self.now.unix_us, cause, b"");
     }
 

@@ -2,11 +2,16 @@
 
 use std::collections::VecDeque;
 
+use backtrail_model::outcome::KIND_SERVER;
+use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
-use backtrail_model::trail::{CRUMB_LEN, caller_and_entry};
+use backtrail_model::trail::{CRUMB_LEN, SentSecond, began_inside, caller_and_entry, sent_second};
 use backtrail_model::{Crumb, TraceId};
+use backtrail_span::Learner;
 
 use super::Now;
+use super::templates::span_of;
+use super::visits::AUTOMATIC_ENTRY;
 
 /// A loss is acted on about 6 s after its oldest unlisted request began.
 const KEPT_MS: u64 = 8_000;
@@ -18,14 +23,15 @@ pub struct Call {
     pub caller: PoolKey,
     pub entry: PoolKey,
     pub began_ms: u64,
+    pub sent: Option<SentSecond>,
 }
 
 /// A crumb in 32 bits. Two of a fleet's 2,000 pools share one in one fleet of 2,000, and then stand for each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PoolKey(u32);
 
 impl PoolKey {
-    /// The caller of a call that came with no trail.
+    /// The caller and the entry of a call that came with no trail.
     pub const UNKNOWN: Self = Self(0);
 
     #[inline]
@@ -50,15 +56,38 @@ impl Call {
         }
         let [caller, entry] = caller_and_entry(trail)?.map(PoolKey::of_text);
         let began_ms = now.ms.saturating_sub(now.age_of(record, came_ms));
-        Some(Self { trace: record.header.trace, caller, entry, began_ms })
+        Some(Self { trace: record.header.trace, caller, entry, began_ms, sent: sent_second(trail) })
     }
 
-    /// For a request that `entry` lists. A stock SDK's span, or a visit whose trail was stripped, may be of a call from there.
-    pub fn without_trail(Record { header, body }: &Record<'_>, entry: PoolKey, came_ms: u64) -> Option<Self> {
-        let is_stripped =
-            matches!(body, Body::Begin { trail: [], parent_span: 1.., .. }) && header.flags & flag::AUTOMATIC != 0;
-        let call = Self { trace: header.trace, caller: PoolKey::UNKNOWN, entry, began_ms: came_ms };
-        (is_stripped || header.visit == LOOSE_VISIT).then_some(call)
+    /// A stock SDK's span, or a visit whose trail was stripped, may be of a call from any host that lists its request.
+    #[inline]
+    pub fn may_lack_trail(Record { header, body }: &Record<'_>) -> bool {
+        let is_stripped = matches!(body, Body::Begin { trail: [], parent_span: 1.., .. })
+            && header.flags & AUTOMATIC_ENTRY == AUTOMATIC_ENTRY;
+        is_stripped || header.visit == LOOSE_VISIT
+    }
+
+    /// The call that such a record tells of, if its trace's ID can name the entry.
+    #[inline]
+    pub fn without_trail(record: &Record<'_>, templates: &Learner, came_ms: u64, now: Now) -> Option<Self> {
+        let Record { header, body } = *record;
+        if !began_inside(header.trace) || !Self::may_lack_trail(record) {
+            return None;
+        }
+        let age_ms = match body {
+            Body::Begin { .. } if header.flags & flag::CONSUMER == 0 => now.age_of(record, came_ms),
+            _ if header.visit == LOOSE_VISIT && header.flags & flag::TOP != 0 => {
+                let span = span_of(templates, body)?;
+                let head = Some(SpanHead::scan(&span)).filter(|head| u64::from(head.kind) == KIND_SERVER)?;
+                (now.unix_us / 1_000).saturating_sub(head.start_unix_ns / 1_000_000)
+            }
+            _ => return None,
+        };
+        Some(Self::untrailed(header.trace, now.ms.saturating_sub(age_ms)))
+    }
+
+    pub fn untrailed(trace: TraceId, began_ms: u64) -> Self {
+        Self { trace, caller: PoolKey::UNKNOWN, entry: PoolKey::UNKNOWN, began_ms, sent: None }
     }
 }
 

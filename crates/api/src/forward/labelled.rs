@@ -58,7 +58,9 @@ fn marker(opened: &Opened, labels: &[u8]) -> Vec<u8> {
 impl Labelled {
     pub fn of(opened: &Opened) -> Self {
         let (evidence, outline, mut attributes) = (&opened.evidence, &opened.outline, Vec::new());
-        let rule = TriggerNote::main(&evidence.triggers).map(|trigger| trigger.cause.rule.clone()).unwrap_or_default();
+        let rule = TriggerNote::main(&evidence.triggers, &evidence.gaps)
+            .map(|trigger| trigger.cause.rule.clone())
+            .unwrap_or_default();
         let gaps = text_array(warnings(evidence, outline).into_iter().take(GAPS_SHOWN).map(|(_, line)| line));
         let text = |text: &'static str| (1, Value::Bytes(text.as_bytes()));
         let always = [

@@ -99,9 +99,9 @@ async fn describe(
         _ => reader.find_seal(trace, tally.newest.revision as usize).await.map(|opened| opened.evidence),
     };
     let described = example.map(|example| {
-        let cause = Outline::cause(&example.headline, &example.triggers);
+        let cause = Outline::cause(&example.headline, &example.triggers, &example.gaps);
         json!({
-            "kind": format!("{kind:016x}"), "class": Category::of(&example.triggers), "basis": cause.basis,
+            "kind": format!("{kind:016x}"), "class": Category::of(&example.triggers, &example.gaps), "basis": cause.basis,
             "service": cause.site.service, "operation": cause.site.operation, "error": cause.error,
             "timed_out": cause.is_timeout(), "approximate": example.headline.is_cause_approximate,
             "count": tally.count, "partial": tally.partial, "max_duration_ns": tally.max_duration_ns,

@@ -50,9 +50,31 @@ fn requests_in_flight_on_a_dead_or_rebooted_host_are_stored_and_a_stopped_agents
         let has_gap =
             found["gaps"].as_array().unwrap().iter().any(|gap| gap["host"] == host && gap["reason"] == reason);
         assert!(has_gap && found["triggers"][0]["rule"] == "entry_lost", "{found}");
+        assert!(found["class"] == "undecided" && found["triggers"][0]["silent_host"] == host, "{found}");
     }
     let ledger = up.ledger_when(|ledger| ledger["error"]["stored"].as_u64() >= Some(3));
     assert_eq!(ledger["error"]["fired"], json!(3));
+}
+
+#[test]
+fn a_paused_agents_healthy_request_is_undecided_and_then_cleared() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path(), &["--hosts", "2", "--coordinators", "1", "--stores", "1"]);
+    let [entry, callee] = ["host-0", "host-1"].map(|host| application(&up, host));
+    await_raised_pool(up.named("host-1"));
+    let (open, pid) = (request(&entry, &callee, 1), up.named("host-0")["pid"].as_i64().unwrap() as i32);
+    let signal = |signal| rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), signal).unwrap();
+    let read = || get(&up.api(&format!("traces/{}", TraceId::from(1))), 200).map(|body| json(&body));
+    signal(Signal::STOP);
+    let first = eventually(read);
+    drop(open);
+    signal(Signal::CONT);
+    assert_eq!(first["class"], "undecided", "{first}");
+    eventually(|| read().and_then(|last| holds(last["class"] == "cleared", &last.to_string())));
+    let found = |class: &str| get(&up.api(&format!("traces?class={class}")), 200).map(|body| json(&body));
+    let count = |found: serde_json::Value| found["traces"].as_array().unwrap().len();
+    eventually(|| found("cleared").and_then(|found| holds(count(found) == 1, "it is not listed")));
+    assert_eq!(["error", "undecided"].map(|class| count(found(class).unwrap())), [0, 0]);
 }
 
 /// The dead host's request shows when the new coordinator has reported the pools that it misses.
@@ -72,8 +94,8 @@ fn an_agent_that_stops_as_every_coordinator_restarts_is_not_reported() {
         std::thread::sleep(Duration::from_secs(1));
         Process::restart(up.named("coordinator-0"))
     });
-    let ledger = up.ledger_when(|ledger| ledger["slow"]["fired"].as_u64() > Some(0));
-    assert_eq!(ledger["slow"]["fired"], json!(1));
+    let ledger = up.ledger_when(|ledger| ledger["error"]["fired"].as_u64() > Some(0));
+    assert_eq!(ledger["error"]["fired"], json!(1));
     eventually(|| get(&up.api(&format!("traces/{}", TraceId::from(2))), 200));
 }
 

@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use backtrail_model::{Crumb, Fingerprint, HostId, RosterEntry};
-use backtrail_wire::in_flight::{Checkpoint, FoundEntry, LostEntries, LostEntry, MOST_OPEN, OLDEST_LISTED_MS};
+use backtrail_model::{Crumb, Fingerprint, HostId, RosterEntry, Text};
+use backtrail_wire::in_flight::{
+    Checkpoint, FoundEntry, LostEntries, LostEntry, MOST_OPEN, OLDEST_LISTED_MS, REMEMBERED_MS,
+};
 use backtrail_wire::link::{HORIZON_MS, ToAgent};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -22,8 +24,8 @@ const LONGEST_LULL: Micros = SILENCE.times(2);
 const TOLD_FOR: Micros = millis(70_000);
 /// The losses of this long share [`MOST_TOLD`].
 const SHARED_FOR: Micros = millis(30_000);
-/// A loss can be retracted for this long, which is longer than any host stays in doubt about it.
-const KEPT_FOR: Micros = millis(90_000);
+/// A loss can be retracted for this long, which is longer than any host remembers it.
+const KEPT_FOR: Micros = millis(REMEMBERED_MS + 10_000);
 /// So many are kept for longer, for the hosts that are away.
 const MOST_KEPT: usize = 4096;
 /// The fingerprints in all the losses that are told, each of which goes to every host. One loss takes at most [`SHARE`] of the room left.
@@ -46,6 +48,9 @@ struct Tracked {
     /// Each with an early bound on when it began.
     open: HashMap<Fingerprint, Instant>,
     has_consumers: bool,
+    name: Text,
+    /// When the clock in its calls' numbers read zero.
+    booted_at: Option<Instant>,
 }
 
 impl Tracked {
@@ -68,6 +73,8 @@ struct Loss {
     omitted_since: Instant,
     open: Bytes,
     has_consumers: bool,
+    name: Text,
+    booted_at: Option<Instant>,
     standing: Standing,
 }
 
@@ -95,7 +102,9 @@ impl EntryTracker {
     /// `None` says that the agent is stopping on purpose.
     pub(crate) fn take(&mut self, host: &mut Host, checkpoint: Option<Checkpoint>, now: Instant) {
         let crumb = Crumb::new(host.id, host.info.epoch);
-        let Some(Checkpoint { sent_at_ms, unlisted_ms, toggled, omitted_ms, has_consumers }) = checkpoint else {
+        let Some(Checkpoint { sent_at_ms, unlisted_ms, toggled, omitted_ms, has_consumers, has_true_numbers }) =
+            checkpoint
+        else {
             self.tracked.remove(&crumb);
             return self.retract(crumb, now, now);
         };
@@ -124,6 +133,8 @@ impl EntryTracker {
             }
         }
         tracked.has_consumers |= has_consumers;
+        tracked.name.clone_from(&host.info.name);
+        tracked.booted_at = has_true_numbers.then(|| tracked.sent_at - millis(sent_at_ms));
         tracked.unlisted_since = earliest - millis(unlisted_ms.into());
         tracked.omitted_since = earliest - millis(omitted_ms.max(unlisted_ms).into());
     }
@@ -132,12 +143,14 @@ impl EntryTracker {
     /// coordinator had. Its loss is then told [blind](LostEntry::is_blind).
     pub(crate) fn expect(&mut self, roster: &[RosterEntry], fleet: &Fleet, now: Instant) {
         let is_recent = |entry: &&RosterEntry| entry.departed_ms_ago < HORIZON_MS;
-        for entry in roster.iter().filter(|entry| entry.means_to_stay && !entry.departed).filter(is_recent) {
+        // Only a goodbye shows that a host's requests had ended. A removal does not.
+        for entry in roster.iter().filter(|entry| entry.means_to_stay && !entry.has_said_goodbye).filter(is_recent) {
             let (id, epoch) = (HostId::of(&entry.info.name), entry.info.epoch);
             if fleet.get(id).is_none_or(|host| host.linked_epoch != Some(epoch)) {
                 let omitted_since = now - millis(entry.departed_ms_ago) - OLDEST_LISTED;
                 let blind = Tracked { received_at: now, sent_at: now, unlisted_since: NEVER, ..Tracked::default() };
-                self.tracked.entry(Crumb::new(id, epoch)).or_insert(Tracked { omitted_since, ..blind });
+                let name = entry.info.name.clone();
+                self.tracked.entry(Crumb::new(id, epoch)).or_insert(Tracked { omitted_since, name, ..blind });
             }
         }
     }
@@ -148,7 +161,8 @@ impl EntryTracker {
         let is_open = |loss: &&mut Loss| loss.crumb == crumb && (loss.standing == Standing::Lost || is_stale(loss));
         let Some(loss) = self.losses.iter_mut().find(is_open) else { return };
         loss.standing = Standing::Retracted;
-        let found = Loss { declared_at: now, heard_at, open: Bytes::new(), standing: Standing::Found, ..*loss };
+        let (open, name) = Default::default();
+        let found = Loss { declared_at: now, heard_at, open, name, standing: Standing::Found, ..*loss };
         self.losses.push_back(found);
         self.declared += 1;
     }
@@ -189,6 +203,8 @@ impl EntryTracker {
                 omitted_since,
                 open,
                 has_consumers: last.has_consumers,
+                name: last.name,
+                booted_at: last.booted_at,
                 standing: Standing::Lost,
             });
         }
@@ -226,6 +242,8 @@ impl EntryTracker {
                 open: if fits { loss.open.clone() } else { Bytes::new() },
                 omitted_ms: age_ms(if fits { loss.omitted_since } else { loss.unlisted_since - OLDEST_LISTED }),
                 has_consumers: loss.has_consumers,
+                name: loss.name.clone(),
+                clock_ms: loss.booted_at.and_then(|at| ((now - at) / millis(1)).try_into().ok()),
             }
         };
         let with = |standing| self.losses.iter().rev().take(count).filter(move |loss| loss.standing == standing);

@@ -79,7 +79,7 @@ impl Packed {
     /// Lists and counts a trigger in the seal. Returns the trigger for asks, or `None` if the seal needs another headline.
     fn list(&mut self, fired: Option<(Trigger, Cause, u32)>, fleet: &Fleet) -> Option<Trigger> {
         let seal = Arc::make_mut(self.spool.lent_to.as_mut().expect("a finished trace has its seal"));
-        let main = TriggerNote::main(&seal.triggers).cloned();
+        let main = TriggerNote::main(&seal.triggers, &seal.gaps).cloned();
         self.triggers.notes = std::mem::take(&mut seal.triggers);
         if let Some((trigger, cause, count)) = fired {
             self.triggers.count_in(trigger, &cause, count, false);
@@ -89,7 +89,9 @@ impl Packed {
         seal.triggers = std::mem::take(&mut self.triggers.notes);
         (seal.trigger_count, seal.stored_by) = (self.triggers.count_after(0, false), self.triggers.stored_by());
         // A headline reads only the main trigger, unless the entry has no response.
-        for_asks.filter(|_| TriggerNote::main(&seal.triggers) == main.as_ref() && seal.headline.response_ns.is_some())
+        for_asks.filter(|_| {
+            TriggerNote::main(&seal.triggers, &seal.gaps) == main.as_ref() && seal.headline.response_ns.is_some()
+        })
     }
 }
 

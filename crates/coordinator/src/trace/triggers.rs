@@ -249,6 +249,6 @@ fn a_failure_is_listed_behind_a_manual_trigger_and_a_full_list() {
     for (unix_us, class) in (0..).zip(classes) {
         triggers.add_note(None, TriggerNote { host: "h".into(), class, unix_us, cause: Cause::default() });
     }
-    assert_eq!(TriggerNote::main(&triggers.notes).map(|note| note.class), Some(Class::Error));
+    assert_eq!(TriggerNote::main(&triggers.notes, &[]).map(|note| note.class), Some(Class::Error));
     assert_eq!(triggers.notes.len(), TriggerNote::MOST_LISTED + 1);
 }

@@ -91,6 +91,6 @@ fn a_failed_request_for_which_only_a_baseline_fired_is_not_stored_as_a_baseline(
         let cause = Cause { rule: Cause::baseline_rule("standing"), ..Cause::default() };
         rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause });
         rig.run(10_000);
-        assert_eq!(Category::of(&rig.revisions[0].1.triggers), expected);
+        assert_eq!(Category::of(&rig.revisions[0].1.triggers, &[]), expected);
     }
 }

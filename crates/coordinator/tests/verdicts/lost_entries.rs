@@ -15,6 +15,7 @@ fn checkpoint(rig: &mut Rig, host: usize, toggled: &[u64]) {
         sent_at_ms: rig.now_ms,
         unlisted_ms: UNLISTED_MS as u32,
         toggled: batch.into(),
+        has_true_numbers: true,
         ..Checkpoint::default()
     };
     rig.send(host, ToCoordinator::Checkpoint(Some(checkpoint)));
@@ -57,6 +58,7 @@ fn a_host_that_stays_dead_or_reboots_is_reported_once_with_its_last_checkpoint()
         assert_eq!([told(&rig, 1), told(&rig, 2)], [[lost], [lost]]);
         let report = &rig.hosts[1].lost_entries[0];
         let entry = &report.entries[0];
+        assert!(entry.name == "host-0" && entry.clock_ms.unwrap().abs_diff(report.at_ms) < 100, "{entry:?}");
         let unlisted_since_ms = report.at_ms - u64::from(entry.unlisted_ms);
         assert!((lost_ms - UNLISTED_MS - 50..=lost_ms - UNLISTED_MS).contains(&unlisted_since_ms), "{report:?}");
         let open = std::collections::BTreeSet::from_iter(Fingerprint::read_all(&entry.open));
@@ -198,6 +200,19 @@ fn a_new_coordinator_reports_a_pool_that_it_never_hears_unless_its_agent_was_sto
     assert_eq!(told(&rig, 2), [crumb(&rig, 0)]);
     let entry = &rig.hosts[2].lost_entries[0].entries[0];
     assert!(entry.is_blind() && entry.omitted_ms > entry.silent_ms + 30_000, "{entry:?}");
+}
+
+#[test]
+fn a_new_coordinator_reports_a_dead_pool_that_was_removed_meanwhile_and_not_one_that_said_goodbye() {
+    let mut rig = Rig::new(4);
+    run_with(&mut rig, &[0, 1, 2, 3], 1_000);
+    [0, 1].into_iter().for_each(|host| rig.kill(host));
+    for entry in rig.roster.iter_mut().filter(|entry| ["host-0", "host-1"].contains(&&*entry.info.name)) {
+        (entry.means_to_stay, entry.departed, entry.has_said_goodbye) = (true, true, entry.info.name == "host-1");
+    }
+    rig.replace_coordinator();
+    run_with(&mut rig, &[2, 3], 12_000);
+    assert_eq!(told(&rig, 2), [crumb(&rig, 0)]);
 }
 
 #[test]

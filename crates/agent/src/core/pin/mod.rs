@@ -216,10 +216,10 @@ impl Pin {
 
     /// At least what a pending trigger adds to the entry.
     pub fn trigger_charge(cause: &Cause) -> usize {
-        let texts = [&cause.rule, &cause.service, &cause.operation, &cause.error];
+        let texts = [&cause.rule, &cause.service, &cause.operation, &cause.error, &cause.silent_host];
         let traces = cause.related.len() + usize::from(cause.related_to.is_some());
         let text_bytes: usize = texts.iter().map(|text| text.len() + text.len() / 128).sum();
-        37 + cause.threshold_ns.map_or(0, |_| 7) + text_bytes + traces * size_of::<TraceId>()
+        39 + cause.threshold_ns.map_or(0, |_| 7) + text_bytes + traces * size_of::<TraceId>()
     }
 
     pub fn due_charge(&self) -> usize {

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use backtrail_model::Fingerprint;
-use backtrail_model::record::flag;
+use backtrail_model::proto::{Value, write_field};
+use backtrail_model::record::{LOOSE_VISIT, flag};
+use backtrail_model::trail::{TrailKey, call_number, mark_trace_id};
 use backtrail_wire::in_flight::{FoundEntry, LostEntries, LostEntry, MOST_OPEN};
 
 use super::super::visits::AUTOMATIC_ENTRY;
@@ -13,6 +15,8 @@ const ENTRY: u64 = 11;
 const MIDDLE: u64 = 12;
 const OTHER: u64 = 13;
 const ALL_LINKS: [usize; LINKS] = [0, 1, 2];
+/// The lost hosts booted this long before the callee, so the time in their numbers soon begins another lap.
+const AHEAD_MS: u64 = 2_000_400;
 
 fn crumb(host: u64) -> Crumb {
     Crumb::new(HostId(host), Epoch(host << 8))
@@ -24,7 +28,17 @@ fn visit_as(flags: u8, trace: u64, hosts: &[u64]) -> Vec<u8> {
 }
 
 fn visit_at(flags: u8, trace: u64, pools: &[Crumb], start_boot_ms: u32) -> Vec<u8> {
-    let mut trail = b"100000000000000011.".to_vec();
+    numbered_visit(flags, trace, pools, start_boot_ms, 1)
+}
+
+/// A visit whose call has the time of its sending, as those of the other helpers do not.
+fn sent_at(sent_ms: u64, trace: u64, hosts: &[u64]) -> Vec<u8> {
+    let pools = Vec::from_iter(hosts.iter().copied().map(crumb));
+    numbered_visit(flag::AUTOMATIC, trace, &pools, 0, call_number(1, (sent_ms + AHEAD_MS) / 1_000))
+}
+
+fn numbered_visit(flags: u8, trace: u64, pools: &[Crumb], start_boot_ms: u32, number: u32) -> Vec<u8> {
+    let mut trail = format!("10000000000000001{number:x}.").into_bytes();
     pools.iter().for_each(|pool| trail.extend(pool.to_text()));
     let body = Body::Begin { start_unix_ns: 0, parent_span: 1, start_boot_ms, trail: &trail, operation: b"" };
     [record(trace, 1, flags, body), end(trace, 1)].concat()
@@ -43,7 +57,17 @@ fn lost_entry(rig: &Rig, host: u64, heard_ms: u64, listed: &[u64]) -> LostEntry 
     let mut open = Vec::new();
     listed.iter().for_each(|&trace| KEY.fingerprint(id(trace)).append_to(&mut open));
     let (silent_ms, open) = ((rig.now.ms - heard_ms) as u32, open.into());
-    LostEntry { crumb: crumb(host), silent_ms, unlisted_ms: silent_ms + 300, open, omitted_ms: 0, has_consumers: false }
+    let (name, clock_ms) = (format!("host-{host}").into(), Some(rig.now.ms + AHEAD_MS));
+    LostEntry {
+        crumb: crumb(host),
+        silent_ms,
+        unlisted_ms: silent_ms + 300,
+        open,
+        omitted_ms: 0,
+        has_consumers: false,
+        name,
+        clock_ms,
+    }
 }
 
 fn report_with(rig: &mut Rig, links: &[usize], entry: LostEntry) {
@@ -51,23 +75,26 @@ fn report_with(rig: &mut Rig, links: &[usize], entry: LostEntry) {
     links.iter().for_each(|&link| rig.receive(link, ToAgent::LostEntries(lost.clone())));
 }
 
-/// The traces for which `entry_lost` is offered within the next 1.1 s. Each must be an error.
-fn fired_soon(rig: &mut Rig) -> Vec<u64> {
-    errors_soon(rig, &[Class::Error])
-}
-
-fn errors_soon(rig: &mut Rig, allowed: &[Class]) -> Vec<u64> {
+/// The traces for which `entry_lost` is offered within the next 1.1 s, each with the host that it names.
+fn named_soon(rig: &mut Rig) -> BTreeSet<(u64, String)> {
     rig.wait(1_100);
     let mut traces = BTreeSet::new();
     for (_, offer) in rig.offers() {
         let OfferReason::Fired { trigger, cause, .. } = &offer.reason else { continue };
         if cause.rule == "entry_lost" {
-            assert!(allowed.contains(&trigger.class), "{offer:?}");
-            assert!(trigger.class == Class::Slow || offer.waited_ms >= 4_000, "{offer:?}");
-            traces.extend((1..100).find(|&trace| id(trace) == offer.trace && trigger.class == Class::Error));
+            assert!(cause.is_undecided && trigger.class == Class::Error && offer.waited_ms >= 4_000, "{offer:?}");
+            traces.insert((u128::from_be_bytes(offer.trace.0) as u64, cause.silent_host.to_string()));
         }
     }
-    Vec::from_iter(traces)
+    traces
+}
+
+fn fired_soon(rig: &mut Rig) -> Vec<u64> {
+    named_soon(rig).into_iter().map(|(trace, _)| trace).collect()
+}
+
+fn priorities(rig: &mut Rig) -> [u64; 2] {
+    [Class::Error, Class::Slow].map(|class| rig.counts(class).fired)
 }
 
 /// Returns when the entry was last heard, 4 s ago. Traces 1 and 2 came long before that, and the `recent` ones just after.
@@ -285,7 +312,7 @@ fn every_request_in_flight_at_a_crowded_entry_is_listed_or_younger_than_the_omit
 }
 
 #[test]
-fn requests_that_a_lost_entrys_list_may_omit_fire_and_are_not_called_errors() {
+fn requests_that_a_lost_entrys_list_may_omit_fire() {
     for restarts in [false, true] {
         let mut rig = Rig::new(16 << 20);
         rig.record(&[visit(1, &[ENTRY]), visit(2, &[ENTRY])]);
@@ -295,22 +322,22 @@ fn requests_that_a_lost_entrys_list_may_omit_fire_and_are_not_called_errors() {
         rig = if restarts { rig.restart() } else { rig };
         let entry = lost_entry(&rig, ENTRY, rig.now.ms - 4_000, &[2, 3]);
         report_with(&mut rig, &ALL_LINKS, LostEntry { omitted_ms: 20_500, ..entry });
-        assert_eq!(errors_soon(&mut rig, &[Class::Error, Class::Slow]), [2, 3]);
-        assert_eq!((rig.counts(Class::Slow).pending(), rig.is_pinned(1)), (999, false));
+        rig.wait(1_100);
+        assert_eq!((priorities(&mut rig), rig.is_pinned(1), rig.is_pinned(2)), ([1_001, 0], false, true));
     }
 }
 
 #[test]
 fn a_lost_entrys_request_fires_though_its_call_waited_25_seconds() {
     for waited_ms in [25_000, 40_000, 59_000] {
-        for (listed, errors_and_slow) in [(&[4][..], [2, 0]), (&[], [0, 2])] {
+        for listed in [&[4][..], &[]] {
             let mut rig = Rig::new(MIN_POOL_BYTES);
             let heard_ms = lose_entry(&mut rig, &[]);
             report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, listed);
             rig.wait(waited_ms - 4_000);
             rig.record(&[visit(4, &[ENTRY]), visit(5, &[ENTRY])]);
             rig.wait(10_100);
-            assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), errors_and_slow);
+            assert_eq!(priorities(&mut rig), [2, 0]);
             assert!(rig.is_pinned(4) && rig.is_pinned(5));
         }
     }
@@ -322,8 +349,8 @@ fn report_found(rig: &mut Rig) {
 }
 
 #[test]
-fn a_silent_hosts_late_batch_of_a_few_seconds_fires_no_error_and_nothing_if_the_host_is_heard_again() {
-    for (is_heard, slow) in [(false, 30), (true, 0)] {
+fn a_silent_hosts_late_batch_of_a_few_seconds_fires_unless_the_host_is_heard_again() {
+    for (is_heard, fired) in [(false, 30), (true, 0)] {
         let mut rig = Rig::new(1 << 20);
         let heard_ms = lose_entry(&mut rig, &[]);
         report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
@@ -337,91 +364,132 @@ fn a_silent_hosts_late_batch_of_a_few_seconds_fires_no_error_and_nothing_if_the_
             report_found(&mut rig);
         }
         rig.wait(60_000);
-        assert_eq!([Class::Error, Class::Slow].map(|class| rig.counts(class).fired), [0, slow]);
+        assert_eq!(priorities(&mut rig), [fired, 0]);
     }
 }
 
-/// The callee takes a call each second, and is 35 s behind. Returns how many of the 31 fire as errors, and as slow.
-fn fired_from_backlog(listed: std::ops::Range<u64>, trail: &[u64]) -> [u64; 2] {
+/// The callee takes 31 calls, one a second, and `sent_ms` says when each was sent, given the loss and the time.
+fn after_31_calls(listed: std::ops::Range<u64>, trail: &[u64], sent_ms: impl Fn(u64, u64) -> u64) -> Rig {
     let mut rig = Rig::new(1 << 20);
     let heard_ms = lose_entry(&mut rig, &[]);
     let entry = lost_entry(&rig, ENTRY, heard_ms, &Vec::from_iter(listed));
     report_with(&mut rig, &ALL_LINKS, LostEntry { has_consumers: trail.len() > 1, ..entry });
     for trace in 4..35 {
-        rig.record(&[visit(trace, trail)]);
+        rig.record(&[sent_at(sent_ms(heard_ms, rig.now.ms), trace, trail)]);
         rig.wait(1_000);
     }
-    rig.wait(60_000);
-    [errors_soon(&mut rig, &[Class::Error, Class::Slow]).len() as u64, rig.counts(Class::Slow).fired]
+    rig
 }
 
-/// Only the last two were too young to be listed.
 #[test]
-fn a_steady_backlog_fires_errors_where_the_same_calls_of_a_live_host_do_not() {
+fn a_steady_backlog_fires_at_once_for_the_requests_that_had_not_ended() {
     for trail in [&[ENTRY][..], &[ENTRY, OTHER]] {
-        assert_eq!([fired_from_backlog(4..33, trail), fired_from_backlog(0..0, trail)], [[31, 0], [0, 31]]);
+        let young = after_31_calls(0..0, trail, |heard_ms, _| heard_ms);
+        let old = after_31_calls(4..33, trail, |heard_ms, _| heard_ms - 5_000);
+        assert_eq!([young, old].map(|mut rig| priorities(&mut rig)), [[31, 0], [29, 0]]);
+    }
+}
+
+/// It may have died then, and the whole seconds in the numbers add one call to those of its last 2 s.
+#[test]
+fn a_silent_host_that_serves_on_and_then_falls_idle_fires_only_its_last_calls_and_none_if_it_is_heard_again() {
+    for (is_heard, fired) in [(false, &[33, 34][..]), (true, &[])] {
+        let mut rig = after_31_calls(0..0, &[ENTRY], |_, now_ms| now_ms);
+        if is_heard {
+            report_found(&mut rig);
+        }
+        rig.wait(60_000);
+        assert_eq!(Vec::from_iter(fired_soon(&mut rig).into_iter().filter(|&trace| trace != 32)), fired);
     }
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its calls pass for a backlog")]
-fn known_issue_a_silent_host_that_serves_on_and_then_falls_idle_fires_nothing() {
-    assert_eq!(fired_from_backlog(0..0, &[ENTRY]), [0, 0], "KNOWN ISSUE: its calls pass for a backlog");
+fn a_silent_host_that_serves_on_and_moves_to_a_new_pool_fires_only_the_old_pools_last_calls() {
+    let mut rig = after_31_calls(0..0, &[ENTRY], |_, now_ms| now_ms);
+    for trace in 35..90 {
+        rig.record(&[visit_at(flag::AUTOMATIC, trace, &[Crumb::new(HostId(ENTRY), Epoch(u64::MAX))], 0)]);
+        rig.wait(1_000);
+    }
+    assert_eq!(Vec::from_iter(fired_soon(&mut rig).into_iter().filter(|&trace| trace != 32)), [33, 34]);
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: its old pool's calls")]
-fn known_issue_a_silent_host_that_serves_on_and_moves_to_a_new_pool_after_half_a_minute_fires_nothing() {
+fn a_death_that_follows_a_long_silence_fires_for_the_listed_requests_and_the_last_calls() {
     let mut rig = Rig::new(1 << 20);
     let heard_ms = lose_entry(&mut rig, &[]);
-    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
-    for second in 4..90 {
-        let pool = if second < 30 { crumb(ENTRY) } else { Crumb::new(HostId(ENTRY), Epoch(u64::MAX)) };
-        rig.record(&[visit_at(flag::AUTOMATIC, second, &[pool], 0)]);
-        rig.wait(1_000);
+    rig.record(&[sent_at(rig.now.ms, 4, &[ENTRY])]);
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[2]);
+    for trace in 5..60 {
+        rig.wait(5_000);
+        rig.record(&[sent_at(rig.now.ms, trace, &[ENTRY])]);
     }
-    assert_eq!(rig.counts(Class::Error).fired, 0);
-    assert_eq!(rig.counts(Class::Slow).fired, 0, "KNOWN ISSUE: its old pool's calls pass for a backlog");
+    rig.wait(9_000);
+    assert_eq!(priorities(&mut rig), [0, 0]);
+    assert_eq!(fired_soon(&mut rig), [2, 59]);
 }
 
 /// How many triggers fire for a silent host's unlisted requests, if so many calls come in each second from 4 s after its loss.
-fn fired_for_young(each_second: u64, seconds: u64) -> [u64; 2] {
-    let mut rig = Rig::new(4 << 20);
+fn fired_for_young(each_second: u64, seconds: u64, is_timed: bool) -> [u64; 2] {
+    let mut rig = Rig::new(16 << 20);
     let heard_ms = lose_entry(&mut rig, &[]);
     report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+    let call = |trace| if is_timed { sent_at(heard_ms + 900, trace, &[ENTRY]) } else { visit(trace, &[ENTRY]) };
     for second in 0..seconds {
-        rig.record(&Vec::from_iter((0..each_second).map(|call| visit(4 + second * each_second + call, &[ENTRY]))));
+        rig.record(&Vec::from_iter((0..each_second).map(|place| call(4 + second * each_second + place))));
         rig.wait(1_000);
     }
     rig.wait(15_000);
-    [Class::Error, Class::Slow].map(|class| rig.counts(class).fired)
+    priorities(&mut rig)
 }
 
 #[test]
-fn a_dead_entrys_young_requests_fire_though_their_backlog_drains_slowly() {
-    assert_eq!([fired_for_young(1, 31), fired_for_young(2, 55)], [[0, 31], [0, 110]]);
+fn a_dead_entrys_requests_fire_though_their_backlog_lasts_over_a_minute() {
+    for is_timed in [false, true] {
+        assert_eq!([31, 60, 900].map(|seconds| fired_for_young(1, seconds, is_timed)), [[31, 0], [60, 0], [900, 0]]);
+    }
 }
 
 #[test]
-fn a_silent_host_that_makes_more_calls_than_a_backlog_holds_fires_nothing() {
-    assert_eq!(fired_for_young(200, 31), [0, 0]);
+fn any_number_of_timed_calls_fire_and_of_untimed_ones_as_many_as_a_backlog_holds() {
+    let [timed, untimed] = [true, false].map(|is_timed| fired_for_young(200, 31, is_timed));
+    assert_eq!([timed.iter().sum::<u64>(), untimed.iter().sum()], [6_200, 4_096]);
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a trail has no time")]
-fn known_issue_a_dead_entrys_requests_fire_though_their_backlog_lasts_over_a_minute() {
-    assert_ne!(fired_for_young(1, 60), [0, 0], "KNOWN ISSUE: a trail has no time, so they pass for a live host's");
+fn listed_requests_are_the_first_to_get_an_errors_priority() {
+    let mut rig = Rig::new(16 << 20);
+    let heard_ms = lose_entry(&mut rig, &Vec::from_iter((4..2_000).map(|trace| visit(trace, &[ENTRY]))));
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[1_999]);
+    rig.wait(1_100);
+    let rank = rig.agent.pins.get(KEY.hash(id(1_999))).map(|pin| pin.rank);
+    assert_eq!((rank, priorities(&mut rig)), (Some(backtrail_model::Rank::Error), [1_024, 972]));
+}
+
+/// A coordinator that has restarted does not know of the loss, and so never says that the pool is back.
+#[test]
+fn a_rare_call_a_minute_after_a_loss_fires_only_while_some_coordinator_would_have_retracted_it() {
+    for (relinks, fired) in [(false, 1), (true, 0)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms = lose_entry(&mut rig, &[]);
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+        rig.wait(60_000);
+        ALL_LINKS.into_iter().filter(|_| relinks).for_each(|link| rig.agent.link_up(rig.now, link));
+        rig.record(&[sent_at(rig.now.ms, 4, &[ENTRY])]);
+        rig.wait(60_000);
+        assert_eq!(priorities(&mut rig), [fired, 0]);
+    }
 }
 
 #[test]
-fn a_first_call_over_a_minute_after_a_loss_fires_nothing() {
-    let mut rig = Rig::new(MIN_POOL_BYTES);
-    let heard_ms = lose_entry(&mut rig, &[]);
-    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
-    rig.wait(57_000);
-    rig.record(&[visit(4, &[ENTRY])]);
-    rig.wait(60_000);
-    assert_eq!(rig.counts(Class::Error).fired, 0);
+fn a_checkpoint_disowns_the_numbers_of_a_process_with_another_boot_clock() {
+    for (ahead_s, expected) in [(0, true), (100, false), (2_000, false)] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let number = call_number(1, rig.now.ms / 1_000 + ahead_s);
+        rig.record(&[record(1, 1, 0, Body::Call { span: 1, number, dialled: b"", service: b"" })]);
+        rig.agent.add_checkpoint(0);
+        let sent = rig.agent.output(0).pop();
+        assert!(matches!(sent, Some(ToCoordinator::Checkpoint(Some(it))) if it.has_true_numbers == expected));
+    }
 }
 
 #[test]
@@ -431,7 +499,7 @@ fn a_lost_consumers_young_jobs_fire_though_their_calls_name_the_senders_entry() 
     let heard_ms = lose_entry(&mut rig, &[visit(4, &[MIDDLE, OTHER]), visit(5, &[MIDDLE]), visit(6, &[ENTRY, OTHER])]);
     let entry = LostEntry { has_consumers: true, ..lost_entry(&rig, MIDDLE, heard_ms, &[]) };
     report_with(&mut rig, &ALL_LINKS, entry);
-    assert_eq!(fired_soon(&mut rig), [4, 5]);
+    assert_eq!(named_soon(&mut rig), [4, 5].map(|trace| (trace, format!("host-{MIDDLE}"))).into());
     rig.record(&[visit(7, &[MIDDLE, OTHER])]);
     rig.wait(30_000);
     assert_eq!((rig.counts(Class::Error).fired, rig.is_pinned(7)), (3, true));
@@ -463,21 +531,23 @@ fn dead_coordinators_have_no_vote_though_nothing_else_is_expected_of_them() {
 }
 
 fn report_blind(rig: &mut Rig, links: &[usize]) {
-    let entry = LostEntry { unlisted_ms: 0, omitted_ms: 40_000, ..lost_entry(rig, ENTRY, rig.now.ms - 1_000, &[]) };
+    let entry = LostEntry {
+        unlisted_ms: 0,
+        omitted_ms: 40_000,
+        clock_ms: None,
+        ..lost_entry(rig, ENTRY, rig.now.ms - 1_000, &[])
+    };
     report_with(rig, links, entry);
 }
 
 #[test]
-fn a_blind_report_fires_every_recent_request_as_slow_unless_this_agent_is_new_too() {
+fn a_blind_report_fires_every_recent_request_unless_this_agent_is_new_too() {
     for (restarts, fired) in [(false, 5), (true, 0)] {
         let mut rig = Rig::new(MIN_POOL_BYTES);
         lose_entry(&mut rig, &[visit(4, &[ENTRY]), visit(5, &[ENTRY, OTHER])]);
         rig = if restarts { rig.restart() } else { rig };
         report_blind(&mut rig, &ALL_LINKS);
-        assert_eq!(
-            (errors_soon(&mut rig, &[Class::Error, Class::Slow]).len(), rig.counts(Class::Slow).fired),
-            (0, fired)
-        );
+        assert_eq!((fired_soon(&mut rig).len() as u64, priorities(&mut rig)), (fired, [fired, 0]));
     }
 }
 
@@ -492,7 +562,7 @@ fn a_blind_report_is_only_a_vote_beside_one_that_has_the_checkpoint() {
         assert_eq!(fired_soon(&mut rig), [2, 4]);
         report_blind(&mut rig, &ALL_LINKS);
         rig.wait(5_000);
-        assert_eq!(rig.counts(Class::Slow).fired, 0);
+        assert_eq!(priorities(&mut rig), [2, 0]);
     }
 }
 
@@ -570,42 +640,60 @@ fn stripped_visit(trace: u64) -> Vec<u8> {
 }
 
 #[test]
-fn a_lost_entrys_listed_requests_fire_on_callees_that_got_no_trail_unless_it_is_soon_heard_again() {
-    for (is_heard, pinned) in [(true, &[][..]), (false, &[4, 6])] {
-        let mut rig = Rig::new(MIN_POOL_BYTES);
-        let heard_ms = lose_entry(&mut rig, &[4, 5].map(stripped_visit));
-        let exported =
-            [6, 7].map(|trace| record(trace, backtrail_model::record::LOOSE_VISIT, 0, Body::Span(b""))).concat();
-        rig.ingest(Batch { records: &exported, ..Batch::new(Feed::Exporter { delay_ms: 5_000 }) });
-        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[4, 6]);
-        rig.wait(15_000);
-        if is_heard {
-            report_found(&mut rig);
-        }
-        rig.wait(1_100);
-        assert_eq!(Vec::from_iter((4..8).filter(|&trace| rig.is_pinned(trace))), pinned);
-        assert_eq!(rig.counts(Class::Error).fired, 0);
+fn a_silent_hosts_listed_requests_are_undecided_on_callees_that_got_no_trail() {
+    let mut rig = Rig::new(MIN_POOL_BYTES);
+    let heard_ms = lose_entry(&mut rig, &[4, 5].map(stripped_visit));
+    let exported = [6, 7].map(|trace| record(trace, LOOSE_VISIT, 0, Body::Span(b""))).concat();
+    rig.ingest(Batch { records: &exported, ..Batch::new(Feed::Exporter { delay_ms: 5_000 }) });
+    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[4, 6]);
+    assert_eq!(named_soon(&mut rig), [4, 6].map(|trace| (trace, format!("host-{ENTRY}"))).into());
+}
+
+const TRAIL_KEY: TrailKey = TrailKey([3; 16]);
+
+/// The records, moved to a trace whose ID was made on this host.
+fn begun_on(host: u64, bytes: &[u8]) -> Vec<u8> {
+    let mut moved = Vec::new();
+    for (mut record, _) in records(bytes).flatten() {
+        record.header.trace = TRAIL_KEY.name_entry(mark_trace_id(record.header.trace), crumb(host).epoch_tag);
+        record.append_to(&mut moved);
     }
+    moved
+}
+
+/// A stock SDK's server span, which began so long ago.
+fn export(rig: &mut Rig, host: u64, trace: u64, age_ms: u64) {
+    let (mut span, start_ns) = (Vec::new(), (rig.now.unix_us - age_ms * 1_000) * 1_000);
+    write_field(&mut span, 6, Value::Varint(backtrail_model::outcome::KIND_SERVER));
+    write_field(&mut span, 7, Value::Fixed64(start_ns));
+    let records = begun_on(host, &record(trace, LOOSE_VISIT, flag::TOP | flag::ENTRY, Body::Span(&span)));
+    rig.ingest(Batch { records: &records, ..Batch::new(Feed::Exporter { delay_ms: 5_000 }) });
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a call with no trail")]
-fn known_issue_a_silent_host_that_serves_on_fires_nothing_on_a_callee_that_got_no_trail() {
-    let mut rig = Rig::new(1 << 20);
-    let heard_ms = lose_entry(&mut rig, &[stripped_visit(4)]);
-    report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[4]);
-    for trace in 5..35 {
-        rig.record(&[stripped_visit(trace)]);
-        rig.wait(1_000);
+fn a_lost_entrys_young_request_fires_on_a_callee_that_got_no_trail() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(MIN_POOL_BYTES);
+        let heard_ms =
+            lose_entry(&mut rig, &[begun_on(ENTRY, &stripped_visit(4)), begun_on(OTHER, &stripped_visit(5))]);
+        export(&mut rig, ENTRY, 6, 4_000);
+        export(&mut rig, ENTRY, 7, 6_000);
+        rig = if restarts { rig.restart() } else { rig };
+        rig.agent.losses.trail_key = Some(TRAIL_KEY);
+        report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
+        assert_eq!(fired_soon(&mut rig), [4, 6]);
+        rig.wait(100_000);
+        let age_ms = rig.now.ms - heard_ms;
+        export(&mut rig, ENTRY, 8, age_ms);
+        assert!(fired_soon(&mut rig).contains(&8));
     }
-    assert_eq!(rig.counts(Class::Error).fired, 0);
-    assert!(!rig.is_pinned(4), "KNOWN ISSUE: a call with no trail is no sign of its caller's life");
 }
 
 #[test]
 #[should_panic(expected = "KNOWN ISSUE: nothing names the caller")]
-fn known_issue_a_lost_entrys_young_request_fires_on_a_callee_that_got_no_trail() {
+fn known_issue_a_lost_entrys_young_request_with_an_outside_id_fires_on_a_callee_that_got_no_trail() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
+    rig.agent.losses.trail_key = Some(TRAIL_KEY);
     let heard_ms = lose_entry(&mut rig, &[stripped_visit(4)]);
     report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[]);
     rig.wait(1_100);
@@ -616,14 +704,13 @@ fn known_issue_a_lost_entrys_young_request_fires_on_a_callee_that_got_no_trail()
 fn a_lost_entrys_listed_request_fires_once_though_its_stock_callee_exports_late() {
     let mut rig = Rig::new(MIN_POOL_BYTES);
     let exporter = || Batch::new(Feed::Exporter { delay_ms: 5_000 });
-    rig.ingest(exporter());
     let heard_ms = lose_entry(&mut rig, &[]);
     report(&mut rig, &ALL_LINKS, ENTRY, heard_ms, &[4, 5, 6]);
-    for (trace, fired) in [(4, 1), (5, 2), (7, 2)] {
-        rig.wait(15_000);
-        let exported = record(trace, backtrail_model::record::LOOSE_VISIT, 0, Body::Span(b""));
+    for (trace, fired) in [(4, 1), (5, 2), (5, 2), (7, 2), (6, 3)] {
+        rig.wait(45_000);
+        let exported = record(trace, LOOSE_VISIT, 0, Body::Span(b""));
         rig.ingest(Batch { records: &exported, ..exporter() });
         rig.wait(5_000);
-        assert_eq!(rig.counts(Class::Slow).fired, fired);
+        assert_eq!(priorities(&mut rig), [fired, 0]);
     }
 }

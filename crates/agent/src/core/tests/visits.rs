@@ -354,7 +354,7 @@ fn in_an_older_copy(records: &[Vec<u8>]) -> Rig {
 fn a_visit_that_is_open_in_an_older_copy_fires_and_ends_with_its_process() {
     let mut rig = in_an_older_copy(&[begin(1, 1, flag::AUTOMATIC), begin(2, 1, 0)]);
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    assert_eq!(causes(&mut rig), [(id(1), Class::Slow, "outcome_lost rates GET /".into())]);
+    assert_eq!(causes(&mut rig), [(id(1), Class::Error, "outcome_lost rates GET /".into())]);
     let (stream, _) = rig.pull(0, 1);
     assert!(records(&stream).flatten().any(|(record, _)| matches!(record.body, Body::End { .. })));
 }
@@ -369,10 +369,10 @@ fn a_visit_of_an_older_copy_that_does_not_end_fires_once() {
     rig.wait(HORIZON_MS * 3 / 4);
     let mut causes = causes(&mut rig);
     causes.sort();
-    assert_eq!(causes, [1, 2].map(|trace| (id(trace), Class::Slow, "outcome_lost rates GET /".into())));
+    assert_eq!(causes, [1, 2].map(|trace| (id(trace), Class::Error, "outcome_lost rates GET /".into())));
     rig = rig.restart();
     rig.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    assert_eq!([Class::Slow, Class::Error].map(|class| rig.counts(class).fired), [2, 0]);
+    assert_eq!([Class::Slow, Class::Error].map(|class| rig.counts(class).fired), [0, 2]);
 }
 
 #[test]
@@ -381,7 +381,7 @@ fn an_older_copy_fires_for_visits_past_the_table_too() {
     let (mut hung, mut dead) = (in_an_older_copy(&begins), in_an_older_copy(&begins));
     hung.wait(HORIZON_MS);
     dead.ingest(Batch { closed: true, ..Batch::new(PROCESS) });
-    assert_eq!([hung, dead].map(|rig| rig.counts(Class::Slow).fired), [1_030; 2]);
+    assert_eq!([hung, dead].map(|rig| rig.counts(Class::Slow).fired + rig.counts(Class::Error).fired), [1_030; 2]);
 }
 
 #[test]

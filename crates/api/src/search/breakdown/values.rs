@@ -46,7 +46,8 @@ pub(super) struct Held {
 /// Where the cause is a service that gave no answer or no spans, its span is its caller's. The callee's own span then stands for
 /// it, or else the caller's without its resource.
 pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Values, Unavailable> {
-    let RootCause { basis, site, .. } = Outline::cause(&opened.evidence.headline, &opened.evidence.triggers);
+    let RootCause { basis, site, .. } =
+        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps);
     let is_at_site = |Span { source, .. }: &Span| {
         let service: Text = backtrail_rules::name(source.service.as_bytes());
         [&service, &source.service].contains(&&site.service) && (site.host.is_empty() || source.host == site.host)
@@ -73,7 +74,7 @@ pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Valu
 /// The values under which a count by this key has the trace.
 pub(super) async fn counted_under(opened: &Opened, key: &str) -> Result<Option<Held>, Unavailable> {
     let Site { host, service, operation, .. } =
-        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers).site;
+        Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps).site;
     let name = match key {
         "host" => host,
         "service" => service,
