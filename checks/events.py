@@ -64,6 +64,7 @@ class Trigger(NamedTuple):
     sent: float
     received: float
     certain: bool
+    silent_host: str = ""  # the host that an `entry_lost` is for
 
 
 class Export(NamedTuple):
@@ -158,6 +159,12 @@ class Listed(NamedTuple):
     cls: str
     at: float
     service: str = ""
+    rule: str = ""
+    silent_host: str = ""  # a cluster version before 12 does not store it
+
+    @property
+    def is_undecided(self) -> bool:
+        return bool(self.silent_host) or self.rule in ("aborted", "outcome_lost")
 
 
 class Body(NamedTuple):
@@ -181,6 +188,7 @@ class Body(NamedTuple):
     cause_service: str = ""
     watched_until: float = math.inf
     as_of: float = math.inf
+    cls: str = ""
 
 
 class Read(NamedTuple):

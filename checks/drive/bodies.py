@@ -40,8 +40,8 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["span_count"],
         [Gap(gap["host"], gap["reason"], gap["detail"], gap.get("cause")) for gap in trace["gaps"]],
         [
-            Listed(fired["host"], fired["class"], _seconds(fired["time"]), fired["service"])
-            for fired in trace["triggers"]
+            Listed(it["host"], it["class"], _seconds(it["time"]), it["service"], it["rule"], it.get("silent_host", ""))
+            for it in trace["triggers"]
         ],
         spans,
         trace["service"],
@@ -51,6 +51,7 @@ def parse(key: str, trace: dict[str, Any]) -> Body:
         trace["cause"]["service"],
         _seconds(trace["watched_until"]),
         _seconds(trace["as_of"]),
+        trace["class"],
     )
 
 

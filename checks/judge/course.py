@@ -6,12 +6,14 @@ from dataclasses import dataclass, field
 from itertools import product
 
 from checks.events import Request, Step, Trigger
-from checks.judge.timeline import Timeline, deadline
+from checks.judge.timeline import RETURN_SECONDS, Timeline, deadline
 
 # A visit's span ends within this time of its last step, and an agent notices a death as soon.
 _END_SECONDS = 1.0
 # Other hosts may fire for a request that ended this long before its entry's host fell silent.
 _CHECKPOINT_SECONDS = 1.5
+# A shorter silence fires nothing.
+_LEAST_SILENCE_SECONDS = 3.0
 # A service may take this much longer than a node to listen again.
 _START_SECONDS = 8.0
 
@@ -71,5 +73,7 @@ class Course:
         ends = ((place, self.ending.get(place) or self.deaths.get(place, math.inf)) for place in own)
         faults = {it for place, end in ends for it in timeline.of(entry, self.begun[place], end + _CHECKPOINT_SECONDS)}
         for fault, host in product(faults, {visit.host for place, visit in visits.items() if place}):
-            if fault.kind == "wipe" or (fault.kind != "term" and host != entry):
-                yield Trigger(request.trace, host, "error", max(fault.begin, self.begun[0]), fault.end, False)
+            adjoining = timeline.of(entry, fault.begin, fault.end + RETURN_SECONDS)
+            silence = max(it.end for it in adjoining) + RETURN_SECONDS - min(it.begin for it in adjoining)
+            if fault.kind == "wipe" or (fault.kind != "term" and host != entry and silence >= _LEAST_SILENCE_SECONDS):
+                yield Trigger(request.trace, host, "error", max(fault.begin, self.begun[0]), fault.end, False, entry)

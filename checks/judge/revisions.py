@@ -24,7 +24,8 @@ def check(facts: Facts, case: Case) -> Iterator[Finding]:
     # A trigger that may be refused need not be listed.
     if facts.setup.overloads or facts.setup.evicts:
         return
-    listed = min((CLASSES.index(row.cls) for row in last.triggers), default=len(CLASSES))
+    # A silent host's trigger has an error's priority, and stands for no failure.
+    listed = min((CLASSES.index(row.cls) for row in last.triggers if not row.silent_host), default=len(CLASSES))
     for trigger in case.triggers:
         is_owed = trigger.certain and not may_be_lost(facts, trigger)
         if is_owed and CLASSES.index(trigger.cls) < listed:

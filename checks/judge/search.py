@@ -58,8 +58,8 @@ def _meets(case: Case, body: Body, key: str, value: str) -> bool:
         case "attribute":
             return any(f"lab.span={span.number}" == value for span in body.spans)
         case "class":
-            classes = {listed.cls for listed in body.triggers}
-            return value in classes and not (value == "slow" and "error" in classes)
+            classes = {listed.cls for listed in body.triggers if not listed.is_undecided}
+            return value in classes and not (value == "slow" and ("error" in classes or body.cls == "undecided"))
         case "verdict":
             return value == body.verdict
         case "start":

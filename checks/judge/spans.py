@@ -41,11 +41,23 @@ def _faults_of(case: Case, body: Body) -> Iterator[tuple[str, str]]:
         fits = (
             trigger.cls == listed.cls
             and trigger.host in (listed.host, "api")
+            and bool(trigger.silent_host) == (listed.rule == "entry_lost")
+            and listed.silent_host in ("", trigger.silent_host)
             and (trigger.sent - 0.1 <= listed.at <= trigger.received + 0.1 or not trigger.certain)
             for trigger in case.triggers
         )
         if not any(fits):
             yield "listed trigger never fired", str(listed)
+    if any(listed.silent_host for listed in body.triggers) and body.cls != (right := _class_after_a_silence(body)):
+        yield "wrong class", f"it is {body.cls} and not {right}"
+
+
+def _class_after_a_silence(body: Body) -> str:
+    """A silent host leaves a request undecided while some gap may be that host's."""
+    owed = {gap.host for gap in body.gaps if gap.cause != "no_counts"}
+    standing = [it for it in body.triggers if not it.silent_host or owed & {it.silent_host, None}]
+    classes = {"undecided" if it.is_undecided else it.cls for it in standing}
+    return next((cls for cls in ("error", "undecided", "slow", "manual") if cls in classes), "cleared")
 
 
 def _belongs(case: Case, span: Span) -> bool:

@@ -1,5 +1,7 @@
 """Doctored histories of requests that real services played: built-in triggers, deaths and late work."""
 
+from itertools import product
+
 from checks.events import Body, Fault, Ledger, Listed, Point, Rates, Read, Request, Search, Setup, Step, Trigger, Visit
 from checks.tests.sample import END, FLAGGED, SPANS, UNFLAGGED, VISITS, Judged, Sample, counts
 
@@ -24,6 +26,10 @@ def served(visits: list[Visit], *last_steps: float) -> Sample:
 def crashed() -> Sample:
     sample = served(CALLS, 100.5).add(Fault("app-2", "kill", KILLED_AT, 101))
     return sample.change(Body, triggers=[Listed("host-2", "error", KILLED_AT)])
+
+
+def lost(silent_host: str) -> Listed:
+    return Listed("host-1", "error", 105, rule="entry_lost", silent_host=silent_host)
 
 
 def unfired(sample: Sample) -> Sample:
@@ -94,10 +100,25 @@ class Services(Judged):
     def test_an_entry_is_lost_only_with_an_agent_that_fell_silent(self) -> None:
         def is_stored_needlessly(fault: Fault) -> bool:
             sample = served(CALLS, 100.5, 100.6).add(fault)
-            sample.change(Body, stored_at=110, triggers=[Listed("host-1", "error", 105)])
+            sample.change(Body, stored_at=110, triggers=[lost("host-0")], cls="cleared")
             return "unflagged request stored" in sample.findings()
 
         self.assertFalse(is_stored_needlessly(Fault("host-0", "kill", 101, 109)))
         self.assertTrue(is_stored_needlessly(Fault("host-0", "term", 101, 109)))
         self.assertTrue(is_stored_needlessly(Fault("host-0", "kill", 103, 109)))
         self.assertTrue(is_stored_needlessly(Fault("host-2", "kill", 101, 109)))
+        self.assertTrue(is_stored_needlessly(Fault("host-0", "pause", 101, 101.5)))
+
+    def test_a_silent_hosts_request_names_that_host_and_is_undecided_until_it_answers(self) -> None:
+        def findings(listed: Listed, cls: str, is_silent: bool) -> set[str]:
+            sample = served(CALLS, 100.5, 100.6).add(Fault("host-0", "kill", 101, 109))
+            if is_silent:
+                sample.holding(SPANS[2:], ("host-0", "unreachable"))
+            found = sample.change(Body, stored_at=110, triggers=[listed], cls=cls).findings()
+            return found & {"wrong class", "listed trigger never fired"}
+
+        for cls, is_silent in product(("error", "undecided", "cleared"), (False, True)):
+            is_right = cls == ("undecided" if is_silent else "cleared")
+            self.assertEqual(findings(lost("host-0"), cls, is_silent), set() if is_right else {"wrong class"})
+        for wrong in (lost("host-2"), Listed("host-1", "error", 105, rule="failed")):
+            self.assertEqual(findings(wrong, "cleared", False), {"listed trigger never fired"})

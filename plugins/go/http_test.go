@@ -110,9 +110,7 @@ func TestAReplyIsDirectOnlyWithoutAProxyAndNeverReachesTheApplication(t *testing
 			response, err := fetch(t.Context(), Transport(nil), url)
 			require.NoError(t, err)
 			assert.NotContains(t, response.Header, replyHeader)
-			call := regexp.MustCompile(`call request \w+ (\d{10}) `).FindStringSubmatch(agent.log())
-			require.NotNil(t, call)
-			assert.Contains(t, agent.log(), "reply "+route+" "+call[1]+" 1AVasUEJtEjRW; end 3")
+			assert.Contains(t, agent.log(), "reply "+route+" 1 1AVasUEJtEjRW; end 3")
 		})
 	}
 }
