@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -115,8 +116,16 @@ func (a *fakeAgent) log() string {
 	for _, span := range a.spans() {
 		lines = append(lines, "["+span.Name+"] "+strings.ReplaceAll(span.Attributes[0].Value.GetStringValue(), "\n", "; "))
 	}
-	return strings.Join(lines, "\n")
+	return callNumber.ReplaceAllStringFunc(strings.Join(lines, "\n"), func(text string) string {
+		parts := callNumber.FindStringSubmatch(text)
+		number, _ := strconv.ParseUint(parts[2], 10, 32)
+		assert.NotZero(a.t, number>>31, "%s has no time", text)
+		return parts[1] + strconv.FormatUint(number%(1<<20), 10)
+	})
 }
+
+// The log shows only the count in a call's number.
+var callNumber = regexp.MustCompile(`(; (?:call \w+ \w+|reply \w+) )(\d+)`)
 
 func (a *fakeAgent) waitFor(pattern string) {
 	a.t.Helper()

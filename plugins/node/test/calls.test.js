@@ -31,7 +31,7 @@ for (const [name, get] of Object.entries(clients)) {
       while (stamps().length < 6) await new Promise(setImmediate);
       root.end();
       const client = recorded().findLast((span) => span.kind === SpanKind.CLIENT + 1).spanId;
-      assert.equal(received, `bt=1${client}1.${OWN}CALLERCALLER${SIGNATURE},other=1`);
+      assert.match(received, new RegExp(`^bt=1${client}[89a-f]..00001\\.${OWN}CALLERCALLER${SIGNATURE},other=1$`));
       assert.equal(header, undefined);
       const visit = visitOf(stamps()[0]);
       const [own, callee] = [true, false].map((is) => stamps().filter((stamp) => (visitOf(stamp) === visit) === is));

@@ -81,7 +81,10 @@ after(async () => {
 
 /** The spans and notes that have been written since the test began. */
 const recorded = () => allLines().slice(earlierLines);
-const stamps = () => recorded().map(stampOf);
+/** Of a call's number, a stamp shows only the count. */
+const withoutTime = (stamp) =>
+  stamp.replace(/(?<=^(?:call \w+ \w+|reply \w+) )\d+/gm, (number) => (number >= 2 ** 31 ? number % 2 ** 20 : "untimed"));
+const stamps = () => recorded().map(stampOf).map(withoutTime);
 const outlines = () => stamps().map(outline);
 const visitOf = (stamp) => stamp.split(" ")[1];
 

@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
@@ -160,7 +161,13 @@ def another_provider(sdk, **settings):
 
 
 def stamps(sdk):
-    return [span["attributes"][-1]["value"]["stringValue"] for span in sdk.recorded()]
+    """Of a call's number, they show only the count."""
+
+    def without_time(found):
+        return f"{found[1]} {int(found[2]) % 2**20 if int(found[2]) >> 31 else 'untimed'}"
+
+    whole = (span["attributes"][-1]["value"]["stringValue"] for span in sdk.recorded())
+    return [re.sub(r"(?m)^(call \w+ \w+|reply \w+) (\d+)", without_time, stamp) for stamp in whole]
 
 
 def outline(stamp):

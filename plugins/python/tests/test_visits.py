@@ -51,7 +51,8 @@ def test_a_visit_counts_its_spans_calls_and_replies(sdk, exporter, extra, route)
             client.set_attributes(reply | extra)
         get_global_response_propagator().inject(response)
     span_id = client.get_span_context().span_id
-    assert sent["tracestate"] == f"bt=1{span_id:016x}1.OWNOWNOWNOWNCALLERCALLER{SIGNATURE},other=1"
+    trail = rf"bt=1{span_id:016x}[89a-f]..00001\.OWNOWNOWNOWNCALLERCALLER{SIGNATURE},other=1"
+    assert re.fullmatch(trail, sent["tracestate"])
     assert response == {"backtrail-trail": "1OWNOWNOWNOWNCALLEECALLEE000000aa"}
     visit = visit_of(stamps(sdk)[0])
     assert [re.sub(r"5/\d+ aa", "5/BOOT aa", stamp) for stamp in stamps(sdk)] == [
