@@ -21,7 +21,7 @@ Sending the whole list was dropped on paper: a stall of 5 s would have cost 900 
 The requests that ended between the watermark and the death are flagged wrongly: 0.3 to 1.3 s of them on a quiet link, and up to about 0.5 s where roll calls keep frames coming. By calculation that is 300 traces for a host with 750 entries a second, 600 a second
 at two resets a second, and 200,000 for a zone, which is under 3 s of a storm. They share one kind, so the coordinator's turns between kinds keep them from delaying other errors.
 
-They are errors, though most ended well. A second tier, with the unsure ones as `slow`, was considered. But for a request of 50 ms the true failures are all in that tier, and on-call would not find them among the errors.
+They were errors, though most ended well, and are [now undecided](what-a-lost-entry-can-show.md). A second tier, with the unsure ones as `slow`, was considered. But for a request of 50 ms the true failures are all in that tier, and on-call would not find them among the errors.
 
 ## Who decides that the host is dead
 

@@ -22,3 +22,5 @@ Such a request now waits until the pool has been silent for 20 s, and fires as `
 To fire for both would flag a second of all such traffic in the fleet at each loss of any host.
 
 **Tests.** `a_lost_entrys_listed_request_fires_once_though_its_stock_callee_exports_late`, `a_lost_entrys_listed_requests_fire_on_callees_that_got_no_trail_unless_it_is_soon_heard_again`, `known_issue_a_lost_entrys_young_request_fires_on_a_callee_that_got_no_trail`.
+
+**Since then** a trace ID that is made in the fleet [names its entry](../what-a-lost-entry-can-show.md#calls-with-no-trail), and records are matched as they come. The wait of 20 s is gone, and only outside IDs stay open.

@@ -61,3 +61,7 @@ A host that keeps calling, or whose agent is back by then, still fires nothing.
 A time in the trail would settle it. A reader of 0.6.0 takes whatever follows the crumbs as the signature, so that needs a second version of the trail in every client. It was not built.
 
 **Tests.** `a_dead_entrys_young_requests_fire_though_their_backlog_drains_slowly`, `a_silent_hosts_late_batch_of_a_few_seconds_fires_no_error_and_nothing_if_the_host_is_heard_again`, `known_issue_a_dead_entrys_requests_fire_though_their_backlog_lasts_over_a_minute`.
+
+## The end of the guesses
+
+**Fixed.** The time needed no second version, since it [fits in the call's number](../what-a-lost-entry-can-show.md). The spread, the lower class and the limit of a minute are gone, and so are the tests of those.

@@ -388,8 +388,8 @@ fn every_flipped_bit_and_every_cut_is_detected() {
         damaged[place] ^= 1 << (place % 8);
         assert!(Directory::verify(&damaged).is_err() && Directory::verify(&pack[..place]).is_err(), "{place}");
     }
-    let newer = [&pack[..3], &[9], &pack[4..]].concat();
-    assert_eq!(Directory::parse(&newer), Err(PackError::Version(9)));
+    let newer = [&pack[..3], &[99], &pack[4..]].concat();
+    assert_eq!(Directory::parse(&newer), Err(PackError::Version(99)));
 }
 
 #[test]

@@ -359,7 +359,7 @@ fn a_silent_hosts_late_batch_of_a_few_seconds_fires_unless_the_host_is_heard_aga
             rig.record(&[visit(trace, &[ENTRY])]);
             rig.wait(100);
         }
-        rig.wait(16_000);
+        rig.wait(9_000);
         if is_heard {
             report_found(&mut rig);
         }
@@ -663,6 +663,7 @@ fn begun_on(host: u64, bytes: &[u8]) -> Vec<u8> {
 
 /// A stock SDK's server span, which began so long ago.
 fn export(rig: &mut Rig, host: u64, trace: u64, age_ms: u64) {
+    rig.now.unix_us = (1_700_000_000_000 + rig.now.ms) * 1_000;
     let (mut span, start_ns) = (Vec::new(), (rig.now.unix_us - age_ms * 1_000) * 1_000);
     write_field(&mut span, 6, Value::Varint(backtrail_model::outcome::KIND_SERVER));
     write_field(&mut span, 7, Value::Fixed64(start_ns));

@@ -393,7 +393,7 @@ fn a_doubted_visit_that_was_given_up_does_not_fire_again_after_a_restart() {
     assert!(!rig.is_pinned(1));
     rig = rig.restart();
     rig.wait(HORIZON_MS);
-    assert_eq!(rig.counts(Class::Slow).fired, 1);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
 }
 
 #[test]
@@ -401,7 +401,7 @@ fn a_visit_of_an_older_copy_fires_though_its_hangs_are_ignored() {
     let mut rig = in_an_older_copy(&[begin(1, 1, AUTOMATIC_ENTRY)]);
     rig.agent.set_rules(Rules::parse("[[ignore]]\noperation = '*'\ntriggers = ['still_open']").unwrap());
     rig.wait(HORIZON_MS * 3 / 4);
-    assert_eq!(rig.counts(Class::Slow).fired, 1);
+    assert_eq!(rig.counts(Class::Error).fired, 1);
 }
 
 #[test]
