@@ -6,7 +6,7 @@
 
 **Fix.** It lasts 30 s, which the trace's watch covers. The visit was not made part of the key, since visits that overlap would push each other out.
 
-**Cost.** A long job whose inner spans keep meeting a rule fires every 30 s, where it fired once. After 16 minutes that fills its 32 listed triggers, which is still open. Spans that fire nothing cost no more.
+**Cost.** A long job whose inner spans keep meeting a rule fires every 30 s, where it fired once. After 16 minutes that fills its 32 listed triggers, so the agent and the coordinator now keep the first trigger of each further rule too. Spans that fire nothing cost no more.
 
 **What failed.** The first fix rested for one second. The tester of the fixes showed that a job of 45 s then filled the list, and `rule=failed` missed its failure.
 

@@ -19,6 +19,7 @@ pub mod plain;
 pub mod proto;
 pub mod rates;
 pub mod record;
+mod rule_tag;
 pub mod ruling;
 pub mod schema;
 mod seal;
@@ -39,6 +40,7 @@ pub use category::Category;
 pub use compact_str::CompactString as Text;
 pub use fleet::{HostInfo, HostStatus, RosterEntry};
 pub use id::{BadTraceId, ClusterKey, Crumb, Epoch, Fingerprint, HostId, Slot, TraceId, rendezvous};
+pub use rule_tag::RuleTag;
 pub use seal::{
     Attempt, Awaits, Basis, Chunk, Doubt, Gap, GapReason, Headline, RootCause, Seal, Site, Source, SpanGroup, Ticket,
     TriggerNote, Wait, Watch,

@@ -147,7 +147,7 @@ pub struct TriggerNote {
 }
 
 impl TriggerNote {
-    /// A revision lists this many triggers, and beyond them only the first of each other [category](Self::category).
+    /// A revision lists this many triggers, and beyond them only the first of each other [category](Self::category) or rule.
     pub const MOST_LISTED: usize = 32;
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, HostId, Text, TraceId};
+use crate::{Epoch, HostId, RuleTag, Text, TraceId};
 
 /// A greater class has priority. `class as usize` indexes per-class arrays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub struct Trigger {
     pub kind: u32,
     /// On the origin's clock; for display only.
     pub unix_us: u64,
+    #[serde(default, with = "crate::version::Since::<12>")]
+    pub rule: RuleTag,
 }
 
 impl Trigger {
@@ -72,6 +74,15 @@ impl Trigger {
     pub const RELATED: u32 = u32::MAX;
     /// The kind of every trigger for a baseline request. They have the class and the rank of related ones.
     pub const BASELINE: u32 = u32::MAX - 1;
+
+    /// One whose rule is not known.
+    pub fn new(id: TriggerId, class: Class, kind: u32, unix_us: u64) -> Self {
+        Self { id, class, kind, unix_us, rule: RuleTag::default() }
+    }
+
+    pub fn of(id: TriggerId, class: Class, cause: &Cause, unix_us: u64) -> Self {
+        Self { id, class, kind: cause.kind(), unix_us, rule: RuleTag::of(cause) }
+    }
 
     pub fn is_baseline(&self) -> bool {
         self.kind == Self::BASELINE
@@ -156,22 +167,21 @@ impl Cause {
         Self { rule: Text::const_new("related"), related_to: Some(flagged), ..Self::default() }
     }
 
-    /// All that a trigger shows of its cause by itself: whether it is a related or a baseline's one. The zero ID stands for the
-    /// trace that it relates to.
+    /// All that a trigger shows of its cause by itself: a built-in rule, or that it is a related or a baseline's one. The zero ID
+    /// stands for the trace that it relates to.
     pub fn forgotten(trigger: Trigger) -> Self {
-        Self::of_kind(trigger.kind)
-    }
-
-    pub fn is_forgotten(&self) -> bool {
-        self.service.is_empty() && *self == Self::of_kind(self.kind())
-    }
-
-    fn of_kind(kind: u32) -> Self {
-        match kind {
+        match trigger.kind {
             Trigger::RELATED => Self::related_to(0.into()),
             Trigger::BASELINE => Self { rule: Self::baseline_rule(""), ..Self::default() },
-            _ => Self::default(),
+            _ => trigger.rule.cause(),
         }
+    }
+
+    /// Whether it shows no more than its rule.
+    pub fn is_forgotten(&self) -> bool {
+        [&self.service, &self.operation, &self.error].iter().all(|text| text.is_empty())
+            && self.related.is_empty()
+            && self.related_to.is_none_or(|trace| trace.is_zero())
     }
 
     /// Shedding is fair between kinds, so that a rare failure survives a flood of a common one.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use backtrail_model::ending::{ABORTED_RULE, Ending};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Header, LOOSE_VISIT, flag};
-use backtrail_model::{Cause, Class, ClusterKey, Source, Text, Threshold, TraceId};
+use backtrail_model::{Cause, Class, ClusterKey, RuleTag, Source, Text, Threshold, TraceId, Trigger};
 
 use crate::file::BuiltIn;
 use crate::plain_names::PlainNames;
@@ -92,6 +92,15 @@ impl Judge {
     /// Whether this span, a request's own, is of a queue's delivery.
     pub fn is_delivery(&self, service: &str, span: &[u8]) -> bool {
         crate::push::is_delivery(&self.rules.push, service, span)
+    }
+
+    /// What the rules show of the cause of another host's trigger, if one of them alone has its tag.
+    pub fn cause_of(&self, trigger: Trigger) -> Option<Cause> {
+        let rules = self.rules.iter().filter(|rule| rule.class() == trigger.class && !rule.is_baseline());
+        let causes =
+            rules.map(|it| Cause { rule: it.name.clone(), threshold_ns: it.min_duration_ns, ..Cause::default() });
+        let mut matching = causes.filter(|cause| RuleTag::of(cause) == trigger.rule && !trigger.is_related());
+        matching.next().filter(|first| matching.all(|other| other == *first))
     }
 
     pub fn has_push_tables(&self) -> bool {

@@ -213,8 +213,13 @@ pub enum OfferReason {
     /// A trigger that fired here. Each pending trigger is offered, even while the trace has a subscriber. It also stands
     /// for `repeats` later ones that the host had no room to keep apart, and is offered after each release until it is [covered](ToAgent::Covered).
     Fired { trigger: Trigger, cause: Cause, repeats: u32 },
-    /// Every subscriber vanished two seconds ago without a release. `trigger` is from the last `Ask`.
-    Orphaned { trigger: Trigger },
+    /// Every subscriber vanished two seconds ago without a release. `trigger` is from the last `Ask`. `cause` has its rule, if
+    /// that is one of the rules file's.
+    Orphaned {
+        trigger: Trigger,
+        #[serde(default, with = "backtrail_model::version::Since::<12>")]
+        cause: Option<Cause>,
+    },
     /// Records that no acknowledged revision has, of a trace that was stored or is watched. They are offered at once,
     /// and then every quarter of the horizon (15 s at most) while a visit is running. The
     /// coordinator collects only if it finds that the trace really was flagged.
@@ -226,7 +231,7 @@ pub enum OfferReason {
 impl OfferReason {
     pub fn trigger(&self) -> Option<Trigger> {
         match *self {
-            Self::Fired { trigger, .. } | Self::Orphaned { trigger } => Some(trigger),
+            Self::Fired { trigger, .. } | Self::Orphaned { trigger, .. } => Some(trigger),
             Self::Late | Self::LateAndLost => None,
         }
     }

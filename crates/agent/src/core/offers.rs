@@ -6,7 +6,7 @@ use backtrail_wire::link::{Offer, OfferReason, ToCoordinator};
 use super::Agent;
 use super::behind::LAST_CHANCE_MS;
 use super::links::Links;
-use super::pin::{Offered, Pending, Phase, Pin, Timer};
+use super::pin::{Asked, Offered, Pending, Phase, Pin, Timer};
 use super::watch::LateLoss;
 
 const LONGEST_LATE_MS: u64 = 15_000;
@@ -219,7 +219,9 @@ impl Agent {
         match pin.asked {
             _ if !pin.pending.is_empty() => {}
             // The next coordinator gets what is left of the vanished one's time, and does not begin its waits again.
-            Some(asked) => offer(OfferReason::Orphaned { trigger: asked.trigger }, asked.since_ms),
+            Some(Asked { trigger, since_ms, .. }) => {
+                offer(OfferReason::Orphaned { trigger, cause: self.judge.cause_of(trigger) }, since_ms)
+            }
             // Each late offer starts a revision of its own, with its whole time for the walk.
             None if pin.revisions.late_loss == LateLoss::None => offer(OfferReason::Late, now_ms),
             None => {

@@ -2,7 +2,7 @@
 //!
 //! A baseline's trigger flags a healthy request, so it is in no class of the ledger. Only the metrics count it.
 
-use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, RefusedTriggers, TraceId, TriggerId};
+use backtrail_model::{Cause, Class, Epoch, HostId, Rank, RefusalReason, RefusedTriggers, RuleTag, TraceId, TriggerId};
 use backtrail_wire::link::ToCoordinator;
 
 use super::Agent;
@@ -10,8 +10,8 @@ use super::pin::{Pending, Pin};
 use super::saved::Totals;
 use super::watch::Ending;
 
-/// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank.
-/// It is as many as a revision lists.
+/// Past this many pending triggers in a pin, a new one shares the outcome of an earlier one of its rank and rule.
+/// It is as many as a revision lists. Past twice as many, only a built-in rule is kept apart.
 const MOST_PENDING: usize = 32;
 /// The same for a related trigger, which no revision has to list.
 const MOST_PENDING_RELATED: usize = 8;
@@ -59,13 +59,15 @@ impl Agent {
         }
         let rank = cause.rank(class);
         let most = if cause.related_to.is_none() { MOST_PENDING } else { MOST_PENDING_RELATED };
-        if self.pins.get(hash).is_some_and(|pin| pin.pending.len() >= most) && self.repeat(trace, hash, rank) {
+        let pending = self.pins.get(hash).map_or(0, |pin| pin.pending.len());
+        let is_apart = pending < 2 * most || RuleTag::of(&cause).is_built_in();
+        if pending >= most && self.repeat(trace, hash, rank, Some(&*cause.rule).filter(|_| is_apart)) {
             return;
         }
         let may_repeat_a_secret = !self.judge.redactor().is_empty() && cause.related_to.is_none();
         let charge = Pin::trigger_charge(&cause);
         if !self.pin(trace, hash, rank, charge) {
-            if !self.repeat(trace, hash, rank) {
+            if !self.repeat(trace, hash, rank, Some(&cause.rule)) {
                 self.refuse_fired(trace, class, &cause, RefusalReason::PinSpace, 1);
                 self.keep_unpinned(trace, class, unix_us, &cause);
             }
@@ -99,10 +101,12 @@ impl Agent {
         self.pins.changed(hash);
     }
 
-    /// Counts a trigger with the trace's last pending one of its rank, which takes no room. Returns whether there is one.
-    fn repeat(&mut self, trace: TraceId, hash: u64, rank: Rank) -> bool {
+    /// Counts a trigger with the trace's last pending one of its rank and `rule`, which takes no room. Returns whether there is one.
+    fn repeat(&mut self, trace: TraceId, hash: u64, rank: Rank, rule: Option<&str>) -> bool {
         let pin = self.pins.get_mut(hash).filter(|pin| pin.trace == trace);
-        let last = pin.and_then(|pin| pin.pending.iter_mut().rfind(|it| it.cause.rank(it.class) == rank));
+        let is_alike =
+            |it: &&mut Pending| it.cause.rank(it.class) == rank && rule.is_none_or(|rule| it.cause.rule == rule);
+        let last = pin.and_then(|pin| pin.pending.iter_mut().rfind(is_alike));
         let Some(last) = last.filter(|last| self.totals.former_epoch(last.sequence).is_none()) else { return false };
         last.repeats += 1;
         self.pins.changed(hash);

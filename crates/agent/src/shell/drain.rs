@@ -258,7 +258,7 @@ mod tests {
 
         agent.link_up(now, 0);
         let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 };
-        let (ticket, trigger) = (Ticket(1), Trigger { id, class, kind: 0, unix_us: 0 });
+        let (ticket, trigger) = (Ticket(1), Trigger::new(id, class, 0, 0));
         let mut whole = 0;
         for trace in flagged {
             agent.receive(now, 0, ToAgent::Ask { trace, ticket, trigger, allowance: 1 << 20, links: [].into() });

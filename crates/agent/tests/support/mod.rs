@@ -210,7 +210,7 @@ fn serve(
         input.extend_from_slice(&chunk[..len]);
         let used = uplink::receive(&mut codec, &input, |received| match received {
             Received::Message(ToCoordinator::Offer(offer)) => match offer.reason {
-                OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger } => {
+                OfferReason::Fired { trigger, .. } | OfferReason::Orphaned { trigger, .. } => {
                     tickets += 1;
                     replies.push(ToAgent::OffersRead(tickets));
                     collections.insert(Ticket(tickets), (offer.trace, trigger, Vec::new(), 0));

@@ -70,7 +70,7 @@ fn a_paused_agents_healthy_request_is_undecided_and_then_cleared() {
     drop(open);
     signal(Signal::CONT);
     assert_eq!(first["class"], "undecided", "{first}");
-    eventually(|| read().and_then(|last| holds(last["class"] == "cleared", &last.to_string())));
+    eventually(|| read().and_then(|last| holds(last["class"] == "cleared", last.to_string())));
     let found = |class: &str| get(&up.api(&format!("traces?class={class}")), 200).map(|body| json(&body));
     let count = |found: serde_json::Value| found["traces"].as_array().unwrap().len();
     eventually(|| found("cleared").and_then(|found| holds(count(found) == 1, "it is not listed")));

@@ -176,7 +176,7 @@ impl Storm {
                 continue;
             }
             let id = TriggerId { host: crumb(visit.host).host, epoch: Epoch(1), sequence: self.fired };
-            let trigger = Trigger { id, class, kind: 1, unix_us: self.now.as_micros() as u64 };
+            let trigger = Trigger::new(id, class, 1, self.now.as_micros() as u64);
             let cause = Cause { rule: class.name().into(), operation: "GET /quotes".into(), ..Cause::default() };
             let reason = OfferReason::Fired { trigger, cause, repeats: 0 };
             let offer = Offer {

@@ -74,8 +74,8 @@ fn a_flood_of_slow_offers_is_bounded_and_displaces_no_error() {
     let mut offers = Offers::default();
     for number in 0..=2 * MOST_WAITING {
         let id = TriggerId { host: HostId(1), epoch: Epoch(1), sequence: 0 };
-        let trigger = Trigger { id, class: if number == 0 { Class::Error } else { Class::Slow }, kind: 0, unix_us: 0 };
-        let (trace, reason) = ((number as u128).into(), OfferReason::Orphaned { trigger });
+        let trigger = Trigger::new(id, if number == 0 { Class::Error } else { Class::Slow }, 0, 0);
+        let (trace, reason) = ((number as u128).into(), OfferReason::Orphaned { trigger, cause: None });
         offers.push(
             number,
             Box::new(Offer {

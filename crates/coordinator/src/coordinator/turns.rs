@@ -246,7 +246,7 @@ mod tests {
         }));
         let offer = |sequence: u64| {
             let id = TriggerId { host: HostId::of("host"), epoch: Epoch(1), sequence };
-            let (trigger, cause) = (Trigger { id, class, kind: 0, unix_us: 1 }, Cause::default());
+            let (trigger, cause) = (Trigger::new(id, class, 0, 1), Cause::default());
             let (trace, reason) = (u128::from(sequence).into(), OfferReason::Fired { trigger, cause, repeats: 0 });
             ToCoordinator::Offer(Box::new(Offer {
                 made_at_ms: 0,

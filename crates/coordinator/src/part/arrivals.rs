@@ -25,8 +25,8 @@ impl Claim {
                     OfferReason::Fired { trigger, cause, repeats } => {
                         collection.add_trigger(trigger, cause, repeats.saturating_add(1), shared);
                     }
-                    OfferReason::Orphaned { trigger } => {
-                        collection.add_trigger(trigger, Cause::forgotten(trigger), 0, shared)
+                    OfferReason::Orphaned { trigger, cause } => {
+                        collection.add_trigger(trigger, cause.unwrap_or_else(|| Cause::forgotten(trigger)), 0, shared)
                     }
                     OfferReason::Late => {}
                     OfferReason::LateAndLost => collection.lose_late_work(host, shared),

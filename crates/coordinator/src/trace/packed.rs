@@ -123,7 +123,9 @@ impl Finished {
             OfferReason::Fired { trigger, ref cause, repeats } => {
                 Some((trigger, cause.clone(), repeats.saturating_add(1)))
             }
-            OfferReason::Orphaned { trigger } => Some((trigger, Cause::forgotten(trigger), 0)),
+            OfferReason::Orphaned { trigger, ref cause } => {
+                Some((trigger, cause.clone().unwrap_or_else(|| Cause::forgotten(trigger)), 0))
+            }
             OfferReason::Late => None,
             OfferReason::LateAndLost => return false,
         };

@@ -237,7 +237,7 @@ impl Collection {
         self.leave_out_stored(&stored, &mut base, shared);
         // No origin counts a trigger with this ID as the one that stored the trace.
         let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence: 0 };
-        let first = head.as_ref().map_or(Trigger { id, class: base.class, kind: 0, unix_us: 0 }, |head| head.first);
+        let first = head.as_ref().map_or(Trigger::new(id, base.class, 0, 0), |head| head.first);
         self.triggers.build_on(first, prior.triggers);
         self.triggers.keep_links(head.iter().flat_map(|head| head.links.iter().copied()));
         self.triggers.count_on(prior.trigger_count);

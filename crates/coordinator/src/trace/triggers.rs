@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use backtrail_model::{
-    Cause, Class, HostId, Rank, StoredBy, Text, TraceId, Trigger, TriggerCount, TriggerId, TriggerNote,
+    Cause, Class, HostId, Rank, RuleTag, StoredBy, Text, TraceId, Trigger, TriggerCount, TriggerId, TriggerNote,
 };
 use smallvec::SmallVec;
 
@@ -130,7 +130,11 @@ impl Triggers {
     pub(crate) fn for_asks(&self) -> Option<Trigger> {
         let first = self.first?;
         let first = self.highest.filter(|highest| highest.rank() > first.rank()).unwrap_or(first);
-        Some(if first.is_related() && self.notes.iter().any(is_own) { Trigger { kind: 0, ..first } } else { first })
+        Some(if first.is_related() && self.notes.iter().any(is_own) {
+            Trigger::new(first.id, first.class, 0, first.unix_us)
+        } else {
+            first
+        })
     }
 
     pub(crate) fn rank(&self) -> Rank {
@@ -142,7 +146,7 @@ impl Triggers {
         let mut taken = std::mem::replace(self, Self::new());
         let listed =
             taken.ids.iter().zip(&taken.notes).filter_map(|(&id, TriggerNote { class, unix_us, cause, .. })| {
-                Some((Trigger { id: id?, class: *class, kind: cause.kind(), unix_us: *unix_us }, cause.clone()))
+                Some((Trigger::of(id?, *class, cause, *unix_us), cause.clone()))
             });
         taken.unplaced.extend(listed);
         taken.after_seal.clear();
@@ -227,15 +231,19 @@ impl Triggers {
         let by_id = self.ids.iter().position(|known| known.is_some() && *known == id);
         let stored = || self.ids.iter().zip(&self.notes).position(|(id, known)| id.is_none() && matches(known));
         let is_first_of_category = self.notes.iter().all(|known| known.category() != note.category());
+        // An application can name any number of rules of its own.
+        let is_first_of_rule = self.notes.iter().all(|known| known.cause.rule != note.cause.rule)
+            && (self.notes.len() < 2 * TriggerNote::MOST_LISTED || RuleTag::of(&note.cause).is_built_in());
         let known = by_id.or_else(stored);
         self.class = self.class.max(note.class);
         if let Some(place) = known {
             self.ids[place] = id;
-            if is_blank(&self.notes[place]) {
-                self.has_found_a_cause |= place < self.stored && !is_blank(&note);
+            let adds_a_rule = self.notes[place].cause.rule.is_empty() && !note.cause.rule.is_empty();
+            if is_blank(&self.notes[place]) && (adds_a_rule || !is_blank(&note)) {
+                self.has_found_a_cause |= place < self.stored;
                 self.notes[place] = note;
             }
-        } else if self.notes.len() < TriggerNote::MOST_LISTED || is_first_of_category {
+        } else if self.notes.len() < TriggerNote::MOST_LISTED || is_first_of_category || is_first_of_rule {
             self.ids.push(id);
             self.notes.push(note);
         }
@@ -251,4 +259,16 @@ fn a_failure_is_listed_behind_a_manual_trigger_and_a_full_list() {
     }
     assert_eq!(TriggerNote::main(&triggers.notes, &[]).map(|note| note.class), Some(Class::Error));
     assert_eq!(triggers.notes.len(), TriggerNote::MOST_LISTED + 1);
+}
+
+#[test]
+fn a_failure_is_listed_behind_any_number_of_other_errors() {
+    let mut triggers = Triggers::new();
+    let rules = (0..140).map(|place| format!("rule {}", place.max(40))).chain(["failed".into(), "failed".into()]);
+    for (unix_us, rule) in (0..).zip(rules) {
+        let cause = Cause { rule: rule.into(), ..Cause::default() };
+        triggers.add_note(None, TriggerNote { host: "h".into(), class: Class::Error, unix_us, cause });
+    }
+    assert_eq!(triggers.notes.last().map(|note| &*note.cause.rule), Some("failed"));
+    assert_eq!(triggers.notes.len(), 2 * TriggerNote::MOST_LISTED + 1);
 }

@@ -87,7 +87,7 @@ fn a_failed_request_for_which_only_a_baseline_fired_is_not_stored_as_a_baseline(
     healthy.pair(crate::rig::Via::Direct);
     for (mut rig, expected) in [(healthy, Category::Baseline), (unflagged_failed_call("host-3"), Category::Sampled)] {
         let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
-        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::BASELINE, unix_us: 1 };
+        let trigger = Trigger::new(id, Class::Slow, Trigger::BASELINE, 1);
         let cause = Cause { rule: Cause::baseline_rule("standing"), ..Cause::default() };
         rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause });
         rig.run(10_000);

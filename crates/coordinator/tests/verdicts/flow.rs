@@ -18,11 +18,8 @@ pub fn flood(rig: &mut Rig, class: Class, traces: u64) {
 pub fn flood_of(rig: &mut Rig, class: Class, kind: u32, traces: std::ops::RangeInclusive<u64>) {
     for sequence in traces {
         let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
-        let reason = OfferReason::Fired {
-            repeats: 0,
-            trigger: Trigger { id, class, kind, unix_us: 1 },
-            cause: Cause::default(),
-        };
+        let reason =
+            OfferReason::Fired { repeats: 0, trigger: Trigger::new(id, class, kind, 1), cause: Cause::default() };
         let offer = Offer {
             trace: u128::from(sequence).into(),
             reason,

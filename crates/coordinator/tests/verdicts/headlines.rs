@@ -15,7 +15,7 @@ fn fire_together(rig: &mut Rig, sequences: impl IntoIterator<Item = u64>) {
 
 fn fire(rig: &mut Rig, sequence: u64, repeats: u32) {
     let id = TriggerId { host: HostId::of("host-0"), epoch: rig.hosts[0].info.epoch, sequence };
-    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+    let trigger = Trigger::new(id, Class::Error, 0, 1);
     rig.offer(0, OfferReason::Fired { trigger, cause: Cause { rule: "failed".into(), ..Cause::default() }, repeats });
 }
 

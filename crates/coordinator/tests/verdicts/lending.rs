@@ -65,7 +65,7 @@ impl Lender {
     fn cause_a_round(&mut self) {
         for sequence in 1..=16 {
             let id = TriggerId { host: HostId::of("host-7"), epoch: Epoch(1), sequence };
-            let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+            let trigger = Trigger::new(id, Class::Error, 0, 1);
             let reason = OfferReason::Fired { repeats: 0, trigger, cause: Cause::default() };
             let offer = Offer {
                 trace: u128::from(sequence).into(),

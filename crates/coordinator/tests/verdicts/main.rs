@@ -83,7 +83,7 @@ fn a_manual_trigger_that_meets_a_seal_in_flight_gets_a_revision() {
     rig.held_seals = Some(Vec::new());
     assert_eq!(rig.collect(0, 100), [""; 0]);
     let id = TriggerId { host: HostId::API, epoch: Epoch(0), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Manual, kind: 0, unix_us: 1 };
+    let trigger = Trigger::new(id, Class::Manual, 0, 1);
     rig.manual =
         Some(Manual { trace: rig::TRACE, trigger, cause: backtrail_model::Cause::manual().into(), waited_ms: 0 });
     rig.run(500);
@@ -155,7 +155,7 @@ fn an_orphaned_pin_names_its_triggers_origin_even_before_the_roster_is_read() {
         rig.is_store_down = is_store_down;
         rig.replace_coordinator();
         let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
-        rig.offer(0, OfferReason::Orphaned { trigger: Trigger { id, class: Class::Slow, kind: 0, unix_us: 1 } });
+        rig.offer(0, OfferReason::Orphaned { trigger: Trigger::new(id, Class::Slow, 0, 1), cause: None });
         rig.run(1000);
         rig.is_store_down = false;
         rig.run(7000);

@@ -68,7 +68,7 @@ fn a_trigger_that_outlives_its_requests_only_pool_names_the_crash() {
     rig.lose_pool(1);
     rig.run(1000);
     let id = TriggerId { host: HostId::of("host-1"), epoch: rig.hosts[1].info.epoch, sequence: 1 };
-    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 1 };
+    let trigger = Trigger::new(id, Class::Error, 0, 1);
     rig.offer(1, OfferReason::Fired { repeats: 0, trigger, cause: <_>::default() });
     rig.run(500);
     assert_eq!(rig.verdicts(), ["0 spans, ? unverified, host-1 crashed"]);

@@ -73,7 +73,7 @@ fn an_error_is_sealed_again_if_the_store_had_no_room_for_it_as_a_slow_trace() {
 fn a_trace_that_was_refused_as_a_related_one_is_taken_as_a_slow_one() {
     let mut rig = finished_request(Settings::default());
     let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
+    let trigger = Trigger::new(id, Class::Slow, Trigger::RELATED, 1);
     rig.offer(2, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     rig.send(2, ToCoordinator::GaveUp { trace: TRACE, rank: Rank::Related });
     rig.run(200);
@@ -88,7 +88,7 @@ fn a_traces_own_slow_trigger_is_listed_however_many_related_ones_came_first() {
     let mut rig = finished_request(Settings::default());
     for sequence in 1..=40 {
         let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence };
-        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: sequence };
+        let trigger = Trigger::new(id, Class::Slow, Trigger::RELATED, sequence);
         rig.offer(2, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     }
     rig.fire(0, Class::Slow);
@@ -133,7 +133,7 @@ fn a_failure_that_a_baseline_took_first_counts_as_stored_once() {
         let mut rig = Rig::on_defaults(4);
         rig.pair(Via::Direct);
         let id = TriggerId { host: HostId::of("host-1"), epoch: Epoch(1), sequence: 1 };
-        let trigger = Trigger { id, class: Class::Slow, kind: Trigger::BASELINE, unix_us: 1 };
+        let trigger = Trigger::new(id, Class::Slow, Trigger::BASELINE, 1);
         let cause = Cause { rule: Cause::baseline_rule("standing"), ..Cause::default() };
         rig.offer(1, OfferReason::Fired { repeats: 0, trigger, cause });
         rig.run(after_ms);
@@ -149,7 +149,7 @@ fn stored_as_related() -> Rig {
     rig.run(500);
     rig.pair(crate::rig::Via::Direct);
     let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
+    let trigger = Trigger::new(id, Class::Slow, Trigger::RELATED, 1);
     rig.offer(0, OfferReason::Fired { repeats: 0, trigger, cause: Cause::related_to(1.into()) });
     rig.run(1000);
     assert_eq!(rig.verdicts(), ["2 spans"]);

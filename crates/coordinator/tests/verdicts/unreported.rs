@@ -64,7 +64,7 @@ fn a_related_or_baseline_trigger_whose_origin_has_died_is_not_listed_as_a_slow_o
         let mut rig = Rig::new(3);
         rig.pair(Via::Direct);
         let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
-        rig.offer(1, OfferReason::Orphaned { trigger: Trigger { id, class: Class::Slow, kind, unix_us: 1 } });
+        rig.offer(1, OfferReason::Orphaned { trigger: Trigger::new(id, Class::Slow, kind, 1), cause: None });
         rig.run(200);
         let [note] = &rig.revisions[0].1.triggers[..] else { panic!("one trigger is listed") };
         assert_eq!((note.cause.kind(), note.cause.rank(note.class)), (kind, Rank::Related));
@@ -76,8 +76,8 @@ fn a_trigger_that_was_stored_without_its_cause_gets_it_once_its_origin_is_back()
     let mut rig = Rig::new(3);
     rig.pair(Via::Direct);
     let id = TriggerId { host: HostId::of("host-2"), epoch: Epoch(1), sequence: 1 };
-    let trigger = Trigger { id, class: Class::Slow, kind: Trigger::RELATED, unix_us: 1 };
-    rig.offer(1, OfferReason::Orphaned { trigger });
+    let trigger = Trigger::new(id, Class::Slow, Trigger::RELATED, 1);
+    rig.offer(1, OfferReason::Orphaned { trigger, cause: None });
     rig.run(200);
     rig.offer(2, OfferReason::Fired { trigger, cause: Cause::related_to(9.into()), repeats: 0 });
     rig.run(200);
@@ -86,21 +86,27 @@ fn a_trigger_that_was_stored_without_its_cause_gets_it_once_its_origin_is_back()
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: only its host")]
-fn known_issue_a_trigger_keeps_its_rule_when_its_host_and_its_coordinator_die() {
-    let mut rig = Rig::on_defaults(3);
-    rig.pair(Via::Direct);
-    let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
-    let cause = Cause { rule: "failed".into(), ..Cause::default() };
-    let trigger = Trigger { id, class: Class::Error, kind: cause.kind(), unix_us: 1 };
-    rig.offer(0, OfferReason::Fired { trigger, cause, repeats: 0 });
-    rig.run(2500);
-    rig.kill(0);
-    rig.replace_coordinator();
-    rig.offer(1, OfferReason::Orphaned { trigger });
-    rig.run(10_000);
-    let rule = &rig.revisions.last().unwrap().1.triggers[0].cause.rule;
-    assert_eq!(rule, "failed", "KNOWN ISSUE: only its host and its coordinator knew a trigger's cause");
+fn a_trigger_keeps_its_rule_when_its_host_and_its_coordinator_die() {
+    use backtrail_model::Category;
+    for (rule, class, category) in [
+        ("failed", Class::Error, Category::Error),
+        ("aborted", Class::Error, Category::Undecided),
+        ("one in a hundred", Class::Slow, Category::Sampled),
+    ] {
+        let mut rig = Rig::on_defaults(3);
+        rig.pair(Via::Direct);
+        let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence: 1 };
+        let cause = Cause { rule: rule.into(), is_undecided: category == Category::Undecided, ..Cause::default() };
+        let trigger = Trigger::of(id, class, &cause, 1);
+        rig.offer(0, OfferReason::Fired { trigger, cause: cause.clone(), repeats: 0 });
+        rig.run(2500);
+        rig.kill(0);
+        rig.replace_coordinator();
+        rig.offer(1, OfferReason::Orphaned { trigger, cause: Some(cause).filter(|_| class == Class::Slow) });
+        rig.run(10_000);
+        let note = &rig.revisions.last().unwrap().1.triggers[0];
+        assert_eq!((&*note.cause.rule, note.category()), (rule, category));
+    }
 }
 
 #[test]

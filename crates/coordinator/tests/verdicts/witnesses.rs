@@ -214,11 +214,8 @@ fn a_storm_that_there_is_room_for_leaves_a_database_call_complete() {
     let mut rig = calling_outside();
     for sequence in 1..=400 {
         let id = TriggerId { host: HostId::of("host-0"), epoch: Epoch(1), sequence };
-        let reason = OfferReason::Fired {
-            repeats: 0,
-            trigger: Trigger { id, class: Class::Error, kind: 0, unix_us: 1 },
-            cause: <_>::default(),
-        };
+        let reason =
+            OfferReason::Fired { repeats: 0, trigger: Trigger::new(id, Class::Error, 0, 1), cause: <_>::default() };
         let offer = Offer {
             trace: u128::from(sequence).into(),
             reason,

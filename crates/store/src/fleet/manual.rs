@@ -35,7 +35,7 @@ impl Fleet {
     fn fire(&mut self, trace: TraceId, class: Class, cause: Cause, sequence: u64, unix_us: u64) {
         if !self.pending.contains_key(&sequence) && !self.settled.contains(&sequence) {
             let id = TriggerId { host: HostId::API, epoch: Epoch::default(), sequence };
-            self.pending.insert(sequence, (trace, Trigger { id, class, kind: cause.kind(), unix_us }));
+            self.pending.insert(sequence, (trace, Trigger::new(id, class, cause.kind(), unix_us)));
             self.api[class as usize].fired += u64::from(!cause.is_baseline());
             self.books.causes.insert(sequence, cause);
         }

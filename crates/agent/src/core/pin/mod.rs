@@ -44,7 +44,7 @@ pub struct Pending {
 
 impl Pending {
     pub fn trigger(&self, id: TriggerId) -> Trigger {
-        Trigger { id, class: self.class, kind: self.cause.kind(), unix_us: self.unix_us }
+        Trigger::of(id, self.class, &self.cause, self.unix_us)
     }
 
     /// How many triggers it stands for that have no outcome in the ledger.

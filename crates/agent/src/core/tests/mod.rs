@@ -103,7 +103,7 @@ fn fired(trace: u64, class: Class) -> Fired {
 }
 
 fn foreign(class: Class) -> Trigger {
-    Trigger { id: TriggerId { host: HostId(99), epoch: Epoch(9), sequence: 0 }, class, kind: 0, unix_us: 0 }
+    Trigger::new(TriggerId { host: HostId(99), epoch: Epoch(9), sequence: 0 }, class, 0, 0)
 }
 
 fn sorted_records(bytes: &[u8]) -> Vec<Vec<u8>> {

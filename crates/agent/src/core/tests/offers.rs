@@ -128,8 +128,41 @@ fn a_pin_whose_subscriber_vanished_is_offered_after_two_seconds_even_across_a_re
         assert_eq!(rig.offers(), []);
         rig.wait(51);
         let [(link, offer)] = rig.offers().try_into().unwrap();
-        assert_eq!((link, offer.reason), (second, OfferReason::Orphaned { trigger: foreign(Class::Slow) }));
+        assert_eq!(
+            (link, offer.reason),
+            (second, OfferReason::Orphaned { trigger: foreign(Class::Slow), cause: None })
+        );
     }
+}
+
+#[test]
+fn an_orphan_has_its_triggers_rule_from_the_rules_file_even_after_a_restart() {
+    let ([first, ..], mut rig) = (owners(1), Rig::new(MIN_POOL_BYTES));
+    let cause = Cause { rule: "audit".into(), ..Cause::default() };
+    let trigger = Trigger::of(foreign(Class::Slow).id, Class::Slow, &cause, 0);
+    rig.receive(
+        first,
+        ToAgent::Ask { trace: id(1), ticket: Ticket(1), trigger, allowance: ALLOWANCE, links: [].into() },
+    );
+    rig = rig.restart();
+    let rules = "[[rule]]\nname = 'other'\nservice = 'a'\n[[rule]]\nname = 'audit'\nservice = 'b'";
+    rig.agent.set_rules(Rules::parse(rules).unwrap());
+    rig.wait(2_050);
+    let [(_, offer)] = rig.offers().try_into().unwrap();
+    assert_eq!(offer.reason, OfferReason::Orphaned { trigger, cause: Some(cause) });
+}
+
+#[test]
+fn a_failure_is_offered_behind_any_number_of_other_pending_errors() {
+    let mut rig = Rig::new(1 << 20);
+    let rules = (0..140).map(|place| format!("rule {}", place.max(40))).chain(["failed".into()]);
+    let with_rule =
+        |rule: String| Fired { cause: Cause { rule: rule.into(), ..Cause::default() }, ..fired(1, Class::Error) };
+    rig.ingest(Batch { triggers: &Vec::from_iter(rules.map(with_rule)), ..Batch::new(PROCESS) });
+    rig.wait(100);
+    let offers = rig.offers();
+    assert!(matches!(&offers.last().unwrap().1.reason, OfferReason::Fired { cause, .. } if cause.rule == "failed"));
+    assert_eq!(offers.len(), 65);
 }
 
 #[test]

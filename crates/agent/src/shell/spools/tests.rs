@@ -452,7 +452,7 @@ fn a_visit_is_dated_by_the_reading_of_its_end_and_not_by_later_records_of_other_
         host.spools.drain(&mut host.agent, &|| at(ms), true);
     }
     let id = TriggerId { host: HostId(99), epoch: Epoch(9), sequence: 0 };
-    let trigger = Trigger { id, class: Class::Error, kind: 0, unix_us: 0 };
+    let trigger = Trigger::new(id, Class::Error, 0, 0);
     host.agent.link_up(at(5_990), 0);
     host.agent.receive(
         at(5_990),

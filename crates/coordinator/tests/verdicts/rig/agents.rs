@@ -120,7 +120,7 @@ impl Rig {
     pub fn fire_late(&mut self, host: usize, class: Class, waited_ms: u32) {
         let HostInfo { name, epoch, .. } = &self.hosts[host].info;
         let id = TriggerId { host: HostId::of(name), epoch: *epoch, sequence: self.now_ms };
-        let trigger = Trigger { id, class, kind: 0, unix_us: self.now_ms };
+        let trigger = Trigger::new(id, class, 0, self.now_ms);
         self.send_offer(host, OfferReason::Fired { repeats: 0, trigger, cause: Cause::default() }, waited_ms);
     }
 
