@@ -102,11 +102,13 @@ final class FakeAgent implements AutoCloseable {
                     + stamp.getValue().getStringValue().replace("\n", "; ") + "\n");
         }
         // The log shows only the count in a call's number.
-        return Pattern.compile("(; (?:call \\w+ \\w+|reply \\w+) )(\\d+)").matcher(log).replaceAll(found -> {
-            long number = Long.parseLong(found.group(2));
-            assertTrue(number >> 31 == 1, found.group() + " has no time");
-            return found.group(1) + number % (1 << 20);
-        });
+        return Pattern.compile("(; (?:call \\w+ \\w+|reply \\w+) )(\\d+)")
+                .matcher(log)
+                .replaceAll(found -> {
+                    long number = Long.parseLong(found.group(2));
+                    assertTrue(number >> 31 == 1, found.group() + " has no time");
+                    return found.group(1) + number % (1 << 20);
+                });
     }
 
     List<MatchResult> find(String pattern) throws IOException {
