@@ -1,6 +1,8 @@
 //! Makes the digest of one piece, on its agent.
 
 use backtrail_model::conceal::plainest;
+use backtrail_model::origin::is_same_machine;
+use backtrail_model::outcome::Outcome;
 use backtrail_model::proto::SpanHead;
 use backtrail_model::record::{Body, LOOSE_VISIT, Record, flag};
 use backtrail_model::{Source, Text};
@@ -13,6 +15,7 @@ use crate::{Call, Digest, Dropped, MAX_NODES};
 
 /// OTLP's span kinds.
 const INTERNAL: u8 = 1;
+const SERVER: u8 = 2;
 const CLIENT: u8 = 3;
 const CONSUMER: u8 = 5;
 
@@ -43,6 +46,8 @@ pub struct Builder {
     ends: usize,
     has_loose_spans: bool,
     process: LastProcess,
+    /// Further names of the agent's own machine.
+    pub own_names: Vec<Text>,
 }
 
 /// The host and service of the last span, which the next span mostly shares.
@@ -86,7 +91,11 @@ impl Builder {
                     let is_stock_call = header.visit == LOOSE_VISIT && head.kind == CLIENT;
                     if is_stock_call && failure.is_none() && Callee::has_answered(span) == Some(false) {
                         let callee = Callee::of(span, redactor).name;
-                        self.digest.calls.push(Call::without_status(head.id, callee));
+                        // A proxy always records a status, so its call surely had no answer.
+                        self.digest.calls.push(match Outcome::scan(span).proxy {
+                            Some(_) => Call { key: call_key(head.id, 0) >> 1, span: head.id, callee },
+                            None => Call::without_status(head.id, callee),
+                        });
                     }
                     self.add_node(
                         header.flags,
@@ -95,6 +104,9 @@ impl Builder {
                         source,
                         failure,
                     );
+                    if header.visit == LOOSE_VISIT {
+                        self.place_last_node(source);
+                    }
                 }
             }
             Body::Call { span, number, dialled, service, .. } if header.flags & flag::MESSAGE == 0 => {
@@ -116,6 +128,16 @@ impl Builder {
         if timing.id != 0 {
             self.add_node(flags, timing, Outline { name: outline.name.clone(), ..*outline }, source, None);
             self.keep_bounded();
+        }
+    }
+
+    /// Only a stock SDK's span can have come from another machine.
+    fn place_last_node(&mut self, source: &Source) {
+        if let Some(node) = self.digest.nodes.last_mut()
+            && let Some(machine) = source.other_machine()
+            && !self.own_names.iter().any(|own| is_same_machine(own, machine))
+        {
+            node.host = Name::new(name(machine.as_bytes()));
         }
     }
 
@@ -195,7 +217,10 @@ fn failure_of(span: &[u8], head: &SpanHead<'_>, flags: u8, redactor: &Redactor) 
         return None;
     }
     let label = failure(span, redactor)?;
-    let callee = (head.kind == CLIENT).then(|| Callee::of(span, redactor));
+    // A proxy that records only a server span has made a call all the same.
+    let is_proxys_call = head.kind == SERVER && Outcome::scan(span).proxy.is_some_and(|account| account.lacks_answer);
+    let callee = (head.kind == CLIENT || is_proxys_call).then(|| Callee::of(span, redactor));
+    let callee = callee.filter(|callee| !is_proxys_call || !callee.name.is_empty());
     let (callee, is_answered) = callee.map(|callee| (callee.name, callee.has_answered)).unwrap_or_default();
     Some(Box::new(Failure { label, callee, is_answered }))
 }

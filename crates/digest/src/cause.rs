@@ -12,6 +12,10 @@ const DIED: &str = "the process died";
 const UNWINDING_NS: u64 = 10_000_000;
 /// A span that starts no other work can still take this long to pass a failure on, as when it formats a stack or logs.
 const IDLE_UNWINDING_NS: u64 = 250_000_000;
+/// A call is followed through this many proxies' spans.
+const MOST_PROXIES: usize = 8;
+/// With these codes a server says that its upstream has failed.
+const GATEWAY_ERRORS: [&str; 2] = ["HTTP 502", "HTTP 504"];
 /// An error with one of these in its name, such as `HTTPError` or `FeignException`, reports a call that failed.
 const WORDS_OF_CALLS: [&str; 12] = [
     "http",
@@ -95,6 +99,7 @@ impl<'a> Inquiry<'a> {
             std::iter::successors(Some(child), |parent| failed_child(nodes, parent)).take(nodes.len()).any(is_call)
         };
         is_call(span) && self.digest.may_lack_callee()
+            || self.failed_calls(span).next().is_some()
             || failed_children(nodes, span).any(began_in_call)
             || self.abandoned_callee(span).is_some()
     }
@@ -140,9 +145,22 @@ impl<'a> Inquiry<'a> {
         self.nodes().iter().filter(|node| rank(node).is_some()).max_by_key(rank)
     }
 
+    /// The calls to other services that failed in a visit which gives no more than a status code.
+    fn failed_calls(&self, visit: &Node) -> impl Iterator<Item = &'a Node> + Clone {
+        let is_bare = visit.failure.as_ref().is_some_and(|failure| failure.is_bare());
+        let nodes = if is_bare && visit.is(role::TOP) && !visit.is_running() { self.nodes() } else { &[] };
+        nodes.iter().filter(move |span| {
+            span.failure.is_some()
+                && span.is(role::CALLS)
+                && !span.is(role::TOP)
+                && span.is_part_of(visit)
+                && (failed_child(nodes, span).is_some() || self.missing_callee(span).is_some())
+        })
+    }
+
     /// Many frameworks put spans that never fail between a server span and its work. So a visit that gives only a status
     /// code is explained by a failure in its second half: that of a call to another service, or else of a span whose
-    /// parent took over half of the visit, as a framework's does.
+    /// parent took over half of the visit, as a framework's does. A gateway's error is explained by its last call at any time.
     fn failed_dependency(&self, visit: &Node) -> Option<&'a Node> {
         if !visit.failure.as_ref()?.is_bare() || !visit.is(role::TOP) || visit.is_running() {
             return None;
@@ -161,10 +179,12 @@ impl<'a> Inquiry<'a> {
                 && span.is_part_of(visit)
                 && span.end_unix_ns() >= middle_unix_ns
         });
-        let has_called = |span: &&Node| {
-            span.is(role::CALLS) && (failed_child(nodes, span).is_some() || self.missing_callee(span).is_some())
+        let blames_upstream = GATEWAY_ERRORS.contains(&visit.failure.as_ref()?.label.as_str());
+        let is_last = |call: &Node| {
+            !nodes.iter().any(|it| it.is(role::CALLS) && it.is_part_of(visit) && it.start_unix_ns >= call.end_unix_ns())
         };
-        decisive(failures.clone().filter(has_called)).or_else(|| {
+        let is_late = |call: &&Node| call.end_unix_ns() >= middle_unix_ns || blames_upstream && is_last(call);
+        decisive(self.failed_calls(visit).filter(is_late)).or_else(|| {
             let local = failures.filter(|span| nodes.iter().any(|up| up.id == span.parent && is_framework(up)));
             let query = decisive(local.clone().filter(|span| span.is(role::CALLS)));
             // It may be the handler's span, which has failed for the query's reason or for one of its own.
@@ -199,7 +219,9 @@ impl<'a> Inquiry<'a> {
     fn abandoned_callee(&self, failed: &Node) -> Option<Abandoned> {
         let failure = failed.failure.as_deref()?;
         let is_timeout = || RootCause::names_timeout(&failure.label);
-        let is_call = |call: &&Node| call.is(role::CALLS) && !call.is(role::TOP) && call.is_part_of(failed);
+        // A sidecar's call cannot be told from a visit by its own span.
+        let is_inner = |call: &Node| !call.is(role::TOP) || call.is(role::CLIENT) && call.parent == failed.id;
+        let is_call = |call: &&Node| call.is(role::CALLS) && is_inner(call) && call.is_part_of(failed);
         let was_outrun =
             |call: &Node| self.nodes().iter().any(|twin| twin.may_have_outrun(call) && self.digest.is_answered(twin));
         let without_status = |call: &Node| {
@@ -255,9 +277,17 @@ impl<'a> Inquiry<'a> {
     /// The service that this span called, by the best name that is known.
     fn callee(&self, caller: &Node, gap: Option<&Gap>) -> Option<Site> {
         let (call, failure) = (self.digest.unanswered(caller).max(), caller.failure.as_deref());
-        // Only a client span's child is sure to be the visit that it called.
-        let children = &self.nodes()[node::children(self.nodes(), caller.id)];
-        if let Some(callee) = children.iter().find(|child| caller.is(role::CLIENT) && child.is(role::TOP)) {
+        // Only a client span's child is sure to be the visit that it called. One that is a client span too is a proxy's, on the way.
+        let next = |call: &Node| {
+            let mut children =
+                self.nodes()[node::children(self.nodes(), call.id)].iter().filter(|_| call.is(role::CLIENT));
+            children
+                .clone()
+                .find(|child| child.is(role::TOP))
+                .or_else(|| children.rfind(|child| child.is(role::CLIENT)))
+        };
+        let mut way = std::iter::successors(next(caller), |hop| next(hop)).take(MOST_PROXIES);
+        if let Some(callee) = way.find(|hop| !hop.is(role::CLIENT)) {
             return Some(Site { span: caller.id, ..callee.site() });
         }
         let host = gap.and_then(|gap| gap.host.clone()).unwrap_or_default();

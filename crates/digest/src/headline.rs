@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use backtrail_model::{Class, Gap, GapReason, Headline, TriggerNote, Wait};
+use backtrail_model::{Class, Gap, GapReason, Headline, RootCause, Site, TriggerNote, Wait};
 
 use crate::cause::Inquiry;
 use crate::node::{self, Node, role};
@@ -20,6 +20,10 @@ impl Digest {
             digest.to_mut().set_clocks(clocks, gaps);
             digest.to_mut().fail_crashes(gaps);
         }
+        let shared = Self::split_shared_ids(&mut digest);
+        Self::align_callees(&mut digest);
+        let true_site =
+            |site: Site| Site { span: if shared.contains(&!site.span) { !site.span } else { site.span }, ..site };
         let inquiry = Inquiry { digest: &digest, gaps };
         let nodes = inquiry.nodes();
         let Some(title) = nodes.iter().min_by_key(|node| node.title_rank()) else {
@@ -61,10 +65,10 @@ impl Digest {
             clock_ahead_ns: ahead_ns.map_or(0, |ahead_ns| ahead_ns.saturating_add(clocks.common_ahead_ns)),
             duration_ns,
             response_ns,
-            longest_wait: longest.map(|node| Box::new(Wait { site: node.site(), duration_ns: node.own_ns })),
+            longest_wait: longest.map(|node| Box::new(Wait { site: true_site(node.site()), duration_ns: node.own_ns })),
             wait_excess_ns: longest.map_or(0, |node| self.excess_ns(node)),
             is_cause_approximate: cause.as_ref().is_some_and(|cause| inquiry.may_stop_short(cause)),
-            cause: cause.map(Box::new),
+            cause: cause.map(|cause| Box::new(RootCause { site: true_site(cause.site), ..cause })),
             ..Headline::default()
         }
     }
@@ -110,7 +114,7 @@ impl Digest {
     }
 
     /// Whether a call ended without this callee's answer. Where nothing says, it did if only the call failed.
-    fn gave_up_on(&self, call: &Node, callee: &Node) -> bool {
+    pub(crate) fn gave_up_on(&self, call: &Node, callee: &Node) -> bool {
         match call.failure.as_deref().map(|failure| failure.is_answered) {
             Some(Some(is_answered)) => !is_answered,
             Some(None) if !call.is(role::ANSWERED) && callee.failure.is_none() => true,

@@ -17,6 +17,7 @@ mod name;
 mod node;
 mod piece;
 mod reduce;
+mod repair;
 mod wire;
 
 use std::sync::Arc;
@@ -134,9 +135,12 @@ impl Digest {
     /// The service of a host's span with this parent, or else of any of the host's spans.
     pub fn service_under(&self, parent: u64, host: &str) -> Option<&str> {
         let children = self.nodes[node::children(&self.nodes, parent)].iter();
-        children
-            .chain(&self.nodes)
-            .find(|node| node.host.as_bytes() == host.as_bytes())
+        let is_there = |node: &&Node| node.host.as_bytes() == host.as_bytes();
+        // A stock SDK's span may have run on another machine than its agent's.
+        let stock = || children.clone().find(|child| child.is(role::ENTRY) && !child.is(role::CONSUMER));
+        (self.sharing_callees().find(|callee| callee.id == parent))
+            .or_else(|| children.clone().chain(&self.nodes).find(is_there))
+            .or_else(stock)
             .and_then(|node| str::from_utf8(node.service.as_bytes()).ok())
     }
 
@@ -148,7 +152,8 @@ impl Digest {
 
     /// Whether the site is a callee's, with its caller's span.
     pub fn is_callee(&self, site: &Site) -> bool {
-        self.nodes.iter().any(|node| node.id == site.span && node.service != site.service)
+        let mut spans = self.nodes.iter().filter(|node| node.id == site.span).peekable();
+        spans.peek().is_some() && spans.all(|node| node.service != site.service)
     }
 
     /// The pieces that are kept beside the nodes. The first is all that the digest had until then.
@@ -175,6 +180,9 @@ impl Digest {
             let is_same = repeat.id == kept.id && repeat.key() == kept.key();
             if is_same {
                 kept.absorb(std::mem::take(repeat));
+            } else if repeat.id == kept.id && kept.is_early_copy_of(repeat) {
+                std::mem::swap(kept, repeat);
+                return true;
             }
             is_same
         });

@@ -42,6 +42,7 @@ pub struct Node {
     /// Zero for a visit that has only begun.
     pub id: u64,
     pub parent: u64,
+    /// Where it ran, which for a stock SDK's span may not be the host of its agent.
     pub host: Name,
     pub service: Name,
     pub name: Name,
@@ -74,6 +75,15 @@ impl Node {
         self.roles |= other.roles;
         self.own_ns = self.own_ns.min(other.own_ns);
         self.failure = self.failure.take().max(other.failure);
+    }
+
+    /// Whether this span was exported while it was open, and `other` is a later copy.
+    pub fn is_early_copy_of(&self, other: &Self) -> bool {
+        !self.is_running()
+            && (self.id, self.parent, self.start_unix_ns) == (other.id, other.parent, other.start_unix_ns)
+            && self.duration_ns < other.duration_ns
+            && self.is(role::CLIENT) == other.is(role::CLIENT)
+            && self.shares_process_with(other)
     }
 
     pub fn is(&self, roles: u8) -> bool {

@@ -48,7 +48,7 @@ impl Ending {
         match outcome.ended_by {
             _ if outcome.has_failed() => Self::Failed,
             Some(EndedBy::Unknown) => Self::Aborted,
-            _ if flags & flag::CANCELLED != 0 => Self::Cancelled,
+            _ if flags & flag::CANCELLED != 0 || outcome.was_left_unanswered() => Self::Cancelled,
             _ => Self::Answered,
         }
     }

@@ -3,6 +3,9 @@
 //! OpenTelemetry's conventions ask an instrumentation to set the error status, and many do not. So a span's evidence
 //! is weighed in this order:
 //!
+//! Envoy sets the error status on a client span's 4xx, and the error tag wherever there was no response. Neither counts where
+//! its code or its [flags](crate::proxy) explain them.
+//!
 //! 1. The error status, a response code that blames the server, or a response that the server cut short, is a failure.
 //! 2. The status OK is a success. It ranks below the code, since Micrometer sets it on every span with no exception.
 //! 3. The tag `error=true` is a failure.
@@ -12,7 +15,9 @@
 
 use crate::ending::{ENDED_BY_KEY, EndedBy};
 use crate::grpc;
+use crate::identity::REDACTED;
 use crate::proto::{Fields, Value};
+use crate::proxy::{self, Account};
 use crate::record::EXCEPTION_EVENT;
 
 use crate::attribute::{self, field};
@@ -20,6 +25,7 @@ use crate::attribute::{self, field};
 pub const STATUS_OK: u64 = 1;
 pub const STATUS_ERROR: u64 = 2;
 pub const KIND_SERVER: u64 = 2;
+pub const KIND_CLIENT: u64 = 3;
 pub const KIND_CONSUMER: u64 = 5;
 /// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
 pub const REMOTE_PARENT: u32 = 0x300;
@@ -51,6 +57,7 @@ enum Key {
     ErrorType,
     SpringOutcome,
     EndedBy,
+    ProxyFlags,
 }
 
 impl Key {
@@ -68,6 +75,7 @@ impl Key {
             b"error.type" => Self::ErrorType,
             b"outcome" => Self::SpringOutcome,
             _ if key == ENDED_BY_KEY.as_bytes() => Self::EndedBy,
+            _ if key == proxy::FLAGS_KEY.as_bytes() => Self::ProxyFlags,
             _ => return None,
         })
     }
@@ -81,6 +89,11 @@ pub struct Outcome {
     pub grpc: Option<u16>,
     /// `None` unless its response was seen to end early.
     pub ended_by: Option<EndedBy>,
+    pub proxy: Option<Account>,
+    /// Its HTTP code is 0, which says that there was no response.
+    has_no_response: bool,
+    /// Redaction has hidden a code, and so the status says whether it failed.
+    has_hidden_code: bool,
     /// The first digit of the HTTP code that Spring's `outcome` stands for.
     spring_class: Option<u16>,
     status: u64,
@@ -118,6 +131,9 @@ impl Outcome {
         }
         outcome.is_request |= !has_parent;
         outcome.http = outcome.http.or_else(|| Some(spring_code(outcome.spring_class?, span)));
+        outcome.ended_by = outcome.ended_by.or(outcome.proxy.and_then(|account| {
+            account.ended_by.or((outcome.has_no_response && outcome.grpc.is_none()).then_some(EndedBy::Unknown))
+        }));
         outcome
     }
 
@@ -127,7 +143,12 @@ impl Outcome {
         let value = attribute::repeated(pair, field::VALUE).last().unwrap_or_default();
         let is = |word: &[u8]| attribute::text(value).eq_ignore_ascii_case(word);
         match key {
-            Key::Http => self.http = self.http.max(http_code(value)),
+            Key::Http | Key::Rpc if is(REDACTED.as_bytes()) => self.has_hidden_code = true,
+            Key::Http => match http_code(value) {
+                None => self.has_no_response |= is(b"0"),
+                code => self.http = self.http.max(code),
+            },
+            Key::ProxyFlags => self.proxy = Account::of(&attribute::text(value)),
             Key::Rpc => {
                 let codes = self.grpc.into_iter().chain(grpc_code(value));
                 self.grpc = codes.max_by_key(|&code| (grpc::blames_server(code), code));
@@ -140,13 +161,22 @@ impl Outcome {
         }
     }
 
+    /// Whether a proxy says that its client left before the response.
+    pub fn was_left_unanswered(&self) -> bool {
+        let has_left = self.proxy.is_some_and(|account| account.ended_by == Some(EndedBy::Client));
+        self.http.map_or(has_left, |code| code == proxy::CLIENT_LEFT)
+    }
+
     pub fn has_failed(&self) -> bool {
         let blames_server = self.http.is_some_and(|code| code >= 500) || self.grpc.is_some_and(grpc::blames_server);
         let was_cut = self.ended_by == Some(EndedBy::Server);
+        let blames_caller = self.http.is_some_and(|code| code >= 400) || self.grpc.is_some_and(|code| code != 0);
+        if self.proxy.is_some() && !self.has_hidden_code && (blames_caller || self.ended_by.is_some()) {
+            return blames_server || was_cut;
+        }
         if self.status == STATUS_ERROR || self.has_error_status_tag || blames_server || was_cut {
             return true;
         }
-        let blames_caller = self.http.is_some_and(|code| code >= 400) || self.grpc.is_some_and(|code| code != 0);
         let is_unanswered = self.is_request && self.http.is_none() && self.grpc.is_none();
         self.status != STATUS_OK
             && (self.has_error_tag || self.has_error_type && !blames_caller || self.has_exception && is_unanswered)

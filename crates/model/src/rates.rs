@@ -33,6 +33,11 @@ impl Histogram {
         *self.count_of(Self::bucket(duration_ns)) += 1;
     }
 
+    pub fn uncount(&mut self, duration_ns: u64) {
+        let count = self.count_of(Self::bucket(duration_ns));
+        *count = count.saturating_sub(1);
+    }
+
     #[inline]
     fn count_of(&mut self, bucket: usize) -> &mut u64 {
         if bucket.wrapping_sub(self.first.into()) >= self.counts.len() {

@@ -45,7 +45,7 @@ pub use config::{NodeConfig, Role};
 pub use http::HttpServer;
 pub use keys::{AgreedTime, Claim, Issued, Registrar, SILENT_HOLDER, own_name, split_provisional};
 pub use metrics::Metrics;
-pub use node::Node;
+pub use node::{Node, machine_name};
 pub use prometheus;
 pub use security::{Incoming, Listener, Peer, Security, bind};
 pub use stream::Stream;

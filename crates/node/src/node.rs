@@ -32,6 +32,11 @@ pub struct Node {
     ready: Arc<AtomicBool>,
 }
 
+/// The operating system's name for this machine.
+pub fn machine_name() -> String {
+    gethostname::gethostname().to_string_lossy().into()
+}
+
 impl Node {
     /// Reads the certificates and tokens, and refuses settings that would expose the node.
     pub fn new(config: &NodeConfig, role: Role) -> anyhow::Result<Self> {
@@ -61,7 +66,7 @@ impl Node {
         }
         Ok(Self {
             zone,
-            name: config.name.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
+            name: config.name.clone().unwrap_or_else(machine_name),
             cluster_key: config.cluster_key,
             security: Security::new(config.tls_dir.as_deref(), role).context("--tls-dir")?,
             metrics,

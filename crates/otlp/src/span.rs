@@ -1,9 +1,10 @@
 //! One OTLP span to its record. This is the hot path: a span that is already canonical is checked and copied.
 
-use backtrail_model::TraceId;
+use backtrail_model::outcome::{KIND_CLIENT, KIND_CONSUMER, KIND_SERVER, REMOTE_PARENT, STATUS_ERROR, has_failed};
 use backtrail_model::proto::{Fields, Value};
 use backtrail_model::record::{self, HEADER_LEN, Header, LOOSE_VISIT, flag, kind};
 use backtrail_model::schema::SPAN;
+use backtrail_model::{TraceId, proxy};
 
 use crate::canonical::{self, text_attribute};
 use crate::failure::Failure;
@@ -12,11 +13,6 @@ use crate::{json, stamp};
 /// The messages above a span: the request, `ResourceSpans` and `ScopeSpans`.
 const SPAN_DEPTH: usize = 3;
 const ATTRIBUTES: u32 = 9;
-const KIND_SERVER: u64 = 2;
-const KIND_CONSUMER: u64 = 5;
-const STATUS_ERROR: u64 = 2;
-/// The bits of `Span.flags` that say "it is known whether the parent is remote" and "it is".
-const REMOTE_PARENT: u32 = 0x300;
 
 const STALLED_KEY: &[u8] = record::STALLED_KEY.as_bytes();
 
@@ -70,8 +66,9 @@ struct Facts<'a> {
     parent: &'a [u8],
     has_links: bool,
     bad_link: bool,
-    /// It serves a request or a message from another process.
-    serves: bool,
+    kind: u64,
+    /// Of its flags, the bits of [`REMOTE_PARENT`]. They are zero if it does not say where its parent is.
+    parent_flags: u32,
     failed: bool,
     is_stalled: bool,
     stamp: Option<&'a [u8]>,
@@ -145,6 +142,19 @@ enum Change {
 }
 
 impl<'a> Facts<'a> {
+    /// Without a plug-in an inner service cannot be told from the entry, so each counts as one.
+    #[inline]
+    fn may_be_entry(&self, span: &[u8]) -> bool {
+        let is_root = self.parent.is_empty() || self.parent == [0; 8];
+        match (self.kind, self.parent_flags) {
+            _ if is_root || self.stamp == Some(stamp::LOOSE_ENTRY) => true,
+            (KIND_SERVER | KIND_CONSUMER, _) => true,
+            // It is a gateway's request or a sidecar's call, and the agent finds out which. It need not for a known sidecar's success.
+            (KIND_CLIENT, 0 | REMOTE_PARENT) if proxy::is_proxys(span) => !proxy::is_sidecars(span) || has_failed(span),
+            (_, flags) => flags == REMOTE_PARENT,
+        }
+    }
+
     /// Notes the fields between the trace ID and the attributes, as far as they are canonical. Returns what follows,
     /// and the number of the last. Each field has a test of its own here, which the processor learns to predict.
     #[inline(always)]
@@ -187,7 +197,7 @@ impl<'a> Facts<'a> {
             (2, Value::Bytes(id)) => self.id = id,
             (4, Value::Bytes(id)) => self.parent = id,
             (3 | 5 | 17, Value::Bytes(_)) | (7 | 8, Value::Fixed64(_)) => {}
-            (6, Value::Varint(kind)) => self.serves |= kind == KIND_SERVER || kind == KIND_CONSUMER,
+            (6, Value::Varint(kind)) => self.kind = kind,
             (ATTRIBUTES, Value::Bytes(attribute)) => {
                 self.is_stalled |= short_field(0x0a, attribute).is_some_and(|(key, _)| key == STALLED_KEY);
                 let Some((stamp::KEY, text)) = text_attribute(attribute) else { return Change::Rewrite };
@@ -209,7 +219,7 @@ impl<'a> Facts<'a> {
                 }
                 return if matches!(status, [] | [0x18, 1..0x80]) { Change::None } else { Change::Rewrite };
             }
-            (16, Value::Fixed32(flags)) => self.serves |= flags & REMOTE_PARENT == REMOTE_PARENT,
+            (16, Value::Fixed32(flags)) => self.parent_flags = flags & REMOTE_PARENT,
             _ => return Change::Rewrite,
         }
         match value {
@@ -276,13 +286,13 @@ fn finish(facts: &Facts, start: usize, out: &mut Vec<u8>) -> Appended {
         return unkept;
     }
     let stamp = facts.stamp.and_then(|text| stamp::append_records(text, trace, out));
-    // Without a plug-in an inner service cannot be told from the entry, so each counts as one.
-    let may_be_entry =
-        facts.serves || facts.stamp == Some(stamp::LOOSE_ENTRY) || facts.parent.is_empty() || facts.parent == [0; 8];
-    let loose = Some(if may_be_entry { flag::TOP | flag::ENTRY } else { 0 });
+    let span = &out[start + HEADER_LEN..start + len];
+    // A proxy's error status is not always a failure.
+    let failed = facts.failed && (stamp.is_some() || has_failed(span));
+    let loose = Some(if stamp.is_none() && facts.may_be_entry(span) { flag::TOP | flag::ENTRY } else { 0 });
     match stamp.map_or(loose, |stamp| stamp.span_flags) {
         Some(role) => {
-            let flags = role | flag::AUTOMATIC | flag::REPEATABLE | if facts.failed { flag::FAILED } else { 0 };
+            let flags = role | flag::AUTOMATIC | flag::REPEATABLE | if failed { flag::FAILED } else { 0 };
             let flags = flags | if facts.has_links { flag::LINKS } else { 0 };
             let flags = flags | if facts.is_stalled && role == 0 { flag::STALLED } else { 0 };
             let header = Header { trace, visit: stamp.map_or(LOOSE_VISIT, |stamp| stamp.visit), source: 0, flags };

@@ -182,7 +182,7 @@ pub(crate) fn of_outcome(span: &[u8], each: &mut impl FnMut(Term<'_>)) {
 }
 
 pub fn of_source(source: &Source, each: &mut impl FnMut(Term<'_>)) {
-    each(Term::Host(source.host.as_bytes()));
+    source.other_machine().into_iter().chain([&*source.host]).for_each(|host| each(Term::Host(host.as_bytes())));
     of_service(&source.service, each);
     of_attributes(&source.resource, 1, each);
     of_attributes(&source.scope, 3, each);

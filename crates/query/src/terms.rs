@@ -110,7 +110,8 @@ impl Terms {
     }
 
     fn wants_source(&self, source: &Source) -> bool {
-        self.wants_service(&source.service) && is_wanted(&self.host, &source.host)
+        let is_elsewhere = || source.other_machine() == self.host.as_deref();
+        self.wants_service(&source.service) && (is_wanted(&self.host, &source.host) || is_elsewhere())
     }
 
     /// Whether the request, its cause or a gap is at the place, which may then have no span.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use backtrail_model::identity::REDACTED;
 use backtrail_model::proto::SpanHead;
-use backtrail_model::{Text, grpc};
+use backtrail_model::{Text, grpc, proxy};
 
 use crate::Redactor;
 use crate::attribute::{self, field};
@@ -52,7 +52,7 @@ pub fn failure(span: &[u8], redactor: &Redactor) -> Option<Text> {
 /// The most specific of the exception's type, `error.type`, the protocol's code and the message.
 fn label(span: &[u8], redactor: &Redactor) -> Text {
     // A gRPC call fails inside an HTTP 200, and a code that means success explains nothing.
-    let Outcome { http, grpc, .. } = Outcome::scan(span);
+    let Outcome { http, grpc, ended_by, .. } = Outcome::scan(span);
     let codes = [(GRPC, grpc.filter(|&code| code != 0)), (HTTP, http.filter(|&code| code >= 400))];
     let code = codes.into_iter().find_map(|(protocol, code)| Some(Text::from(format!("{protocol} {}", code?))));
     // Where nothing else is known, the conventions put the code itself or `_OTHER` in `error.type`.
@@ -68,7 +68,11 @@ fn label(span: &[u8], redactor: &Redactor) -> Text {
     // The message of an error that has no type of its own says more than a code that any error gives.
     let is_code_vague = vague.is_some() && grpc.is_none_or(|code| code == 0 || code == GRPC_UNKNOWN);
     let message = Some(message_label(span, redactor)).filter(|label| !label.is_empty());
-    if is_code_vague { message.or(code) } else { code.or(message) }.or(vague).unwrap_or_default()
+    let flags = || {
+        let flags = shown(span, field::SPAN_ATTRIBUTES, proxy::FLAGS_KEY).filter(|_| ended_by.is_some())?;
+        Some(shortened(&[b"Envoy ", &*flags].concat(), MAX_LABEL_LEN))
+    };
+    if is_code_vague { message.or(code) } else { code.or(message) }.or(vague).or_else(flags).unwrap_or_default()
 }
 
 fn is_shown(text: &[u8]) -> bool {

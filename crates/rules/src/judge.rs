@@ -11,6 +11,7 @@ use backtrail_model::{Cause, Class, ClusterKey, RuleTag, Source, Text, Threshold
 
 use crate::file::BuiltIn;
 use crate::plain_names::PlainNames;
+use crate::replays::Replays;
 use crate::request::decides_outcome;
 use crate::source_redactors::SourceRedactors;
 use crate::timings::{Suspect, Timings};
@@ -42,6 +43,7 @@ pub struct Judge {
     /// The labels, names and messages of spans for which the Rust SDK has fired, until its trigger follows. The number keeps their order.
     labels: BTreeMap<(TraceId, u64), (Text, Text, Vec<u8>)>,
     labels_made: u64,
+    replays: Replays,
     plain_names: PlainNames,
     source_redactors: SourceRedactors,
 }
@@ -57,6 +59,7 @@ impl Judge {
             recent: vec![None; RECENT_TRACES],
             labels: BTreeMap::new(),
             labels_made: 0,
+            replays: Replays::default(),
             plain_names: PlainNames::default(),
             source_redactors: SourceRedactors::default(),
         };
@@ -183,8 +186,16 @@ impl Judge {
         redactor.and_then(name).inspect(|name| self.plain_names.note(name, true)).is_some()
     }
 
-    /// Looks at one span record, and returns the trigger of the highest class that it fires.
+    /// Looks at one span record, and returns the trigger of the highest class that it fires. An exporter's repeat fires nothing.
     pub fn span(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
+        self.each_copy(header, span, source, now_ms).filter(|(_, cause)| {
+            header.flags & flag::REPEATABLE == 0
+                || self.replays.is_new(header.trace, &source.service, &SpanHead::scan_timing(span), &cause.rule)
+        })
+    }
+
+    #[inline]
+    fn each_copy(&mut self, header: &Header, span: &[u8], source: &Source, now_ms: u64) -> Option<(Class, Cause)> {
         let head = LazyCell::new(|| SpanHead::scan(span));
         if header.flags & flag::TOP != 0 && self.rules.redact.is_wary {
             let redactor = self.source_redactors.get(&self.rules.redact, source);

@@ -23,6 +23,7 @@ mod plain_names;
 mod push;
 mod recent;
 mod redact;
+mod replays;
 mod request;
 mod routine;
 mod source_redactors;

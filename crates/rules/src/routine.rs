@@ -14,6 +14,8 @@ const HEALTH_SEGMENTS: [&str; 4] = ["health", "healthz", "healthcheck", "grpc.he
 const HEALTH_CHECKS: [&str; 6] = ["live", "liveness", "ready", "readiness", "startup", "Check"];
 /// These are ordinary words, so they count only as the whole path.
 const PROBE_PATHS: [&str; 7] = ["/livez", "/readyz", "/live", "/ready", "/ping", "/-/healthy", "/-/ready"];
+/// Istio moves a pod's probes under this path.
+const ISTIO_PROBES: &str = "/app-health/";
 const PROBE_AGENTS: [&str; 5] = ["kube-probe/", "ELB-HealthChecker/", "GoogleHC/", "Envoy/HC", "Consul Health Check"];
 pub(crate) const KIND_INTERNAL: u8 = 1;
 
@@ -21,18 +23,24 @@ pub(crate) const KIND_INTERNAL: u8 = 1;
 pub fn is_prompt_probe(span: &[u8], head: &SpanHead<'_>) -> bool {
     let text = |key| attribute::find(span, field::SPAN_ATTRIBUTES, key).map(attribute::text);
     let named_path = head.name.rsplit(|&byte| byte == b' ').next().unwrap_or_default();
-    let mut paths = ["url.path", "http.target"].into_iter().filter_map(text).chain([named_path.into()]);
-    let mut agents = ["user_agent.original", "http.user_agent"].into_iter().filter_map(text);
+    let mut paths =
+        ["url.path", "http.target", "url.full", "http.url"].into_iter().filter_map(text).chain([named_path.into()]);
+    let mut agents = ["user_agent.original", "http.user_agent", "user_agent"].into_iter().filter_map(text);
     head.duration_ns() < Some(SLOW_PROBE_NS)
         && (paths.any(|path| str::from_utf8(&path).is_ok_and(is_probe_path))
             || agents.any(|agent| PROBE_AGENTS.iter().any(|known| agent.starts_with(known.as_bytes()))))
 }
 
-fn is_probe_path(path: &str) -> bool {
+/// Takes a path or a whole URL.
+fn is_probe_path(target: &str) -> bool {
+    let target = target.split('?').next().unwrap_or_default();
+    let path = target.split_once("://").map_or(target, |(_, rest)| rest.find('/').map_or("", |start| &rest[start..]));
     let path = path.trim_end_matches('/');
     let mut segments = path.rsplit('/').peekable();
     segments.next_if(|last| HEALTH_CHECKS.contains(last));
-    PROBE_PATHS.contains(&path) || segments.next().is_some_and(|segment| HEALTH_SEGMENTS.contains(&segment))
+    PROBE_PATHS.contains(&path)
+        || path.starts_with(ISTIO_PROBES)
+        || segments.next().is_some_and(|segment| HEALTH_SEGMENTS.contains(&segment))
 }
 
 /// Whether the span shows that its visit has begun to respond, so that a request that stays open is a stream and has

@@ -86,6 +86,12 @@ fn a_health_probe_is_slow_only_if_it_also_takes_a_tenth_of_a_second() {
         ("grpc.health.v1.Health/Check", Vec::new(), true),
         ("GET", text("url.path", "/readyz"), true),
         ("GET /", text("user_agent.original", "kube-probe/1.33"), true),
+        ("ingress", text("user_agent", "kube-probe/1.33"), true),
+        ("ingress", text("http.url", "http://10.4.0.7:8080/healthz?verbose=1"), true),
+        ("ingress", text("http.url", "http://10.4.0.7:15020/app-health/rates/readyz"), true),
+        ("/", text("http.target", "/ready?full=1"), true),
+        ("ingress", text("http.url", "http://health"), false),
+        ("ingress", text("http.url", "http://shop/quote?next=/healthz"), false),
         ("GET /orders/{id}/ready", Vec::new(), false),
         ("GET /health/claims", Vec::new(), false),
     ] {

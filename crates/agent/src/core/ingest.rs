@@ -10,6 +10,7 @@ use backtrail_ring::Fired;
 use backtrail_span::inline;
 
 use super::recent_calls::Call;
+use super::relays::Relays;
 use super::templates::{FeedTemplates, templated};
 use super::{Agent, Batch, Feed, Now, related};
 use crate::pool::log::{Numbers, Surroundings};
@@ -133,7 +134,7 @@ impl Agent {
         for Rejected { header, outline } in spans {
             self.totals.dropped_records = self.totals.dropped_records.saturating_add(1);
             self.note_refused(now, &[header.trace]);
-            self.judge_left_out(header, outline, source);
+            self.judge_at_once(header, outline, source);
         }
     }
 
@@ -161,18 +162,18 @@ impl Agent {
             let Some(source) = batch.sources.get(place).filter(|_| numbers[place].is_none()) else { continue };
             let mut decoded = Vec::new();
             match body {
-                Body::Span(span) => self.judge_left_out(&header, span, source),
+                Body::Span(span) => self.judge_at_once(&header, span, source),
                 Body::Templated { template, values }
                     if inline::decode(batch.templates, template, values, &mut decoded).is_ok() =>
                 {
-                    self.judge_left_out(&header, &decoded, source);
+                    self.judge_at_once(&header, &decoded, source);
                 }
                 _ => {}
             }
         }
     }
 
-    fn judge_left_out(&mut self, header: &Header, span: &[u8], source: &Source) {
+    pub(super) fn judge_at_once(&mut self, header: &Header, span: &[u8], source: &Source) {
         if let Some((class, cause)) = self.judge.span(header, span, source, self.now.ms) {
             self.fire(header.trace, class, self.now.unix_us, cause, &self.judge.redactor().message_for_label(span));
         }
@@ -247,7 +248,13 @@ impl Agent {
                         self.visits.note_span(&header, process, now_ms);
                     }
                     let mut flags = header.flags;
-                    if flags & flag::TOP != 0 {
+                    if let Body::Span(span) = body
+                        && Relays::wants(&header, span)
+                    {
+                        let held = self.sources.get(source).expect("the source was just translated");
+                        self.relays.hold(Header { source, ..header }, span, held, now_ms);
+                        flags = 0;
+                    } else if flags & flag::TOP != 0 {
                         flags |= self.count_request(&header, body, source, templates.templates);
                     }
                     let span = match body {

@@ -31,6 +31,7 @@ mod recent_calls;
 mod recent_requests;
 mod refused_triggers;
 mod related;
+mod relays;
 mod releases;
 mod renewal;
 mod report;
@@ -199,6 +200,7 @@ pub struct Agent {
     losses: losses::Losses,
     judge: Judge,
     rates: rates::Rates,
+    relays: relays::Relays,
     searches: pool_search::PoolSearches,
     /// Requests since then may have been waiting for a threshold in a judge that has forgotten them.
     lost_waiting_ms: Option<u64>,
@@ -271,6 +273,7 @@ impl Agent {
             reports: Reports::new(now.ms),
             judge: Judge::new(key),
             rates: rates::Rates::new(settings.fresh_epoch.0 ^ now.ms.rotate_left(32), now),
+            relays: Default::default(),
             searches: Default::default(),
             lost_waiting_ms: None,
             refused_triggers: Default::default(),
@@ -308,6 +311,10 @@ impl Agent {
     /// An agent that lacks this version cannot take the pool over.
     pub fn pool_version(&self) -> Version {
         self.pool.journal.version()
+    }
+
+    pub fn own_name(&self) -> &str {
+        backtrail_node::own_name(&self.settings.name)
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -398,6 +405,7 @@ impl Agent {
             self.sweep();
         }
         self.recall_waiting();
+        self.settle_relays();
         self.check_silence();
         self.announce();
         self.review_losses();
@@ -420,7 +428,7 @@ impl Agent {
         let timers = [self.pins.deadline_ms(), self.links.deadline_ms(self.now.ms), self.report_deadline_ms()];
         timers
             .into_iter()
-            .chain([self.losses.due_ms, self.searches.due_ms(), self.notes_deadline_ms()])
+            .chain([self.losses.due_ms, self.searches.due_ms(), self.notes_deadline_ms(), self.relays_deadline_ms()])
             .flatten()
             .fold(self.sweep_ms, u64::min)
     }

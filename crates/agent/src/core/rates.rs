@@ -3,7 +3,7 @@
 //! A request counts in the interval in which its own span reaches the agent, or in which its process dies. The counts are only in
 //! memory, so a report says whether it is whole. See journal/true-rates.md.
 
-mod marked_callers;
+mod copies;
 mod polls;
 
 use std::collections::{HashSet, VecDeque};
@@ -13,12 +13,13 @@ use backtrail_model::outcome::{KIND_CONSUMER, KIND_SERVER};
 use backtrail_model::proto::SpanHead;
 use backtrail_model::rates::{INTERVAL_MS, KEPT_REPORTS, MOST_OPERATIONS, RateReport, RateRow, ReportId};
 use backtrail_model::record::{Body, Header, LOOSE_VISIT, flag};
+use backtrail_model::trail::is_marked;
 use backtrail_model::{OperationKey, Text};
 use backtrail_rules::{Role, is_nested, is_status_key, only_receives, record_has_failed};
 use backtrail_span::{Template, inline, timing};
 use backtrail_wire::inquiry::HostAnswer;
+use copies::{Copies, Counted};
 use foldhash::fast::FixedState;
-use marked_callers::MarkedCallers;
 use polls::Polls;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,8 +30,6 @@ const MOST_ROWS: usize = 2048;
 /// Past this many, all shortcuts are forgotten.
 const MOST_SHORTCUTS: usize = 8192;
 const REPORTS_AT_ONCE: usize = 3;
-/// An exporter's repeat is noticed among at least this many of the last requests.
-const REMEMBERED: usize = 28_000;
 /// An agent that closes an interval this late was not running, and counts some of its requests in a later one.
 const STALL_MS: u64 = 3_000;
 /// A delayed question makes the store's clock seem behind, so the most advanced reading holds for this long.
@@ -60,11 +59,9 @@ pub struct Rates {
     /// By a source's generation, whether the request is an entry, and the hash of a template or a name.
     shortcuts: Map<(u32, bool, u64), Shortcut>,
     closed: VecDeque<Arc<RateReport>>,
-    /// Hashes of the requests that came through OTLP: the latest, and those before.
-    exported: [HashSet<u64, FixedState>; 2],
+    copies: Copies,
     recent: RecentRequests,
     polls: Polls,
-    callers: MarkedCallers,
     /// By the place of a row of entries, that of the row for its doubtful ones.
     doubtful_places: Map<usize, usize>,
     decoded: Vec<u8>,
@@ -136,15 +133,6 @@ impl Rates {
         self.open.is_whole = false;
     }
 
-    fn is_repeat(&mut self, hash: u64) -> bool {
-        let [latest, earlier] = &mut self.exported;
-        if latest.len() == REMEMBERED {
-            std::mem::swap(latest, earlier);
-            latest.clear();
-        }
-        earlier.contains(&hash) || !latest.insert(hash)
-    }
-
     /// `None` if even the service's row for other operations finds no room.
     fn row(&mut self, service: Text, operation: OperationKey, is_entry: bool) -> Option<usize> {
         let rows = &mut self.open.rows;
@@ -181,10 +169,12 @@ impl Rates {
         is_nested: bool,
         has_failed: bool,
     ) {
-        let may_repeat = header.flags & flag::REPEATABLE != 0;
         let Some(row) = row else { return };
-        if may_repeat && self.is_repeat(header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32))) {
-            return;
+        let duration_ns = head.duration_ns().filter(|&ns| ns <= LONGEST_NS);
+        let copy = (header.flags & flag::REPEATABLE != 0)
+            .then(|| header.trace.spread(head.id ^ head.start_unix_ns.rotate_left(32)));
+        if let Some(counted) = copy.and_then(|hash| self.copies.get(hash)) {
+            return counted.update(&mut self.open, row, duration_ns, has_failed);
         }
         if u64::from(head.kind) == KIND_CONSUMER {
             self.polls.note(header.trace, head, row, &self.open.rows[row]);
@@ -192,13 +182,16 @@ impl Rates {
         let news = self.recent.note(header, head, is_nested, has_failed);
         let is_request = news.is_request && matches!(role, Role::Request { .. });
         let lacks_trail = is_request && role.enters_fleet() == Some(true) && header.visit != LOOSE_VISIT;
-        let is_doubtful = lacks_trail && self.callers.may_be_inside(header.trace, head.parent);
-        let row = if is_doubtful { self.doubtful_row(row) } else { row };
+        // Backtrail made its caller's span, so a proxy has stripped its trail, or it comes from another fleet.
+        let row = if lacks_trail && is_marked(head.parent) { self.doubtful_row(row) } else { row };
+        if let Some(hash) = copy {
+            self.copies.note(hash, Counted::new(&self.open, is_request.then_some(row), duration_ns, has_failed));
+        }
         let requests = &mut self.open.rows[row].requests;
         requests.failed += u64::from(news.is_failure);
         if is_request {
             requests.count += 1;
-            head.duration_ns().filter(|&ns| ns <= LONGEST_NS).into_iter().for_each(|ns| requests.durations.count(ns));
+            duration_ns.into_iter().for_each(|ns| requests.durations.count(ns));
         }
     }
 }

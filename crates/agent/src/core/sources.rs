@@ -214,7 +214,7 @@ impl Sources {
 
 impl Agent {
     pub fn set_rules(&mut self, rules: Rules) {
-        self.lost_waiting_ms = self.lost_waiting_ms.or(self.judge.timings.waiting_since_ms());
+        self.lost_waiting_ms = self.waiting_since_ms();
         self.judge.set_rules(rules.with_key(self.settings.key));
         // What is redacted may have changed.
         self.links.iter_mut().for_each(|link| link.sources_sent.clear());

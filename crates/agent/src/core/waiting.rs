@@ -1,4 +1,4 @@
-//! Requests that wait for their slow threshold. They wait in memory, and the pool has them too. So the journal holds only
+//! Requests that wait for their slow threshold, or [for their parent](super::relays). They wait in memory, and the pool has them too. So the journal holds only
 //! the time of the oldest, and after a restart or a change of rules they are read from the pool again.
 
 use backtrail_model::Class;
@@ -6,17 +6,26 @@ use backtrail_model::record::Record;
 use backtrail_rules::Judge;
 
 use super::Agent;
+use super::relays::Relays;
 use super::templates::span_of;
 
 impl Agent {
-    /// Whether a coordinator may be about to say that a request was slow. Until then it has no pin to keep a leaving host.
+    /// Whether a request may be about to turn out slow, or to be a gateway's. Until then it has no pin to keep a leaving host.
     pub fn awaits_thresholds(&self) -> bool {
-        self.links.iter().any(|link| link.up) && self.judge.timings.awaits_thresholds()
+        self.links.iter().any(|link| link.up)
+            && (self.judge.timings.awaits_thresholds() || self.relays.since_ms().is_some())
+    }
+
+    pub(super) fn waiting_since_ms(&self) -> Option<u64> {
+        [self.lost_waiting_ms, self.judge.timings.waiting_since_ms(), self.relays.since_ms()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Call it before each commit.
     pub(super) fn save_waiting(&mut self) {
-        let since_ms = self.lost_waiting_ms.or(self.judge.timings.waiting_since_ms());
+        let since_ms = self.waiting_since_ms();
         self.changes.any |= std::mem::replace(&mut self.totals.waiting_since_ms, since_ms) != since_ms;
     }
 
@@ -24,14 +33,18 @@ impl Agent {
     pub(super) fn recall_waiting(&mut self) {
         let Some(since_ms) = self.lost_waiting_ms.take() else { return };
         self.judge.timings.forget_waiting();
-        let (pool, mut requests) = (&mut self.pool, Vec::new());
+        let (pool, mut requests, mut relays) = (&mut self.pool, Vec::new(), Vec::new());
         pool.log.scan(&pool.memory, since_ms..=u64::MAX, |Record { header, body }, came_ms| {
             if Judge::is_request(header.flags)
                 && let Some(held) = self.sources.named(header.source, came_ms)
                 && let Some(span) = span_of(&self.templates, body)
-                && let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms.max(since_ms))
             {
-                requests.push((header.trace, cause));
+                let came_ms = came_ms.max(since_ms);
+                if Relays::wants(&header, &span) {
+                    relays.push((header, span.into_owned(), held, came_ms));
+                } else if let Some(cause) = self.judge.judge_again(&header, &span, &held.source, came_ms) {
+                    requests.push((header.trace, cause));
+                }
             }
         });
         // Requests of operations that had a threshold lie among the others, and have fired already.
@@ -39,7 +52,10 @@ impl Agent {
         let has_fired = |trace| self.is_pinned(trace) || self.ending(self.settings.key.hash(trace)).is_some();
         timings.forget_waiting_of(has_fired);
         requests.retain(|&(trace, _)| !has_fired(trace));
-        self.judge.timings = timings;
+        relays.retain(|(header, ..)| !has_fired(header.trace));
+        relays.sort_by_key(|&(.., came_ms)| came_ms);
+        (self.judge.timings, self.relays) = (timings, Relays::default());
+        relays.into_iter().for_each(|(header, span, held, came_ms)| self.relays.hold(header, &span, held, came_ms));
         requests.into_iter().for_each(|(trace, cause)| self.fire(trace, Class::Slow, self.now.unix_us, cause, b""));
     }
 }

@@ -58,7 +58,8 @@ impl Host {
     ) -> Self {
         agent.set_tier(tier_file.saved.clone());
         mesh.set_tier(agent.tier());
-        let (codec, sender, warned) = (Codec::default(), Sender::default(), (agent.status(), 0));
+        let sender = Sender::on_machine(vec![backtrail_node::machine_name().into(), agent.own_name().into()]);
+        let (codec, warned) = (Codec::default(), (agent.status(), 0));
         Self {
             told: Told::new(agent.transaction(), agent.counts().sequence),
             agent,

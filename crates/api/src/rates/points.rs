@@ -122,11 +122,12 @@ impl Selection {
 
     fn point(&self, folder: &Folder, times: Range<u64>, slices: &[(Period, u64)]) -> Value {
         let (mut sum, mut coverage, mut unattributed) = (Requests::default(), Coverage::default(), 0u64);
+        let mut marked = 0u64;
         for slice in slices.iter().filter_map(|&(period, _)| folder.read(period, |part| self.wants(part))) {
             coverage.add(&slice.coverage);
             for (part, (&key, operation)) in slice.services.iter().flat_map(|(part, all)| repeat(part).zip(all)) {
                 if part == DOUBTFUL_ENTRIES {
-                    unattributed = unattributed.saturating_add(operation.requests.count);
+                    marked = marked.saturating_add(operation.requests.count);
                 } else if self.operation.is_none_or(|wanted| wanted == key) {
                     sum.add(&operation.requests);
                 } else if key == OperationKey::OTHERS {
@@ -136,14 +137,21 @@ impl Selection {
         }
         let is_one_place = self.service.is_some() || self.operation.is_some();
         let is_covered = coverage.counted_ms >= times.end - times.start && coverage.unreported.count == 0;
+        let is_complete = is_covered && unattributed == 0 && is_chance(marked, sum.count);
         json!({
             "time": time_us(times.start.saturating_mul(1000)), "requests": sum.count, "failed": sum.failed,
             "p50_ns": sum.durations.quantile_ns(0.5), "p99_ns": sum.durations.quantile_ns(0.99),
-            "slow_ns": sum.slow_ns.filter(|_| is_one_place), "complete": is_covered && unattributed == 0,
-            "counted_ns": coverage.counted_ms.saturating_mul(MS), "unattributed": unattributed,
+            "slow_ns": sum.slow_ns.filter(|_| is_one_place), "complete": is_complete,
+            "counted_ns": coverage.counted_ms.saturating_mul(MS), "unattributed": unattributed.saturating_add(marked),
             "unreported_count": coverage.unreported.count, "unreported_hosts": coverage.unreported.names,
         })
     }
+}
+
+/// Whether so many entries could have a marked parent by chance, beside the others. One outside parent in 65,536 has the mark.
+fn is_chance(marked: u64, others: u64) -> bool {
+    let expected = others as f64 / 65_536.0;
+    marked as f64 <= expected + 4.0 * expected.sqrt()
 }
 
 /// The fewest slices that hold all the reports of some coarse periods.

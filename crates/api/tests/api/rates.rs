@@ -162,3 +162,17 @@ async fn requests_that_may_be_calls_from_inside_leave_the_fleets_sum_incomplete(
     let point = &node.ok(&format!("/api/v1/rates?start=7d&{}", through(0))).await["points"][0];
     assert_eq!(json!([point["requests"], point["unattributed"], point["complete"]]), json!([15, 5, false]));
 }
+
+#[tokio::test]
+async fn as_many_marked_parents_as_chance_gives_leave_the_fleets_sum_complete() {
+    for (marked, is_complete) in [(11, true), (40, false)] {
+        let (node, mut slice) = (Node::start().await, slice(0, 2));
+        for (part, count) in [(ENTRIES, 750_000), (DOUBTFUL_ENTRIES, marked)] {
+            slice.operation(&part.into(), backtrail_model::OperationKey::OTHERS).1.requests.count = count;
+        }
+        offer(&node, vec![vec![slice]]);
+        until_counted(&node, &through(0), json!([20])).await;
+        let point = &node.ok(&format!("/api/v1/rates?start=7d&{}", through(0))).await["points"][0];
+        assert_eq!(json!([point["unattributed"], point["complete"]]), json!([marked, is_complete]));
+    }
+}

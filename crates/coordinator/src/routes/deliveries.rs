@@ -4,7 +4,7 @@ use backtrail_model::HostId;
 use backtrail_proof::{Facts, Target, Visit, VisitId};
 use smallvec::SmallVec;
 
-use super::stock_calls::StockCall;
+use super::stock_calls::{SharedIds, StockCall};
 
 type Few<T> = SmallVec<[T; 24]>;
 
@@ -63,8 +63,13 @@ pub(super) fn each(facts: &Facts, stock_calls: &[StockCall], wants_direct: bool,
             take(delivery);
         }
     };
-    let receivers = receivers(facts);
+    let (receivers, shared) = (receivers(facts), SharedIds::of(facts));
     for siblings in calls(facts, stock_calls).chunk_by(|a, b| a.span == b.span) {
+        let Call { span, caller: (caller, _), .. } = siblings[0];
+        if let Some(host) = shared.callee(span, caller) {
+            give(siblings, &[Receiver { parent_span: span, number: None, host, id: span }]);
+            continue;
+        }
         let children = run_of(&receivers, siblings[0].span, |it| it.parent_span);
         let with_number = |number| run_of(children, number, |it| it.number);
         let is_told_apart = |call: &Call<'_>| call.number.is_some() && !with_number(call.number).is_empty();

@@ -4,7 +4,7 @@ use backtrail_model::open_calls::OpenCall;
 use backtrail_model::proto::{SpanHead, repeated};
 use backtrail_model::record::LOOSE_VISIT;
 use backtrail_model::{HostId, Text};
-use backtrail_proof::{Target, VisitId};
+use backtrail_proof::{Facts, Target, VisitId};
 use backtrail_rules::{Callee, Redactor};
 
 use super::Sighting;
@@ -20,6 +20,25 @@ pub(super) struct StockCall {
     /// The span's host and parent.
     pub caller: (HostId, u64),
     pub target: Target,
+}
+
+/// The ID, the hash and the host of each stock span, sorted. In Zipkin's model a callee's span has the ID of its call's.
+pub(super) struct SharedIds(Vec<(u64, u64, HostId)>);
+
+impl SharedIds {
+    pub fn of(facts: &Facts) -> Self {
+        let mut spans = Vec::from_iter(facts.loose().map(|mark| (mark.span, mark.hash, mark.visit.host)));
+        spans.sort_unstable();
+        Self(spans)
+    }
+
+    /// The host of another span with the ID of this call.
+    pub fn callee(&self, call: u64, caller: HostId) -> Option<HostId> {
+        let from_first = &self.0[self.0.partition_point(|it| it.0 < call)..];
+        let spans = &from_first[..from_first.partition_point(|it| it.0 == call)];
+        let hosts = spans.iter().map(|it| it.2);
+        hosts.max_by_key(|&host| host != caller).filter(|_| spans[0].1 != spans[spans.len() - 1].1)
+    }
 }
 
 /// Those among the seal's own spans, sorted by span. `None` if the trace has stock spans that nothing has checked.
@@ -53,8 +72,10 @@ pub(super) fn of(trace: &Sighting<'_>) -> Option<Vec<StockCall>> {
 /// The stock calls that an earlier revision left open, and that are still so. Their spans are in the store.
 pub(super) fn still_open(trace: &Sighting<'_>, fresh: &[StockCall]) -> Vec<OpenCall> {
     let facts = trace.facts;
+    let shared = std::cell::LazyCell::new(|| SharedIds::of(facts));
     let has_child = |span| {
-        facts.loose().any(|mark| mark.parent_span == span)
+        shared.callee(span, HostId(0)).is_some()
+            || facts.loose().any(|mark| mark.parent_span == span)
             || facts.visits.iter().any(|visit| visit.begin.is_some_and(|begin| begin.parent_span == span))
     };
     let is_still_open = |call: &&OpenCall| match call.span {

@@ -347,6 +347,12 @@ impl Collection {
         let blames_callee =
             headline.cause.as_ref().is_some_and(|it| it.basis == Basis::Missing || digest.is_callee(&it.site));
         self.triggers.disown_baseline_if(|| digest.has_failed_entry());
+        let facts = &self.evidence.facts;
+        if self.base.as_ref().is_some_and(|base| {
+            facts.loose().next().is_some() && facts.spans() + base.unread_spans == base.headline.spans
+        }) {
+            self.triggers.date_replays();
+        }
         let head = Head {
             first: self.triggers.first.expect("hosts are asked only once the trace is known to be flagged"),
             bytes: self.bytes(),

@@ -49,6 +49,9 @@ pub(crate) struct Triggers {
     pub links: BTreeSet<(HostId, TraceId)>,
 }
 
+/// The built-in rules that only a request's span fires.
+const SPAN_RULES: [&str; 4] = ["failed", "aborted", "cancelled", "slow"];
+
 fn is_own(note: &TriggerNote) -> bool {
     note.cause.related_to.is_none() && (note.class > Class::Slow || !note.cause.rule.is_empty())
 }
@@ -104,6 +107,17 @@ impl Triggers {
     pub(super) fn disown_baseline_if(&mut self, has_failed: impl Fn() -> bool) {
         for note in self.notes.iter_mut().filter(|note| note.cause.is_baseline() && has_failed()) {
             note.cause.error = Text::const_new("the request failed");
+        }
+    }
+
+    /// For a revision that adds no span to a stock SDK's. A span's trigger that repeats a stored one is then of a span that was
+    /// exported again, to another agent or after a restart, so it gets the time of the first.
+    pub(super) fn date_replays(&mut self) {
+        let (stored, fresh) = self.notes.split_at_mut(self.stored);
+        let names =
+            |note: &TriggerNote| [&note.cause.rule, &note.cause.service, &note.cause.operation].map(Text::clone);
+        for note in fresh.iter_mut().filter(|note| SPAN_RULES.contains(&&*note.cause.rule)) {
+            note.unix_us = stored.iter().find(|first| names(first) == names(note)).unwrap_or(note).unix_us;
         }
     }
 

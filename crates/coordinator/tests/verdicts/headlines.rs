@@ -155,3 +155,23 @@ fn a_traces_last_revision_does_not_call_its_count_of_triggers_exact() {
     rig.revise(0, 7100);
     assert_eq!((rig.hosts[0].released.last(), counted(&rig)), (Some(&Outcome::Closed), (1, false)));
 }
+
+#[test]
+fn a_span_that_fires_again_keeps_its_time_and_a_new_one_has_its_own() {
+    let mut rig = Rig::new(2);
+    let fire_at = |rig: &mut Rig, unix_us| {
+        let id = TriggerId { host: HostId::of("host-0"), epoch: rig.hosts[0].info.epoch, sequence: unix_us };
+        let (trigger, cause) = (
+            Trigger { id, class: Class::Error, kind: 0, unix_us, rule: Default::default() },
+            Cause { rule: "failed".into(), ..Cause::default() },
+        );
+        rig.offer(0, OfferReason::Fired { trigger, cause, repeats: 0 });
+        rig.run(8000);
+        Vec::from_iter(rig.revisions.last().expect("the trace is stored").1.triggers.iter().map(|note| note.unix_us))
+    };
+    rig.loose_span(0, 0, 10);
+    assert_eq!(fire_at(&mut rig, 1), [1]);
+    assert_eq!(fire_at(&mut rig, 2), [1, 1]);
+    rig.loose_span(0, 0, 10);
+    assert_eq!(fire_at(&mut rig, 3), [1, 1, 3]);
+}

@@ -130,6 +130,28 @@ fn a_stock_sdks_client_span_is_a_call_in_later_revisions_too() {
     assert_eq!(doubt(&rig), "near, service-2 on host-6");
 }
 
+#[test]
+fn a_span_with_the_id_of_a_stock_call_is_its_receiver() {
+    for (spans, is_open) in [(&[(1, 3)][..], true), (&[(1, 3), (2, 2)], false), (&[(1, 3), (1, 2)], false)] {
+        let mut rig = Rig::new(3);
+        rig.describe(1, |info| info.uncounted = true);
+        request(&mut rig, |rig, entry| {
+            for &(host, kind) in spans {
+                let (mut span, mut record) = (Vec::new(), Vec::new());
+                write_field(&mut span, 2, Value::Bytes(&1000_u64.to_be_bytes()));
+                write_field(&mut span, 4, Value::Bytes(&entry.to_be_bytes()));
+                write_field(&mut span, 5, Value::Bytes(b"charge"));
+                write_field(&mut span, 6, Value::Varint(kind));
+                let header = Header { trace: rig.trace, visit: LOOSE_VISIT, source: 0, flags: 0 };
+                Record { header, body: Body::Span(&span) }.append_to(&mut record);
+                rig.append(host, &record);
+            }
+        });
+        let open_calls = &rig.revisions.last().expect("a revision").1.headline.open_calls;
+        assert_eq!(open_calls.iter().any(|call| call.span == 1000), is_open, "{spans:?}");
+    }
+}
+
 /// The doubts of five calls with no receiver, which are the first that a new coordinator sees.
 fn after_a_restart(fault: impl FnOnce(&mut Rig)) -> [String; 5] {
     let mut rig = Rig::new(6);

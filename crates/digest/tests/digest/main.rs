@@ -3,6 +3,7 @@
 mod blame;
 mod large;
 mod plain;
+mod proxies;
 mod trace;
 
 use backtrail_digest::{Builder, Clocks, Digest};

@@ -106,6 +106,11 @@ impl Tree {
         self
     }
 
+    pub fn with_id(mut self, id: u64) -> Self {
+        self.span.span_id = id.to_be_bytes().into();
+        self
+    }
+
     /// Its host's records do not arrive.
     pub fn lost(self) -> Self {
         Self { is_lost: true, ..self }

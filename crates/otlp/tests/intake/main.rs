@@ -5,5 +5,6 @@ mod connections;
 mod fidelity;
 mod harness;
 mod protocol;
+mod proxies;
 mod stamps;
 mod tokens;

@@ -111,6 +111,13 @@ pub struct Sender {
 }
 
 impl Sender {
+    /// For an agent whose machine goes by these names too.
+    pub fn on_machine(own_names: Vec<backtrail_model::Text>) -> Self {
+        let mut sender = Self::default();
+        sender.digests.own_names = own_names;
+        sender
+    }
+
     /// Empties `messages` into frames at the end of `out`.
     pub fn encode(
         &mut self,

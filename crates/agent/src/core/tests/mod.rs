@@ -19,6 +19,7 @@ mod ranks;
 mod rates;
 mod redaction;
 mod related;
+mod relays;
 mod room;
 mod scaling;
 mod streams;

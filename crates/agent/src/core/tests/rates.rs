@@ -39,7 +39,7 @@ fn begun(trace: u64, flags: u8, trail: &[u8], operation: &[u8]) -> Vec<u8> {
 }
 
 /// The report of an interval in which only this has happened.
-fn report_of(happen: impl FnOnce(&mut Rig)) -> RateReport {
+pub fn report_of(happen: impl FnOnce(&mut Rig)) -> RateReport {
     let mut rig = Rig::new(4 << 20);
     rig.reports(None);
     rig.wait(12_000);
@@ -49,7 +49,7 @@ fn report_of(happen: impl FnOnce(&mut Rig)) -> RateReport {
 }
 
 /// The requests and the failures of the service, and those that entered the fleet there.
-fn counted(report: &RateReport) -> [(u64, u64); 2] {
+pub fn counted(report: &RateReport) -> [(u64, u64); 2] {
     [false, true].map(|only_entries| {
         let rows = report.rows.iter().filter(|row| row.is_entry || !only_entries);
         rows.fold((0, 0), |(count, failed), row| (count + row.requests.count, failed + row.requests.failed))
@@ -249,9 +249,8 @@ fn a_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
         [false, true]
             .map(|is| report.rows.iter().filter(|it| it.is_doubtful == is).map(|it| it.requests.count).sum::<u64>())
     };
-    assert_eq!(sure_and_doubtful(&[7, INSIDE].repeat(100)), [102, 98]);
-    // Outside parents have the mark by chance.
-    assert_eq!(sure_and_doubtful(&[&[INSIDE][..], &[7; 2000]].concat().repeat(3)), [6003, 0]);
+    assert_eq!(sure_and_doubtful(&[7, INSIDE].repeat(100)), [100, 100]);
+    assert_eq!(sure_and_doubtful(&[&[INSIDE][..], &[7; 2000]].concat().repeat(3)), [6000, 3]);
     let header = Header { trace: mark_trace_id(id(1)), visit: 1, source: 0, flags: ENTRY };
     let mut call = Vec::new();
     Record { header, body: Body::Span(&quote(2, SERVER, (INSIDE, REMOTE), HTTP)) }.append_to(&mut call);
@@ -259,13 +258,26 @@ fn a_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN ISSUE: a lone marked parent")]
-fn known_issue_a_rare_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
+fn a_rare_call_whose_trail_was_stripped_does_not_enter_the_fleet_again() {
     let call = record(1, 1, ENTRY, Body::Span(&quote(2, SERVER, (INSIDE, REMOTE), HTTP)));
-    assert!(
-        report_of(|rig| rig.record(&[call])).rows[0].is_doubtful,
-        "KNOWN ISSUE: a lone marked parent may be an outsider's"
-    );
+    assert!(report_of(|rig| rig.record(&[call])).rows[0].is_doubtful);
+}
+
+#[test]
+fn a_span_that_is_exported_while_open_counts_once_with_its_last_duration_and_outcome() {
+    let copy = |flags, end_unix_ns| {
+        let mut span = quote(2, SERVER, (0, REMOTE), HTTP);
+        write_field(&mut span, 8, Value::Fixed64(end_unix_ns));
+        record(1, 0, ENTRY | flag::REPEATABLE | flags, Body::Span(&span))
+    };
+    for open_until_ns in [0, 1, 1_000_000] {
+        let [open, ended] = [copy(0, open_until_ns), copy(flag::FAILED, 8_000_000_000)];
+        for copies in [[&open, &ended, &ended], [&ended, &open, &ended]] {
+            let report = report_of(|rig| rig.record(&copies.map(Vec::clone)));
+            assert_eq!(counted(&report)[0], (1, 1));
+            assert!(report.rows[0].requests.durations.quantile_ns(0.01) > Some(7_000_000_000));
+        }
+    }
 }
 
 #[test]

@@ -50,7 +50,8 @@ pub(super) async fn of_cause(opened: &Opened, only: Option<&str>) -> Result<Valu
         Outline::cause(&opened.evidence.headline, &opened.evidence.triggers, &opened.evidence.gaps);
     let is_at_site = |Span { source, .. }: &Span| {
         let service: Text = backtrail_rules::name(source.service.as_bytes());
-        [&service, &source.service].contains(&&site.service) && (site.host.is_empty() || source.host == site.host)
+        [&service, &source.service].contains(&&site.service)
+            && (site.host.is_empty() || source.host == site.host || source.other_machine() == Some(&site.host))
     };
     let inherit = |values: &mut Values, above: &Span| values.inherit(above, only);
     let is_unanswered = basis == Basis::Missing && site.span != 0;

@@ -1,0 +1,92 @@
+//! Telling a gateway's requests from a sidecar's calls.
+
+use backtrail_model::record::{LOOSE_VISIT, flag};
+
+use super::pool_search::request;
+use super::rates::{counted, report_of};
+use super::redaction::wrap;
+use super::*;
+
+const EXPORTED: u8 = flag::TOP | flag::ENTRY | flag::AUTOMATIC | flag::REPEATABLE;
+const PARENT: u64 = 7;
+
+/// Its IDs and kind come before its times, as in any span from the OTLP ports.
+fn quote(id: u64, kind: u8, parent: u64, attributes: &[(&str, &str)]) -> Vec<u8> {
+    let common = request("quote", 40, attributes);
+    let after_kind = common.windows(2).position(|field| field == [0x30, 2]).unwrap() + 2;
+    let head = [wrap(&[2], &id.to_be_bytes()), wrap(&[4], &parent.to_be_bytes()), wrap(&[5], b"quote")].concat();
+    [&head, &[0x30, kind][..], &common[after_kind..]].concat()
+}
+
+fn call(trace: u64, code: &str) -> Vec<u8> {
+    let span = quote(2, 3, PARENT, &[("http.status_code", code), ("response_flags", "-")]);
+    record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&span))
+}
+
+fn inbound(trace: u64) -> Vec<u8> {
+    record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&quote(PARENT, 2, 0, &[("http.status_code", "200")])))
+}
+
+fn export(rig: &mut Rig, records: &[Vec<u8>]) {
+    rig.ingest(Batch { records: &records.concat(), ..Batch::new(Feed::Exporter { delay_ms: 5_500 }) });
+}
+
+#[test]
+fn a_proxys_client_span_is_a_request_only_if_its_parent_is_not_on_its_host() {
+    let report = report_of(|rig| {
+        export(rig, &[call(1, "503"), call(2, "404"), call(3, "200")]);
+        rig.wait(6_000);
+        assert_eq!([1, 2, 3].map(|trace| rig.is_pinned(trace)), [true, false, false]);
+    });
+    assert_eq!(counted(&report), [(3, 1); 2]);
+
+    let report = report_of(|rig| {
+        export(rig, &[inbound(1), call(1, "503"), call(2, "503")]);
+        rig.wait(5_000);
+        export(rig, &[inbound(2)]);
+        rig.wait(1_000);
+        assert_eq!(rig.counts(Class::Error).fired, 0);
+    });
+    assert_eq!(counted(&report), [(2, 0); 2]);
+}
+
+#[test]
+fn a_plug_ins_call_is_the_parent_though_its_span_is_open() {
+    let mut rig = Rig::new(4 << 20);
+    rig.record(&[record(1, 1, 0, Body::Call { span: PARENT, number: 1, dialled: b"rates", service: b"" })]);
+    export(&mut rig, &[call(1, "503")]);
+    rig.wait(30_000);
+    assert_eq!(rig.counts(Class::Error).fired, 0);
+}
+
+#[test]
+fn a_sidecars_call_waits_longer_for_its_parent_and_fires_if_that_never_comes() {
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[call(1, "200"), inbound(1), call(2, "503"), call(3, "503")]);
+    rig.wait(15_000);
+    export(&mut rig, &[inbound(2)]);
+    rig.wait(6_000);
+    assert_eq!([2, 3].map(|trace| rig.is_pinned(trace)), [false, true]);
+}
+
+#[test]
+fn a_gateways_failure_fires_though_the_agent_is_killed_while_it_waits() {
+    let mut rig = Rig::new(4 << 20);
+    export(&mut rig, &[call(1, "503"), call(2, "503"), inbound(2)]);
+    let mut rig = rig.restart();
+    rig.wait(21_000);
+    assert_eq!((rig.is_pinned(1), rig.counts(Class::Error).fired), (true, 1));
+}
+
+#[test]
+fn more_spans_than_can_wait_all_fire_or_are_counted() {
+    let mut rig = Rig::new(64 << 20);
+    let padding = "x".repeat(10_000);
+    for trace in 1..=3_000 {
+        let span = quote(2, 3, PARENT, &[("http.status_code", "503"), ("response_flags", "UH"), ("pad", &padding)]);
+        export(&mut rig, &[record(trace, LOOSE_VISIT, EXPORTED, Body::Span(&span))]);
+    }
+    assert!(rig.counts(Class::Error).fired > 1_000);
+    rig.wait(6_000);
+    assert_eq!(rig.counts(Class::Error).fired, 3_000);
+}
