@@ -38,6 +38,7 @@ mod tasks;
 mod throttle;
 mod tls;
 mod tokens;
+mod vmclock;
 
 pub use audit::USER_HEADER;
 pub use backoff::Backoff;
@@ -55,3 +56,4 @@ pub use tls::api_client_config;
 pub use tokens::{Token, TokenFile};
 #[doc(hidden)]
 pub use tracing;
+pub use vmclock::VmClock;

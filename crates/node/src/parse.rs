@@ -1,6 +1,7 @@
 //! Parsers for flags, to use as clap's `value_parser`. Each error says what to write instead.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 
 use backtrail_model::ClusterKey;
 pub use backtrail_model::duration::parse as duration;
@@ -9,6 +10,13 @@ pub use backtrail_model::duration::parse as duration;
 pub fn size(text: &str) -> Result<u64, String> {
     let size = text.trim().parse::<bytesize::ByteSize>().ok().filter(|size| size.0 < u64::MAX);
     size.map(|size| size.0).ok_or_else(|| "give a size such as 64MiB or 2GB".into())
+}
+
+/// A folder on this machine. A URL is a valid path too, which would begin with a folder named like `s3:`.
+pub fn folder(text: &str) -> Result<PathBuf, String> {
+    let is_url = text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
+    let is_folder = !is_url && !text.is_empty();
+    is_folder.then(|| text.into()).ok_or_else(|| "give a folder on this machine, and not a URL".into())
 }
 
 /// An address to bind.

@@ -4,7 +4,6 @@ mod drafts;
 mod holders;
 mod memos;
 mod priors;
-mod untrusted;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -34,22 +34,32 @@ impl ClusterId {
     pub fn restored(self, unix_s: u32) -> Self {
         Self {
             origin: self.origin_of_restores(),
-            name: Some(restored_name(u64::from(unix_s) << 32 | u64::from(rand::random::<u32>()))),
+            name: Some(marked(u64::from(unix_s) << 32 | u64::from(rand::random::<u32>()), RESTORE)),
             is_closed: true,
         }
     }
 
-    /// Whether a restore made this cluster. Release 0.6.0 did not mark its restores so.
+    /// Draws the ID of a cluster that only tries a backup of this one.
+    pub fn tried(self) -> Self {
+        Self { origin: self.origin_of_restores(), name: Some(marked(rand::random(), TRIAL)), is_closed: true }
+    }
+
+    /// Whether an operator has declared this cluster to be only a trial.
+    pub fn is_trial(self) -> bool {
+        self.name.is_some_and(|name| name == marked(name, TRIAL))
+    }
+
+    /// Whether a restore made this cluster, and not as a trial. Release 0.6.0 did not mark its restores so.
     pub fn is_restored(self) -> bool {
         self.restored_at().is_some()
     }
 
     /// The Unix second of that restore, by its nodes' clocks, or else just after the last restore that they had heard of.
     pub fn restored_at(self) -> Option<u32> {
-        self.name.filter(|&name| name == restored_name(name)).map(|name| (name >> 32) as u32)
+        self.name.filter(|&name| name == marked(name, RESTORE)).map(|name| (name >> 32) as u32)
     }
 
-    /// Whether this cluster was restored from a backup of `other`, which an operator has thereby given up.
+    /// Whether this cluster was restored from a backup of `other`, or tries one.
     pub fn replaces(self, other: Self) -> bool {
         self.origin == other.origin_of_restores()
     }
@@ -79,17 +89,22 @@ impl ClusterId {
     /// The ID after the next step that is due.
     pub fn advanced(self, is_name_on_every_disk: bool) -> Self {
         match self.name {
-            None => Self { name: Some(rand::random()), ..self },
+            None => Self { name: Some(marked(rand::random(), FOUNDING)), ..self },
             Some(_) => Self { is_closed: self.is_closed || is_name_on_every_disk, ..self },
         }
     }
 }
 
-/// A restored cluster's name shows that it is one: it has the time, 12 random bits, and a hash of both in its last bits.
-fn restored_name(bits: u64) -> u64 {
+const RESTORE: u64 = 0;
+const TRIAL: u64 = 1;
+const FOUNDING: u64 = 2;
+
+/// A name shows how its cluster was made: its last bits are a hash of the rest, plus that kind. A restore's has the time and 12
+/// random bits before them.
+fn marked(bits: u64, kind: u64) -> u64 {
     const HASH_BITS: u32 = 20;
     let kept = bits >> HASH_BITS;
-    kept << HASH_BITS | xxh3_64(&kept.to_le_bytes()) >> (u64::BITS - HASH_BITS)
+    kept << HASH_BITS | (xxh3_64(&kept.to_le_bytes()) >> (u64::BITS - HASH_BITS) ^ kind)
 }
 
 impl fmt::Display for ClusterId {

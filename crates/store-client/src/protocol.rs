@@ -70,7 +70,13 @@ pub enum RequestOf<Inner> {
     /// Nothing, once the group has shown that it has each of these commits, or has noted that it may have lost entries.
     #[serde(serialize_with = "Since::<11>::variant")]
     AccountFor((ClusterId, Group, Vec<Commit>)),
+    /// From the fleet's leader, an `Option<Bytes>`: the store's MAC on a memo's testimony, unless it has no secret yet.
+    #[serde(serialize_with = "Since::<12>::variant")]
+    Endorse(Bytes),
 }
+
+/// The cluster version from which [`RequestOf::Endorse`] is answered.
+pub const ENDORSES_SINCE: Version = Version(12);
 
 /// A [`Sync`] as it is sent. In a storm the statuses list nearly a million triggers a second, so those go without names.
 #[derive(Debug, Serialize, Deserialize)]
@@ -207,6 +213,9 @@ pub struct Status {
     /// Of an empty node: the members of a running cluster that has let it go.
     #[serde(default, with = "Since::<11>")]
     pub former_fellows: Vec<String>,
+    /// The groups that it has yet to rejoin, and whose logs have all that its receipts name.
+    #[serde(default, with = "Since::<12>")]
+    pub intact: Vec<Group>,
 }
 
 impl Status {

@@ -51,14 +51,17 @@ pub enum Action {
     },
     /// Copy the whole store into a new folder, while it goes on taking writes
     Backup {
-        #[arg(value_name = "DIR")]
+        #[arg(value_name = "DIR", value_parser = parse::folder)]
         folder: PathBuf,
     },
     /// Make a new cluster of the empty, running nodes in --stores, with the traces of a backup
     Restore {
         /// A backup, or copies of the store nodes' data folders
-        #[arg(value_name = "DIR", required = true)]
+        #[arg(value_name = "DIR", required = true, value_parser = parse::folder)]
         folders: Vec<PathBuf>,
+
+        #[command(flatten)]
+        purpose: Purpose,
 
         /// Restore what is intact, although some of the backup is damaged or missing
         #[arg(long)]
@@ -78,6 +81,19 @@ pub enum Action {
     },
 }
 
+/// Why a backup is restored. The nodes cannot tell that while the backed-up cluster is down.
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Purpose {
+    /// The new cluster takes the backed-up one's place, and coordinators follow it
+    #[arg(long)]
+    pub replace: bool,
+
+    /// The new cluster only tests the backup. A coordinator uses it only if its --stores name no other node
+    #[arg(long)]
+    pub trial: bool,
+}
+
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let security = Security::new(command.tls_dir.as_deref(), Role::Store).context("--tls-dir")?;
     let view = View::start(Dialer::new(security, command.cluster_key), Viewer::Command, &command.stores);
@@ -87,10 +103,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     let outcome = match command.action {
         Action::Bootstrap { shards } => bootstrap(&view, shards).await?,
         Action::Backup { folder } => backup::save(&view, &folder).await?,
-        Action::Restore { folders, despite_damage } => {
+        Action::Restore { folders, purpose, despite_damage } => {
             let advice = "stop every store node, and start those in --stores with empty folders";
             let founders = founders(&view)?.with_context(|| format!("these nodes are in a cluster: {advice}"))?;
-            backup::restore(founders, folders, despite_damage).await?
+            backup::restore(founders, folders, purpose.trial, despite_damage).await?
         }
         Action::RaiseVersion => raise_version(&view).await?,
         Action::Remove { address } => remove(&view, address).await?,

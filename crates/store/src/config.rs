@@ -25,7 +25,7 @@ pub struct Config {
     pub advertise: Option<String>,
 
     /// The folder for this node's replicas
-    #[arg(long, env = "BACKTRAIL_DATA_DIR", value_name = "DIR")]
+    #[arg(long, env = "BACKTRAIL_DATA_DIR", value_name = "DIR", value_parser = parse::folder)]
     pub data_dir: PathBuf,
 
     /// A folder in memory for one small file, by which a node that was killed shows that its disk is current. It must
@@ -57,6 +57,11 @@ pub struct Config {
     /// Threads for Raft and ingest. The API has as many again and at least four, and disk work has its own [default: 2]
     #[arg(long, env = "BACKTRAIL_THREADS", value_name = "COUNT")]
     pub threads: Option<std::num::NonZeroUsize>,
+
+    /// Where the hypervisor counts this machine's restores from a snapshot, if it does. After one, the node hears the other
+    /// voters before it takes part again
+    #[arg(long, env = "BACKTRAIL_VMCLOCK", value_name = "FILE", default_value = "/dev/vmclock0")]
+    pub vmclock: PathBuf,
 
     #[arg(skip)]
     pub wall_clock: crate::WallClock,

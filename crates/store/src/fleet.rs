@@ -25,6 +25,7 @@ mod sealers;
 mod tests;
 mod thresholds;
 mod twins;
+mod unaccounted;
 mod unnamed;
 mod view;
 
@@ -322,4 +323,5 @@ impl Fleet {
 fn golden_snapshot() {
     backtrail_golden::versioned::<(Fleet, Books, unnamed::Unnamed, Inventory, Thresholds)>("fleet-snapshot");
     backtrail_golden::versioned::<certificates::Certificates>("fleet-certificates");
+    backtrail_golden::fixed::<unaccounted::Unaccounted>("fleet-unaccounted");
 }

@@ -132,6 +132,9 @@ pub enum Note {
         /// The key that holds the name, if the leader knows it to be revoked.
         revoked: Option<String>,
     },
+    /// The secret with which the store endorses memos. The first counts.
+    #[serde(serialize_with = "backtrail_model::version::Since::<12>::variant")]
+    MemoKey([u8; 32]),
 }
 
 pub fn membership_of(entry: &Entry) -> Option<Membership> {

@@ -10,9 +10,10 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backtrail_node::throttled;
+use backtrail_node::{VmClock, throttled};
 use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -61,7 +62,9 @@ pub struct Receipts {
     witnesses: Mutex<Witnesses>,
     /// By process, the coordinators that have heard this one: when each last called, and the lineage that it has seen of this node.
     coordinators: Mutex<BTreeMap<u64, (Instant, Vec<u64>)>>,
+    /// With the count of the machine's restores, if it has had any.
     boot_id: String,
+    machine: Arc<VmClock>,
     clock: WallClock,
     /// Of the replicas that have joined their groups in this process.
     issued: Mutex<BTreeMap<Group, Receipt>>,
@@ -69,7 +72,7 @@ pub struct Receipts {
 
 impl Receipts {
     /// Without its file a node is as safe, and hears every voter at each start.
-    pub fn open(run_dir: &Path, address: &str, process: u64, clock: WallClock) -> Self {
+    pub fn open(run_dir: &Path, address: &str, process: u64, clock: WallClock, machine: Arc<VmClock>) -> Self {
         let node = node_id(address);
         let [file, lineage_file] = ["", LINEAGE_SUFFIX].map(|suffix| {
             let path = run_dir.join(format!("{PREFIX}{node:016x}{suffix}"));
@@ -83,6 +86,10 @@ impl Receipts {
         let lineages =
             Lineages::with_own(node, lineage_file.as_ref().and_then(read_lineage).unwrap_or_default()).into();
         let (file, (issued, witnesses, coordinators)) = (file.filter(|_| lineage_file.is_some()), <_>::default());
+        let mut boot_id = boot_id();
+        if machine.generation > 0 && !boot_id.is_empty() {
+            boot_id += &format!("{:x}", machine.generation);
+        }
         let receipts = Self {
             file,
             node,
@@ -91,7 +98,8 @@ impl Receipts {
             lineage_file,
             witnesses,
             coordinators,
-            boot_id: boot_id(),
+            boot_id,
+            machine,
             clock,
             issued,
         };
@@ -141,9 +149,9 @@ impl Receipts {
         is_last.then_some((receipt, testifying))
     }
 
-    /// The last entry that this machine wrote to the group's log. That needs no witness, since it does not call the log current.
-    pub fn last_written(&self, group: Group, ago: Duration) -> Option<LogId> {
-        self.recent(group, ago, self.clock.unix_us())?.5.last
+    /// What this machine last wrote to the group's log. That needs no witness, since it lets no replica vote.
+    pub fn last_written(&self, group: Group, ago: Duration) -> Option<Receipt> {
+        Some(self.recent(group, ago, self.clock.unix_us())?.5)
     }
 
     fn recent(&self, group: Group, ago: Duration, unix_us: u64) -> Option<Slot> {
@@ -153,7 +161,8 @@ impl Receipts {
         let (boot_id, written_us, written_unix_us, ..) = &slot;
         let steady_age_us: u64 = (self.clock.steady_us() - written_us).try_into().ok()?;
         let age = Duration::from_micros(steady_age_us.max(unix_us.saturating_sub(*written_unix_us)));
-        (!boot_id.is_empty() && *boot_id == self.boot_id && age < VALID_FOR + ago).then_some(slot)
+        let is_same_run = !boot_id.is_empty() && *boot_id == self.boot_id && !self.machine.shows_restore();
+        (is_same_run && age < VALID_FOR + ago).then_some(slot)
     }
 
     /// For the receipts from now on, given when each node was last heard. A node that is starved or cut off just before it is
@@ -235,10 +244,14 @@ mod tests {
     use super::*;
     use crate::raft::log_id;
 
+    fn machine() -> Arc<VmClock> {
+        VmClock::open(Path::new("")).into()
+    }
+
     #[test]
     fn a_receipt_is_read_only_at_its_address_in_its_boot_and_within_a_minute() {
         let (dir, clock) = (tempfile::tempdir().unwrap(), WallClock::default());
-        let open = |address| Receipts::open(dir.path(), address, u64::MAX, clock.clone());
+        let open = |address| Receipts::open(dir.path(), address, u64::MAX, clock.clone(), machine());
         let longest = Some(log_id(u64::MAX, u64::MAX, u64::MAX));
         let (vote, generation) = (longest.map(|id| id.leader_id), Generation::of(u64::MAX));
         let receipt = Receipt { vote, next_vote: vote, last: longest, floor: longest, generation };
@@ -261,7 +274,7 @@ mod tests {
     #[test]
     fn a_start_removes_only_the_files_of_nodes_that_ended_over_a_minute_ago() {
         let dir = tempfile::tempdir().unwrap();
-        let open = |address| Receipts::open(dir.path(), address, 1, WallClock::default());
+        let open = |address| Receipts::open(dir.path(), address, 1, WallClock::default(), machine());
         let files = || BTreeSet::from_iter(dir.path().read_dir().unwrap().map(|file| file.unwrap().path()));
         std::fs::write(dir.path().join("other"), "").unwrap();
         let (_paused, kept) = (open("paused:1"), files());

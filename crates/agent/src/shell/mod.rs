@@ -21,7 +21,6 @@ mod spools;
 mod tier_file;
 mod told;
 mod trail_key;
-mod vmclock;
 
 pub use rules_file::has_had_rules;
 
@@ -53,7 +52,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use trail_key::TrailKeyFile;
-use vmclock::VmClock;
 
 use crate::pool::Pool;
 use crate::{Agent, Config, Now, Renewal, Settings, Unusable};
@@ -197,8 +195,8 @@ async fn open(config: &Config, node: &Node, trail_key: TrailKey) -> anyhow::Resu
         fresh_epoch: Epoch(rand::random()),
         boot: xxhash_rust::xxh3::xxh3_64(&boot),
     };
-    let mut progress =
-        ProgressFile::open(&config.data_dir, VmClock::open(&config.vmclock)).with_context(in_data_dir)?;
+    let mut progress = ProgressFile::open(&config.data_dir, backtrail_node::VmClock::open(&config.vmclock))
+        .with_context(in_data_dir)?;
     let mut agent = Agent::open(settings.clone(), memory, now());
     if agent.replaced().is_none() && !progress.vouches_for(&agent) {
         tracing::warn!("the pool may be an older copy, so it takes a new epoch");

@@ -12,10 +12,10 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use backtrail_node::VmClock;
 use backtrail_node::throttled;
 use rustix::fs::OFlags;
 
-use super::vmclock::VmClock;
 use crate::Agent;
 
 /// The kernel dates a change by a clock that is up to one tick, or 10 ms, behind.

@@ -28,8 +28,8 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
     let nodes = ["store-0", "store-1", "store-2"].map(|name| up.named(name));
     let key = words(nodes[0]).into_iter().skip_while(|word| *word != "--cluster-key").nth(1).unwrap();
     let addresses = nodes.map(|node| text(&node["listen"])).join(",");
-    let stores = |action| {
-        output(backtrail(&["stores", "--stores", &addresses, "--cluster-key", key, action]).arg(backups.path()))
+    let stores = |action: &[&str]| {
+        output(backtrail(&["stores", "--stores", &addresses, "--cluster-key", key]).args(action).arg(backups.path()))
     };
     let stored_trace = || {
         let id = up.failing_request();
@@ -37,7 +37,9 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         id
     };
     let before = stored_trace();
-    stores("backup").unwrap();
+    let refusal = stores(&["backup", "s3://backups/monday"]).unwrap_err();
+    assert!(format!("{refusal:?}").contains("not a URL"), "{refusal:?}");
+    stores(&["backup"]).unwrap();
     let after = stored_trace();
     await_release(&up, &after);
     let last = stored_trace();
@@ -50,7 +52,9 @@ fn running_coordinators_and_agents_follow_a_restored_store_whose_roster_is_doubt
         eventually(|| get(&format!("{}/api/v1/cluster", text(&node["http"])), 503));
         process
     });
-    stores("restore").unwrap();
+    let refusal = stores(&["restore"]).unwrap_err();
+    assert!(format!("{refusal:?}").contains("--replace|--trial"), "{refusal:?}");
+    stores(&["restore", "--replace"]).unwrap();
     up.complete_trace(&before);
     // A sync that was in flight when the store died reaches the restored one, and lists the trigger until the next.
     let mut pending_since = None;

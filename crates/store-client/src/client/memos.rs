@@ -10,15 +10,19 @@
 //!
 //! A commit stays in the memos until a later leader of its group has [accounted](Request::AccountFor) for it. So a rollback
 //! is noticed however late its witness calls.
+//!
+//! The store [endorses](Request::Endorse) each memo's commits. They count by that alone once the signer's key is revoked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use backtrail_model::Unavailable;
 use backtrail_node::{Role, Security, blocking, throttled};
 use backtrail_wire::store::Memo;
 use backtrail_wire::tagged;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -27,21 +31,21 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::untrusted::Untrusted;
 use super::{Shared, StoreClient};
 use crate::Group;
 use crate::beat::BEAT;
 use crate::cluster_id::ClusterId;
 use crate::generation::Generation;
 use crate::layout::Layout;
-use crate::protocol::Request;
+use crate::protocol::{ENDORSES_SINCE, Request};
 use crate::view::Commit;
 
 /// The fleet's group commits hosts' statuses all the time, so a memo with no other news is made only this often.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
 /// Agents that run have dialled a new coordinator by then.
-pub(super) const FIRST_MEMO_WAIT: Duration = Duration::from_millis(2500);
+const FIRST_MEMO_WAIT: Duration = Duration::from_millis(2500);
 const PATIENCE: Duration = Duration::from_secs(2);
+const MOST_PROVEN_AT_ONCE: usize = 256;
 
 /// By group, the last known commit of each leader.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -57,16 +61,24 @@ impl Commits {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Contents {
     layout: Layout,
     commits: Commits,
     /// If the cluster is a restored one, those that coordinators used before it.
     #[serde(default)]
     former: BTreeSet<ClusterId>,
+    /// The store's MAC on [`Self::testimony`].
+    #[serde(default)]
+    endorsement: Option<Bytes>,
 }
 
 impl Contents {
+    /// What it says of the store's history.
+    fn testimony(&self) -> Bytes {
+        crate::encode(&(self.layout.cluster, self.layout.version, &self.commits, &self.former)).into()
+    }
+
     /// With a checksum, since there is no signature without TLS.
     fn sign(&self, security: &Security) -> Option<Bytes> {
         let bytes = tagged::encode(self);
@@ -102,18 +114,26 @@ struct State {
     commits: BTreeMap<ClusterId, Commits>,
     /// For each recalled cluster, its layout's version and its [`Contents::former`].
     lineages: BTreeMap<ClusterId, (u64, BTreeSet<ClusterId>)>,
-    untrusted: Untrusted,
+    /// The endorsed memos whose signer is not trusted, until the store has been asked about them.
+    unproven: Vec<Contents>,
 }
 
 impl State {
-    /// Gives the cluster's groups the commits to account for that come from no trusted memo of its own.
+    fn believe(&mut self, Contents { layout, commits, former, .. }: Contents) {
+        let (version, all_former) = self.lineages.entry(layout.cluster).or_default();
+        *version = layout.version.max(*version);
+        all_former.extend(former);
+        let known = self.commits.entry(layout.cluster).or_default();
+        commits.0.into_iter().for_each(|(group, all)| all.into_iter().for_each(|commit| known.add(group, commit)));
+    }
+
+    /// Gives the cluster's groups a commit to account for, if a restored cluster has come after it.
     fn add_other_commits(&mut self, layout: &Layout) {
         let known = self.commits.entry(layout.cluster).or_default();
-        let untrusted = self.untrusted.take_due().into_iter().filter(|((cluster, _), _)| *cluster == layout.cluster);
-        untrusted.for_each(|((_, group), commit)| known.add(group, commit));
         let present = layout.cluster;
-        let later =
-            self.lineages.extract_if(.., |cluster, (_, former)| cluster.replaces(present) || former.contains(&present));
+        let later = self.lineages.extract_if(.., |cluster, (_, former)| {
+            !cluster.is_trial() && (cluster.replaces(present) || former.contains(&present))
+        });
         for (_, (term, _)) in later {
             let elsewhere = Commit { term, leader: 0, position: u64::MAX, first_dated: None };
             (0..=layout.fleet_group()).for_each(|group| known.add(group, elsewhere));
@@ -172,17 +192,20 @@ impl Shared {
         loop {
             self.read_memos(&security).await;
             let layout = self.view.layout().filter(|layout| layout.cluster.is_closed());
-            layout.iter().for_each(|layout| self.memos.state.lock().add_other_commits(layout));
+            if let Some(layout) = &layout {
+                self.prove_memos(layout).await;
+                self.memos.state.lock().add_other_commits(layout);
+            }
             for (layout, group) in layout.iter().flat_map(|it| (0..=it.fleet_group()).map(move |group| (it, group))) {
                 let due = self.observe(layout, group).unwrap_or_default();
                 if !due.is_empty() && checks.get(&group).is_none_or(JoinHandle::is_finished) {
                     checks.insert(group, tokio::spawn(self.clone().check(layout.cluster, group, due)));
                 }
             }
-            let memo = layout.and_then(|layout| self.make_memo(&layout, &mut made, &security));
+            let memo = async { self.make_memo(&*layout?, &mut made, &security).await }.await;
             {
                 let mut state = self.memos.state.lock();
-                state.present = memo.filter(|_| state.unread.is_empty() && !state.untrusted.is_waiting());
+                state.present = memo.filter(|_| state.unread.is_empty() && state.unproven.is_empty());
             }
             timeout(BEAT / 2, self.memos.arrival.notified()).await.ok();
         }
@@ -196,23 +219,38 @@ impl Shared {
                 throttled!(warn, "an agent's memo of the store is damaged; ignoring it");
                 continue;
             };
-            let Contents { layout, commits, former } = contents;
-            let commits = commits.0.into_iter().flat_map(|(group, all)| all.into_iter().map(move |it| (group, it)));
-            if !is_trusted {
+            if is_trusted {
+                self.view.recall(&contents.layout);
+                self.memos.first_wait.cancel();
+                self.memos.state.lock().believe(contents);
+            } else {
                 throttled!(warn, "the signer of an agent's memo of the store is not trusted");
-                let untrusted = &mut self.memos.state.lock().untrusted;
-                commits.for_each(|(group, commit)| untrusted.add(layout.cluster, group, commit));
-                continue;
+                self.memos.state.lock().unproven.extend(Some(contents).filter(|it| it.endorsement.is_some()));
             }
-            self.view.recall(&layout);
-            self.memos.first_wait.cancel();
-            let mut state = self.memos.state.lock();
-            state.untrusted = Untrusted::Closed;
-            let (version, all_former) = state.lineages.entry(layout.cluster).or_default();
-            *version = layout.version.max(*version);
-            all_former.extend(former);
-            let known = state.commits.entry(layout.cluster).or_default();
-            commits.for_each(|(group, commit)| known.add(group, commit));
+        }
+    }
+
+    async fn endorse(&self, layout: &Layout, contents: &Contents) -> Result<Option<Bytes>, Unavailable> {
+        if layout.cluster_version < ENDORSES_SINCE {
+            return Ok(None);
+        }
+        self.view.call_leader(layout.fleet_group(), &Request::Endorse(contents.testimony()), None, BEAT).await
+    }
+
+    /// Believes the unproven memos that the store has endorsed. Those about which it cannot be asked stay.
+    async fn prove_memos(&self, layout: &Layout) {
+        let some: Vec<_> = {
+            let unproven = &mut self.memos.state.lock().unproven;
+            unproven.split_off(unproven.len().saturating_sub(MOST_PROVEN_AT_ONCE))
+        };
+        let answers = join_all(some.iter().map(|contents| self.endorse(layout, contents))).await;
+        let mut state = self.memos.state.lock();
+        for (contents, answer) in some.into_iter().zip(answers) {
+            match answer {
+                Ok(endorsement) if endorsement == contents.endorsement => state.believe(contents),
+                Ok(_) => {}
+                Err(_) => state.unproven.push(contents),
+            }
         }
     }
 
@@ -237,18 +275,22 @@ impl Shared {
         }
     }
 
-    fn make_memo(&self, layout: &Layout, made: &mut Option<Made>, security: &Security) -> Option<Memo> {
+    async fn make_memo(&self, layout: &Layout, made: &mut Option<Made>, security: &Security) -> Option<Memo> {
         self.view.leader(layout.fleet_group())?.fresh().filter(|leader| leader.layout_version == layout.version)?;
         let commits = self.memos.state.lock().commits.get(&layout.cluster)?.clone();
         let former = self.memos.state.lock().former(layout.cluster);
-        let contents = Contents { layout: layout.clone(), commits, former };
+        let mut contents = Contents { layout: layout.clone(), commits, former, endorsement: None };
         let alike = made.as_ref().filter(|made| made.contents.layout == *layout);
         let is_current = |made: &Made| {
-            made.contents == contents || (made.contents.has_same_shards(&contents) && made.at.elapsed() < QUIET_PERIOD)
+            let is_same = (&made.contents.commits, &made.contents.former) == (&contents.commits, &contents.former);
+            (is_same || (made.contents.has_same_shards(&contents) && made.at.elapsed() < QUIET_PERIOD))
+                && (made.contents.endorsement.is_some() || layout.cluster_version < ENDORSES_SINCE)
         };
         if !alike.is_some_and(is_current) {
             let serial = made.as_ref().map_or(0, |made| made.memo.serial) + 1;
             let layout_serial = alike.map_or(serial, |made| made.memo.layout_serial);
+            // A memo with newer commits is worth more than an endorsement, which the next round asks for again.
+            contents.endorsement = self.endorse(layout, &contents).await.ok().flatten();
             let memo = Memo { bytes: contents.sign(security)?, serial, layout_serial };
             *made = Some(Made { memo, contents, at: Instant::now() });
         }

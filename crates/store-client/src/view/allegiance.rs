@@ -1,6 +1,7 @@
 //! The rule by which a process chooses among clusters. It does no I/O.
 //!
-//! A restore and a trial of a backup make the same kind of cluster, so only the place of an answer tells them apart. A cluster
+//! A declared trial replaces no cluster, and only a process whose settings name no other node takes it. Any other restore may
+//! be meant as a trial too, as 0.7.0 made them, so the place of an answer tells those apart. A cluster
 //! *counts on* an address that is an active member's or is in the process's settings, unless an operator has removed or
 //! abandoned the node there. An answer from any other address is a *stranger's*, and moves no process that has a cluster.
 //!
@@ -61,14 +62,20 @@ impl<'a> Scene<'a> {
         self.answers.iter().filter(|answer| is_heard(answer)).filter_map(|answer| answer.layout).collect()
     }
 
-    /// As `layouts`, without the clusters that a restore has replaced.
+    /// As `layouts`, without the clusters that a restore has replaced, or others' trials.
     fn candidates(&self, is_heard: impl Fn(&Answer) -> bool) -> Vec<&'a Layout> {
         let is_replaced = |layout: &Layout| {
             self.own.is_some_and(|own| own.cluster.replaces(layout.cluster) || self.is_earlier_restore(layout, own))
+                || (layout.cluster.is_trial() && !self.names_only(layout))
                 || self.left.contains(&layout.cluster)
                 || self.successor(layout).is_some()
         };
         self.layouts(is_heard).into_iter().filter(|layout| !is_replaced(layout)).collect()
+    }
+
+    fn names_only(&self, layout: &Layout) -> bool {
+        let is_its = |seed: &String| layout.members.contains_key(seed) || layout.bars.contains_key(seed);
+        self.seeds.iter().all(|seed| Some(seed) == self.address || is_its(seed))
     }
 
     /// A restore is dated after every cluster that called its nodes. If none did, its date is only the clocks', so a cluster
@@ -97,7 +104,7 @@ impl<'a> Scene<'a> {
     /// The cluster that was restored from a backup of this one, in order to replace it.
     pub fn successor(&self, layout: &Layout) -> Option<&'a Layout> {
         let mut layouts = self.layouts(|answer| self.counts_on(layout, answer.address));
-        layouts.retain(|other| other.cluster.replaces(layout.cluster));
+        layouts.retain(|other| other.cluster.replaces(layout.cluster) && !other.cluster.is_trial());
         most_common(&layouts).map(|(successor, _)| successor)
     }
 

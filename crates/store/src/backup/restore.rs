@@ -34,9 +34,14 @@ struct Restore {
 }
 
 /// `nodes` are the founders of the new cluster.
-pub async fn restore(nodes: Vec<Live>, dirs: Vec<PathBuf>, despite_damage: bool) -> anyhow::Result<String> {
+pub async fn restore(
+    nodes: Vec<Live>,
+    dirs: Vec<PathBuf>,
+    is_trial: bool,
+    despite_damage: bool,
+) -> anyhow::Result<String> {
     let source = Arc::new(blocking(move || Source::open(&dirs, despite_damage)).await?);
-    let restore = Restore::plan(source, join_all(nodes.into_iter().map(once_called)).await)?;
+    let restore = Restore::plan(source, join_all(nodes.into_iter().map(once_called)).await, is_trial)?;
     let Restore { source, nodes, layout, .. } = &restore;
     let measure = |source: Arc<Source>, group: usize| blocking(move || source.groups[group].replica_bytes());
     let sizes = join_all((0..source.groups.len()).map(|group| measure(source.clone(), group))).await;
@@ -68,7 +73,7 @@ async fn once_called((peer, status): Live) -> Live {
 }
 
 impl Restore {
-    fn plan(source: Arc<Source>, nodes: Vec<Live>) -> anyhow::Result<Self> {
+    fn plan(source: Arc<Source>, nodes: Vec<Live>, is_trial: bool) -> anyhow::Result<Self> {
         let mut clocks: Vec<_> = nodes.iter().map(|(_, status)| status.unix_us).collect();
         clocks.sort_unstable();
         let unix_us = clocks[clocks.len() / 2];
@@ -79,7 +84,8 @@ impl Restore {
         layout.version = latest.next_era().next_start(unix_us / 1_000_000).first_term();
         let earlier = nodes.iter().map(|(_, status)| status.latest_restore).chain(old.cluster.restored_at());
         let date = earlier.map(|date| date.saturating_add(1)).fold((unix_us / 1_000_000) as u32, u32::max);
-        (layout.cluster, layout.retention) = (old.cluster.restored(date), old.retention);
+        layout.cluster = if is_trial { old.cluster.tried() } else { old.cluster.restored(date) };
+        layout.retention = old.retention;
         (layout.cluster_version, layout.required_version) = (old.required_version, old.required_version);
         let let_go = nodes.iter().filter(|(_, status)| !status.former_fellows.is_empty());
         layout.tried_beside = let_go.map(|(_, it)| (it.address.clone(), it.former_fellows.clone())).collect();

@@ -121,11 +121,10 @@ impl Account {
         Some(Stretch { from_unix_ms: self.reported_unix_ms, to_unix_ms: end.unix_ms })
     }
 
-    /// When the pool ended, if it then had pending triggers that its status had no room to name.
-    pub fn unnamed_end_unix_ms(&self, reported: &Ledger) -> Option<u64> {
-        let end = self.end?;
+    /// Whether the pool had pending triggers that its last status had no room to name.
+    pub fn has_unnamed(&self, reported: &Ledger) -> bool {
         let named: u64 = self.pending.iter().map(|(trigger, _)| u64::from(trigger.count)).sum();
-        (reported.iter().map(Counts::pending).fold(0, u64::saturating_add) > named).then_some(end.unix_ms)
+        reported.iter().map(Counts::pending).fold(0, u64::saturating_add) > named
     }
 
     pub fn correct(&self, reported: Ledger) -> Ledger {

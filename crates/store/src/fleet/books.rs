@@ -28,6 +28,7 @@ use super::account::{Account, End, close};
 use super::counted::{ByClass, Counted, Step, Survey, by_class, plus};
 use super::refused::{Filed, Origin, Queue, Refusals, Refused, Row, Sifted, sift};
 use super::revivable::{Revivable, Revivables};
+use super::unaccounted::Unaccounted;
 use super::unnamed::Unnamed;
 
 pub(super) const API: Origin = (HostId::API, Epoch(0));
@@ -55,11 +56,13 @@ pub struct Books {
     /// By shard.
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     counted: BTreeMap<u32, Counted>,
-    /// As in [`backtrail_api::Fleet::lost_traces`]. A snapshot holds this and the next as parts of their own.
+    /// As in [`backtrail_api::Fleet::lost_traces`]. A snapshot holds this and the next two as parts of their own.
     #[serde(skip)]
     pub(crate) lost_traces: ByClass,
     #[serde(skip)]
     pub(crate) unnamed: Unnamed,
+    #[serde(skip)]
+    pub(crate) unaccounted: Unaccounted,
 }
 
 /// By shard.
@@ -367,6 +370,9 @@ impl Fleet {
             return;
         }
         self.books.progress = tally.to;
+        if tally.steps.iter().any(|(_, step)| step.to < step.from) {
+            self.books.unaccounted.note_cut();
+        }
         for (shard, step) in tally.steps {
             self.books.lost_traces =
                 plus(self.books.lost_traces, self.books.counted.entry(shard).or_default().take(step));

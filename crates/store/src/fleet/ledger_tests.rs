@@ -385,3 +385,14 @@ fn a_pool_that_was_lost_before_it_could_register_leaves_a_stretch() {
     rig.sync(Sync { unregistered_pools, ..Sync::default() });
     assert_eq!(blind_hosts(&mut rig), ["other"]);
 }
+
+#[test]
+fn a_backlog_that_a_status_cannot_name_is_a_blind_spot_until_it_has_drained() {
+    let mut rig = Rig::new();
+    let stretches = |rig: &Rig| rig.fleet.blind_spots(rig.unix_ms, 10_000).stretches;
+    rig.sync(late_status(true));
+    assert_eq!(stretches(&rig), [("host".into(), backtrail_api::Stretch { from_unix_ms: None, to_unix_ms: 2_000 })]);
+    rig.sync(Sync::default());
+    rig.report(2, &[1], &[]);
+    assert_eq!(stretches(&rig), []);
+}

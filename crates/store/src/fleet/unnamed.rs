@@ -14,6 +14,9 @@ use super::{EXPIRE_MS, FORGET_MS, Fleet, Host};
 /// An answer lists this many stretches, and counts the rest.
 const MOST_LISTED: usize = Unheard::MOST_NAMED;
 
+/// In a host's place, for a time that the store [cannot account for](super::unaccounted). No host's name has a space.
+const THE_STORE: &str = "the store";
+
 /// A new pool can store a trace just before its registration is committed.
 const REGISTERS_WITHIN_MS: u64 = 2_000;
 
@@ -89,9 +92,14 @@ impl Fleet {
                 Some(if goes_on { Stretch { to_unix_ms: unix_ms, ..stretch } } else { stretch })
             };
             let unnamed_end = |(epoch, status): (_, &HostStatus)| {
-                self.books.accounts.get(&(id, epoch))?.unnamed_end_unix_ms(&status.ledger)
+                Some(self.books.accounts.get(&(id, epoch)).filter(|it| it.has_unnamed(&status.ledger))?.end)
             };
-            unnamed_ends.extend(host.pools().filter_map(unnamed_end));
+            for end in host.pools().filter_map(unnamed_end) {
+                match end {
+                    Some(end) => unnamed_ends.push(end.unix_ms),
+                    None => stretches.push((&host.info.name, Stretch { from_unix_ms: None, to_unix_ms: unix_ms })),
+                }
+            }
             let accounts = host.pools().filter_map(|(epoch, _)| self.books.accounts.get(&(id, epoch)));
             let drops = accounts.flat_map(|account| account.drops.iter().copied());
             let all = host.pools().filter_map(of_pool).chain(drops).chain(silence(id, host));
@@ -99,6 +107,8 @@ impl Fleet {
         }
         let unregistered = Vec::from_iter(self.unregistered_pools(unix_ms).filter(|(_, it)| is_recent(it.to_unix_ms)));
         stretches.extend(unregistered.iter().map(|(host, stretch)| (host, *stretch)));
+        let (store, unaccounted) = (Text::from(THE_STORE), self.books.unaccounted.stretches(unix_ms));
+        stretches.extend(unaccounted.filter(|it| is_recent(it.to_unix_ms)).map(|stretch| (&store, stretch)));
         stretches.sort_by_key(|(_, stretch)| Reverse((stretch.to_unix_ms, stretch.from_unix_ms)));
         let Unnamed { owed, lost_unix_ms } = &self.books.unnamed;
         let unnamed = owed.values().map(|(_, unix_ms)| *unix_ms).chain(*lost_unix_ms).chain(unnamed_ends);

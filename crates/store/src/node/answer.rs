@@ -89,6 +89,7 @@ impl Context {
             Request::AccountFor((_, group, commits)) => {
                 plain(Box::pin(self.replica(group)?.account_for(&commits)).await?)
             }
+            Request::Endorse(testimony) => plain(self.fleet_replica()?.endorse(&testimony)?),
             Request::Notes { refusals } => {
                 self.notes.add_refusals(&refusals);
                 plain(())
@@ -122,6 +123,7 @@ impl Context {
                             | Request::Sync(..)
                             | Request::NameHolders { .. }
                             | Request::Linked(_)
+                            | Request::Endorse(_)
                             | Request::Watched { .. }
                     );
                 may_ask.then_some(()).ok_or_else(|| unavailable("cannot relay that"))?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use backtrail_api::{Api, SearchBytes, Unavailable};
 use backtrail_model::ClusterKey;
 use backtrail_model::version::Build;
-use backtrail_node::Node;
+use backtrail_node::{Node, VmClock};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -55,6 +55,7 @@ pub struct Context {
     pub data_dir: PathBuf,
     pub lock: Arc<File>,
     pub receipts: Arc<Receipts>,
+    pub machine: Arc<VmClock>,
     /// This node's own setting and clock, which are only its opinion.
     pub(super) given_retention: Option<Duration>,
     pub(super) wall_clock: WallClock,
@@ -105,10 +106,14 @@ impl Context {
     pub fn new(config: &Config, node: &Node, address: String, lock: Arc<File>, readers: &Handle) -> Arc<Self> {
         let dialer = Dialer::new(node.security.clone(), node.cluster_key);
         let view = View::start(dialer, Viewer::Node(address.clone(), readers.clone()), &config.peers);
+        let machine = Arc::new(VmClock::open(&config.vmclock));
+        let receipts =
+            Receipts::open(&config.run_dir, &address, view.process, config.wall_clock.clone(), machine.clone());
         Arc::new(Self {
             name: node.name.clone(),
             id: node_id(&address),
-            receipts: Receipts::open(&config.run_dir, &address, view.process, config.wall_clock.clone()).into(),
+            receipts: receipts.into(),
+            machine,
             view,
             address,
             zone: node.zone.clone(),
@@ -283,6 +288,7 @@ impl Context {
             callers_lineage: Vec::new(),
             latest_restore: self.members.latest_restore.load(Relaxed),
             former_fellows: self.view.former_fellows(),
+            intact: self.replicas().iter().filter(|it| it.is_waiting_intact()).map(|it| it.group).collect(),
             commits: self
                 .replicas()
                 .iter()

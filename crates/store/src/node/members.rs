@@ -273,6 +273,8 @@ impl Context {
     /// that have room. It plans again at each beat, since room comes and goes.
     async fn follow_members(&self, may_give_up: bool) -> Result<(), Unavailable> {
         let (_changing, replica) = (self.changing_layout.lock().await, self.fleet_replica()?);
+        // No memo is made until the cluster is named, so every folder that one knows of has the key.
+        replica.draw_memo_key().await?;
         let (layout, mut next) = (self.layout()?, self.draft(&replica)?);
         for (_, status) in self.view.live() {
             // A node is ready once it has its places, so it must get them in the layout that takes it in.

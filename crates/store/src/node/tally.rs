@@ -106,6 +106,8 @@ impl Context {
         answer.sifted = replica.file_refusals(question.refused).await.ok();
         let commits = replica.commits(after, MOST_PACKS).await?;
         answer.through = commits.last().map_or(after, |last| last.position);
+        // This replica may have lost the lead meanwhile. Its successor's entries must not pass for positions that were used again.
+        answer.survey.term = replica.log.log_id(answer.through).map_or(0, |id| id.leader_id.term).max(leader.term);
         (answer.commits, answer.is_whole) = (stored_by(&commits)?, commits.len() < MOST_PACKS);
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)

@@ -18,14 +18,17 @@ pub struct FleetState {
     pub(super) layout: Option<Layout>,
     /// The latest of any entry that was applied. A snapshot in this version keeps every field that those held.
     pub(super) version: Version,
+    /// The secret of [endorsements](super::endorsement).
+    pub(super) memo_key: Option<[u8; 32]>,
 }
 
 impl FleetState {
     pub(super) fn encode(&self, reigns: &Reigns) -> Vec<u8> {
-        let (Self { fleet, layout, thresholds, version }, former, unzoned) =
+        let (Self { fleet, layout, thresholds, version, memo_key }, former, unzoned) =
             (self, None::<FormerLayout>, None::<UnzonedLayout>);
         let parts = (fleet, former, &fleet.books, unzoned, &fleet.books.unnamed, layout, &fleet.inventory, thresholds);
         let parts = (parts, &fleet.certificates, fleet.books.lost_traces, reigns);
+        let parts = (parts, &fleet.books.unaccounted, memo_key);
         version.stamp(&parts).expect("the state holds only what its entries held")
     }
 
@@ -43,7 +46,10 @@ impl FleetState {
             fleet.certificates = next_part(&mut rest)?;
             fleet.books.lost_traces = next_part(&mut rest)?;
             let layout = layout.or(unzoned.map(Layout::from)).or(former.map(Layout::from));
-            Ok((Self { fleet, thresholds, layout, version: version.max(Version::FIRST) }, next_part(&mut rest)?))
+            let reigns = next_part(&mut rest)?;
+            fleet.books.unaccounted = next_part(&mut rest)?;
+            let memo_key = next_part(&mut rest)?;
+            Ok((Self { fleet, thresholds, layout, version: version.max(Version::FIRST), memo_key }, reigns))
         };
         version.scope(read).map_err(io::Error::other)
     }
@@ -64,7 +70,10 @@ fn a_snapshot_keeps_what_an_operator_has_declared() {
     let mut state = FleetState::default();
     state.fleet.declare(crate::fleet::Declaration::Inventory(["a".into()].into()), 0);
     state.fleet.declare(crate::fleet::Declaration::RosterInDoubt, 0);
-    assert_eq!(FleetState::decode(&state.encode(&Reigns::default())).unwrap().0.fleet, state.fleet);
+    state.fleet.books.unaccounted.note_entry(false, 1);
+    state.memo_key = Some([7; _]);
+    let (kept, _) = FleetState::decode(&state.encode(&Reigns::default())).unwrap();
+    assert_eq!((kept.fleet, kept.memo_key), (state.fleet, state.memo_key));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! One node's replica of one group: its log, what it has applied, and its Raft instance once it may have one.
 
+mod endorsement;
 mod expired;
 mod expiry;
 mod extent;
@@ -47,7 +48,7 @@ use crate::disk::log::Log;
 use crate::layout::Layout;
 use crate::node::Context;
 use crate::protocol::ReplicaStatus;
-use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, membership_of};
+use crate::raft::{Command, Entry, Group, LogId, Membership, Note, Types, generation_of, membership_of};
 use crate::shard::{Key, Placed};
 use crate::unavailable;
 
@@ -89,6 +90,8 @@ pub struct Replica {
     /// This replica backs no candidate whose log ends before this.
     floor: Mutex<Option<LogId>>,
     joined: rejoin::Joined,
+    /// The count of the machine's restores when the replica opened.
+    restores: u64,
     leading: lead::Leading,
     claims: ingest::Claims,
     /// Held while refusals are looked up and filed.
@@ -128,7 +131,7 @@ impl Replica {
 
     /// Whether it has finished its rejoin handshake, and takes part in Raft.
     pub fn is_running(&self) -> bool {
-        self.raft.get().is_some()
+        self.raft().is_ok()
     }
 
     /// Whether this node is in the group, by the newest membership in its log.
@@ -146,7 +149,13 @@ impl Replica {
     }
 
     fn raft(&self) -> Result<&Raft, Unavailable> {
-        self.raft.get().ok_or_else(|| self.problem("has not heard from the other replicas since it started"))
+        let raft = self.raft.get().filter(|_| !self.is_rewound());
+        raft.ok_or_else(|| self.problem("has not heard from the other replicas since it started"))
+    }
+
+    /// Whether the machine has gone back to a snapshot of its memory, and so may have forgotten what it acknowledged.
+    fn is_rewound(&self) -> bool {
+        self.context.machine.present() != self.restores
     }
 
     fn problem(&self, what: impl std::fmt::Display) -> Unavailable {
@@ -156,6 +165,11 @@ impl Replica {
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let (_applying, mut is_kept) = (self.applying.lock(), false);
         self.leading.announced.fetch_max(entry.log_id.index, Relaxed);
+        let unix_us = Command::of(entry).map_or(0, |command| command.unix_us);
+        if self.index.is_none() {
+            let is_cold = self.follows_cold_start(entry.log_id);
+            self.fleet.lock().fleet.books.unaccounted.note_entry(is_cold, unix_us / 1000);
+        }
         if let Some(command) = Command::of(entry) {
             let note = command.read_note()?;
             if self.index.is_none() {
@@ -171,10 +185,17 @@ impl Replica {
         if !is_kept {
             self.expiring.pass_over(entry.log_id.index);
         }
-        self.reigns.lock().note(entry.log_id, Command::of(entry).map_or(0, |command| command.unix_us));
+        self.reigns.lock().note(entry.log_id, unix_us);
         self.log.set_committed(Some(entry.log_id));
         self.applied.send_replace(Some(entry.log_id));
         Ok(())
+    }
+
+    /// Whether all voters have started since the last applied entry. They then begin a generation, or a sole voter a term.
+    fn follows_cold_start(&self, next: LogId) -> bool {
+        let Some(last) = self.applied().filter(|last| last.leader_id != next.leader_id) else { return false };
+        generation_of(Some(last)) != generation_of(Some(next))
+            || self.applied_membership.lock().voter_ids().count() == 1
     }
 
     fn apply_command(&self, note: Note, command: &Command, position: u64) -> io::Result<()> {
@@ -229,6 +250,7 @@ impl Replica {
             Note::FormerLayout(layout) => self.apply_layout(layout.into()),
             Note::UnzonedLayout(layout) => self.apply_layout(layout.into()),
             Note::Layout(layout) => self.apply_layout(layout),
+            Note::MemoKey(key) => _ = self.fleet.lock().memo_key.get_or_insert(key),
             Note::Refounded => {}
         }
         Ok(())

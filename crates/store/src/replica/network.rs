@@ -97,6 +97,10 @@ impl Client {
         packs: Vec<Bytes>,
     ) -> Result<T, Unreachable<Types>> {
         let Self { peer, group, .. } = self;
+        // The library's timers run on until the replica has closed.
+        if self.context.replica(*group).ok().is_none_or(|replica| replica.is_rewound()) {
+            return Err(Unreachable::new(&crate::unavailable("this replica is closing")));
+        }
         let is_bulk = !packs.is_empty() || matches!(request, RaftRequest::Snapshot(..));
         // A voter answers only once its vote is on its disk.
         let patience = if matches!(request, RaftRequest::Vote(_)) { LONGEST_ELECTION } else { SMALL_PATIENCE };

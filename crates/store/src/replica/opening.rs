@@ -15,7 +15,7 @@ use crate::disk::index::{self, Index, Progress};
 use crate::disk::log::{Base, Holder, Limits, Log};
 use crate::handshake::Testimony;
 use crate::node::Context;
-use crate::protocol::{Inner, ReplicaStatus, Request, Status};
+use crate::protocol::{Inner, Request, Status};
 use crate::raft::{Command, Group, LogId, node_id};
 use crate::rpc::Message;
 use crate::{blocking, disk};
@@ -73,10 +73,24 @@ async fn mend(context: &Context, group: Group) -> Option<()> {
         // A replica has no mark in its first second. What was seen of its leader lags no more than a mark does.
         let seen = context.seen_commit(group).map(|(commit, _)| commit);
         let mark = blocking(move || Log::mark(&read)).await.ok().flatten().max(seen)?;
-        is_awaited_by_two(context, group, mark).then_some(())?;
+        if !is_awaited_by_two(context, group, mark) {
+            return set_aside(context, group, mark).await;
+        }
     }
     blocking(move || disk::check_writable(&dir, 0).and_then(|()| disk::remove(&dir))).await.ok()?;
     tracing::warn!(group, "a replica's files are damaged; rebuilding it from the others");
+    Some(())
+}
+
+/// Lets a pair go on from the partner, if that has the mark and nothing shows where this log ends. The partner's disk may be old
+/// and lack what followed the mark, so the folder is kept.
+async fn set_aside(context: &Context, group: Group, mark: LogId) -> Option<()> {
+    (end_of_log(context, group).await.is_none() && has_partner(context, group, |_| Some(mark))).then_some(())?;
+    let dir = context.group_dir(group);
+    let aside = dir.with_file_name(format!("unreadable-{group}-{}", context.now_us()));
+    let to = aside.clone();
+    blocking(move || disk::check_writable(&dir, 0).and_then(|()| std::fs::rename(&dir, to))).await.ok()?;
+    tracing::warn!(group, kept = %aside.display(), "a replica's log cannot be read; rebuilding it from its partner");
     Some(())
 }
 
@@ -121,18 +135,33 @@ async fn is_held_elsewhere(context: &Context, group: Group) -> bool {
     if context.view.lead(group).is_some_and(|lead| lead.current.len() >= 2) {
         return true;
     }
+    let (end, dir) = (end_of_log(context, group).await, context.group_dir(group));
+    let mark = blocking(move || Log::mark(&dir).ok().flatten()).await;
+    has_partner(context, group, |partner| {
+        let replica = partner.replica(group)?;
+        // Whatever an intact partner lacks was never committed.
+        if partner.intact.contains(&group) {
+            return mark.or(Testimony::of(replica)?.last);
+        }
+        // Of a log that cannot be read and has no receipt, only the mark is known. It will do beside a partner that has not just started.
+        end.or(mark.filter(|_| replica.is_running))
+    })
+}
+
+/// By the log itself, or else by its receipt.
+async fn end_of_log(context: &Context, group: Group) -> Option<LogId> {
     let dir = context.group_dir(group);
     let (end, mark) = blocking(move || (Log::end(&dir).ok().flatten(), Log::mark(&dir).ok().flatten())).await;
-    let receipt = context.receipts.last_written(group, context.started.elapsed());
-    let end = end.or(receipt.and(receipt.max(mark)));
-    // Of a log that cannot be read and has no receipt, only the mark is known. It will do beside a partner that has not just started.
-    let committed = |partner: &ReplicaStatus| end.or(mark.filter(|_| partner.is_running));
-    let is_partner = |status: &Status| {
+    let receipt = context.receipts.last_written(group, context.started.elapsed()).and_then(|receipt| receipt.last);
+    end.or(receipt.and(receipt.max(mark)))
+}
+
+/// Whether the group has only one other voter, which has the entry that is `needed` of it.
+fn has_partner(context: &Context, group: Group, needed: impl Fn(&Status) -> Option<LogId>) -> bool {
+    context.view.live().iter().any(|(_, status)| {
         let pair = BTreeSet::from([context.id, node_id(&status.address)]);
-        let partner = status.replica(group).and_then(|replica| Some((Testimony::of(replica)?, committed(replica))));
-        partner.is_some_and(|(testimony, committed)| stands_for_pair(&testimony, pair, committed))
-    };
-    context.view.live().iter().any(|(_, status)| is_partner(status))
+        status.replica(group).and_then(Testimony::of).is_some_and(|it| stands_for_pair(&it, pair, needed(status)))
+    })
 }
 
 /// A pair commits nothing without both. But the partner has heard nobody either, so its disk may be old.
@@ -156,6 +185,7 @@ impl Replica {
         let replica = Self {
             group,
             log,
+            restores: context.machine.present(),
             context,
             index,
             fleet: <_>::default(),

@@ -272,7 +272,7 @@ impl Replica {
     }
 
     pub(super) fn must_stand_down(&self) -> bool {
-        self.joined.is_rolled_back.load(Relaxed) || self.has_company()
+        self.joined.is_rolled_back.load(Relaxed) || self.has_company() || self.is_rewound()
     }
 
     /// Whether this running replica has to close, and hear the others again. It is called at each beat.

@@ -22,12 +22,21 @@ impl Replica {
             self.context.receipts.read(self.group, opened.elapsed(), latest_clock_us, &seen)?;
         testifying.insert(self.context.id);
         self.has_quorum_among(&testifying).then_some(())?;
-        let is_purged = receipt.last.index() <= self.log.purged().index();
-        let has_last = is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last));
         let has_vote = [receipt.vote, receipt.next_vote].contains(&self.log.vote().map(|vote| vote.leader_id));
         let is_outdated = self.best_log().is_some_and(|(latest, _)| latest > receipt.generation);
         let is_copy = self.context.is_restored();
-        (has_last && has_vote && !is_outdated && !is_copy).then_some(receipt)
+        (self.has_last_of(&receipt) && has_vote && !is_outdated && !is_copy).then_some(receipt)
+    }
+
+    fn has_last_of(&self, receipt: &Receipt) -> bool {
+        let is_purged = receipt.last.index() <= self.log.purged().index();
+        is_purged || receipt.last.is_some_and(|last| self.log.log_id(last.index) == Some(last))
+    }
+
+    /// Whether it has yet to rejoin, and its receipt shows that its log has all that it acknowledged.
+    pub fn is_waiting_intact(&self) -> bool {
+        let receipt = || self.context.receipts.last_written(self.group, self.context.started.elapsed());
+        !self.is_running() && receipt().is_some_and(|it| it.last >= it.floor && self.has_last_of(&it))
     }
 
     /// Whether those of the nodes that are live voters with logs are a majority.

@@ -40,7 +40,13 @@ impl RaftLogReader<Types> for Storage {
             next += more.len() as u64;
             entries.extend(more);
         }
-        Ok(entries)
+        // The read must be atomic, and the log may have been truncated while a part of it was awaited.
+        let log = &self.0.log;
+        let is_kept = |id: LogId| log.log_id(id.index) == Some(id) || Some(id) <= log.purged();
+        match entries.iter().all(|entry| is_kept(entry.log_id)) {
+            true => Ok(entries),
+            false => Err(io::Error::other("the log was truncated during a read")),
+        }
     }
 
     /// The library forbids an empty answer, and asks only for entries that it has not purged or truncated. So an absent

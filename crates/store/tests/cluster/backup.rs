@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use backtrail_model::{Seal, TraceId};
-use backtrail_store::admin::Action;
+use backtrail_store::admin::{Action, Purpose};
 use backtrail_wire::store::{SealResult, StoreRequest};
 
 use crate::harness::{Cluster, SHARDS, copy, files, until};
 use crate::relay::has_pack;
 use crate::writer::spans;
+
+pub const REPLACE: Purpose = Purpose { replace: true, trial: false };
 
 impl Cluster {
     pub async fn back_up(&self) -> PathBuf {
@@ -38,7 +40,7 @@ impl Cluster {
     }
 
     pub async fn try_restore(&self, folders: &[PathBuf], despite_damage: bool) -> Result<(), String> {
-        let restored = self.admin(Action::Restore { folders: folders.into(), despite_damage }).await;
+        let restored = self.admin(Action::Restore { folders: folders.into(), purpose: REPLACE, despite_damage }).await;
         restored.map_err(|error| format!("{error:#}"))
     }
 

@@ -253,15 +253,39 @@ async fn one_of_a_pair_keeps_a_log_that_it_cannot_read_if_its_partner_lacks_what
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a pair waits for a log that cannot be read")]
-async fn known_issue_a_pair_that_reboots_goes_on_although_one_cannot_read_its_log() {
-    let (mut cluster, _writer) = six_packs(2).await;
+async fn a_pair_that_reboots_goes_on_although_one_cannot_read_its_log() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    until("it has a mark", async || cluster.data(1).join("group-0/committed").exists()).await;
     cluster.crash_together(&[0, 1]).await;
     (0..2).for_each(|node| cluster.lose_receipts(node));
     ruin(&cluster, 1);
     (0..2).for_each(|node| cluster.run(node));
-    let settled = tokio::time::timeout(Duration::from_secs(20), cluster.settle()).await;
-    assert!(settled.is_ok(), "KNOWN ISSUE: a pair waits for a log that cannot be read");
+    writer.store(3).await;
+    cluster.settle().await;
+    cluster.crash(0).await;
+    cluster.check(&[1], &writer.stored).await;
+    let mut names = cluster.data(1).read_dir().unwrap().map(|it| it.unwrap().file_name());
+    assert!(names.any(|name| name.to_string_lossy().starts_with("unreadable-0-")));
+}
+
+#[tokio::test]
+async fn a_pair_that_restarts_goes_on_although_the_log_that_cannot_be_read_is_the_longer() {
+    let (mut cluster, mut writer) = six_packs(2).await;
+    let leader = cluster.leader().await;
+    let (partner, seal) = (1 - leader, writer.seal());
+    let trace = seal.trace;
+    cluster.cut(partner, true);
+    writer.client.send(StoreRequest::Seal(seal.into()));
+    until("the leader has it", async || record_with(&cluster, leader, 0, &trace.0).is_some()).await;
+    // Its receipt follows the sync.
+    cluster.crash(partner).await;
+    cluster.stop(leader).await;
+    let mut next = writer.restarted(&cluster);
+    cluster.cut(partner, false);
+    ruin(&cluster, leader);
+    (0..2).for_each(|node| cluster.run(node));
+    next.store(3).await;
+    cluster.check(&[0, 1], &next.stored).await;
 }
 
 #[tokio::test]

@@ -99,6 +99,7 @@ impl Cluster {
             max_disk: None,
             rebuild_after: Duration::from_secs(600),
             threads: None,
+            vmclock: self.dir.path().join(format!("vmclock-{node}")),
             wall_clock: Default::default(),
             api: Default::default(),
         };

@@ -4,7 +4,7 @@ use backtrail_wire::store::SealResult;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, copy};
+use crate::harness::Cluster;
 use crate::writer::field;
 
 #[tokio::test]
@@ -35,21 +35,4 @@ async fn known_issue_writes_go_on_when_a_node_reboots_beside_a_silent_one() {
     cluster.run(1);
     let stored = tokio::time::timeout(std::time::Duration::from_secs(5), writer.store(1)).await;
     assert!(stored.is_ok(), "KNOWN ISSUE: a rebooted node waits for a silent one");
-}
-
-#[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: a rollback goes unnoticed")]
-async fn known_issue_a_rollback_that_no_coordinator_or_host_outlives_denies_no_trace() {
-    let mut cluster = Cluster::start(1, |_| {}).await;
-    let (mut writer, snapshot) = (cluster.writer(), cluster.dir.path().join("snapshot"));
-    cluster.stop(0).await;
-    copy(&cluster.data(0), &snapshot);
-    cluster.run(0);
-    let trace = writer.store_unrivalled().await;
-    cluster.crash(0).await;
-    let _writer = writer.restarted(&cluster);
-    copy(&snapshot, &cluster.data(0));
-    cluster.run(0);
-    let read = cluster.read(0, trace, "1").await;
-    assert_ne!(read, Err((404, "unknown".into())), "KNOWN ISSUE: a rollback goes unnoticed");
 }

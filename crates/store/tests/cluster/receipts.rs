@@ -170,3 +170,30 @@ async fn check_old_logs_wait_for_the_silent_node(rollback: Rollback) {
     cluster.run(2);
     cluster.check(&[0, 1, 2], &writer.stored).await;
 }
+
+#[tokio::test]
+async fn a_node_whose_machine_is_restored_from_a_snapshot_hears_every_voter_before_it_takes_part() {
+    let mut cluster = Cluster::plan(3, |_| {});
+    let device = std::fs::File::create(&cluster.stores[1].config.vmclock).unwrap();
+    let set =
+        |offset, word: u64| std::os::unix::fs::FileExt::write_all_at(&device, &word.to_le_bytes(), offset).unwrap();
+    let (flags, generation) = (24, 104);
+    set(flags, 1 << 8);
+    set(generation, 1);
+    cluster.found(SHARDS).await;
+    let mut writer = cluster.writer();
+    silence(&cluster, &mut writer, 2).await;
+    set(generation, 2);
+    let sent = writer.send(3);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            cluster.crash(1).await;
+            cluster.run(1);
+        }
+        let early = tokio::time::timeout(std::time::Duration::from_secs(4), writer.reply()).await;
+        assert!(early.is_err(), "it took part: {early:?}");
+    }
+    cluster.cut(2, false);
+    writer.collect(sent).await;
+    cluster.check(&[0, 1, 2], &writer.stored).await;
+}

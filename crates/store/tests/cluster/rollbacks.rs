@@ -8,7 +8,7 @@ use backtrail_node::certificates::Authority;
 use backtrail_node::{NodeConfig, Role, Security};
 use backtrail_wire::store::{StoreReply, StoreRequest};
 
-use crate::harness::{Cluster, SHARDS, copy, until};
+use crate::harness::{Cluster, SHARDS, copy, files, until};
 use crate::writer::Writer;
 
 async fn snapshot(cluster: &mut Cluster, node: usize) -> PathBuf {
@@ -259,15 +259,76 @@ async fn a_memo_whose_signer_is_no_longer_trusted_still_shows_a_rollback() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: any trusted memo silences the others")]
-async fn known_issue_a_fresh_memo_does_not_silence_the_witnesses_of_a_rollback() {
+async fn a_fresh_memo_does_not_silence_the_witnesses_of_a_rollback() {
     let (_cluster, mut writer, memo) = roll_back_and_revoke().await;
     let fresh = writer.memo().await;
     [fresh, memo].into_iter().for_each(|memo| writer.client.recall(memo));
     let doubt = until("the roster is in doubt", async || doubts_the_roster(&mut writer).await);
-    tokio::time::timeout(Duration::from_secs(15), doubt)
-        .await
-        .expect("KNOWN ISSUE: any trusted memo silences the others");
+    tokio::time::timeout(Duration::from_secs(15), doubt).await.expect("a trusted memo has silenced the other");
+}
+
+#[tokio::test]
+async fn a_memo_that_a_host_has_altered_shows_nothing() {
+    let (_cluster, mut writer, memo) = roll_back_and_revoke().await;
+    let mut message = Security::unverified(&memo).unwrap().to_vec();
+    // The endorsement is last, and a checksum is first.
+    let place = message.len() - 8;
+    message[place] ^= 1;
+    let checksum = xxhash_rust::xxh3::xxh3_64(&message[8..]);
+    message[..8].copy_from_slice(&checksum.to_le_bytes());
+    writer.client.recall(Security::new(None, Role::Coordinator).unwrap().sign(message.into()).unwrap());
+    // There is a memo again only once the store has been asked about this one.
+    writer.memo().await;
+    writer.store_while_polling().await;
+    assert!(!doubts_the_roster(&mut writer).await);
+}
+
+#[tokio::test]
+async fn a_rollback_that_no_coordinator_or_host_outlives_denies_no_trace() {
+    futures::future::join_all([1, 3].map(async |nodes| {
+        let mut cluster = Cluster::start(nodes, |_| {}).await;
+        let (mut writer, all) = (cluster.writer(), cluster.up());
+        writer.memo().await;
+        let absent = format!("/api/v1/traces/{:032x}", 1000);
+        assert_eq!(cluster.answer(0, &absent).await.1.get("caveat"), None, "a new store accounts for all its time");
+        let folders = |&node: &usize| (cluster.data(node), cluster.dir.path().join(format!("old-{node}")));
+        let folders = Vec::from_iter(all.iter().map(folders));
+        cluster.crash_together(&all).await;
+        folders.iter().for_each(|(data, old)| copy(data, old));
+        all.iter().for_each(|&node| cluster.run(node));
+        let path = format!("/api/v1/traces/{}", writer.store_unrivalled().await);
+        let time = |value: &serde_json::Value| humantime::parse_rfc3339(value.as_str().unwrap()).unwrap();
+        let stored_at = time(&cluster.answer(0, &path).await.1["stored_at"]);
+        cluster.crash_together(&all).await;
+        let _writer = writer.restarted(&cluster);
+        for (node, (data, old)) in folders.iter().enumerate() {
+            // Each file keeps its inode, so that no folder shows itself to be a copy.
+            files(data).iter().filter(|file| !old.join(file.strip_prefix(data).unwrap()).exists()).for_each(remove);
+            for file in files(old) {
+                let place = data.join(file.strip_prefix(old).unwrap());
+                std::fs::create_dir_all(place.parent().unwrap()).unwrap();
+                std::fs::copy(file, place).unwrap();
+            }
+            cluster.lose_receipts(node);
+        }
+        for _ in 0..2 {
+            all.iter().for_each(|&node| cluster.run(node));
+            let answer = cluster.answer(0, &path).await.1;
+            let covers = |it: &serde_json::Value| {
+                it["host"] == "the store" && (time(&it["from"])..time(&it["to"])).contains(&stored_at)
+            };
+            assert!(
+                answer["caveat"].is_string() && answer["unreported"].as_array().unwrap().iter().any(covers),
+                "{answer}"
+            );
+            cluster.crash_together(&all).await;
+        }
+    }))
+    .await;
+}
+
+fn remove(file: &PathBuf) {
+    std::fs::remove_file(file).unwrap();
 }
 
 #[tokio::test]

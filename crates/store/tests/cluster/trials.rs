@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use backtrail_store::admin::Action;
+use backtrail_store::admin::{Action, Purpose};
 use backtrail_wire::store::StoreRequest;
 use tokio::time::sleep;
 
@@ -33,7 +33,11 @@ impl Cluster {
     }
 
     async fn restore_on(&self, nodes: &[usize], backup: &PathBuf) -> Result<(), String> {
-        let action = Action::Restore { folders: vec![backup.into()], despite_damage: false };
+        self.restore_for(crate::backup::REPLACE, nodes, backup).await
+    }
+
+    async fn restore_for(&self, purpose: Purpose, nodes: &[usize], backup: &PathBuf) -> Result<(), String> {
+        let action = Action::Restore { folders: vec![backup.into()], purpose, despite_damage: false };
         let restored = Self::admin_at(nodes.iter().map(|&node| self.address(node)).collect(), action).await;
         restored.map_err(|error| format!("{error:#}"))?;
         for &node in nodes {
@@ -234,4 +238,24 @@ async fn a_restore_on_one_node_does_not_wait_for_a_missed_node_that_has_stopped(
     cluster.crash(2).await;
     // A node that has called is otherwise awaited for a minute.
     tokio::time::timeout(45 * POLLS, cluster.restore_on(&[0], &backup)).await.expect("it waits").unwrap();
+}
+
+#[tokio::test]
+async fn a_coordinator_with_no_memo_takes_no_declared_trial_that_was_made_during_an_outage() {
+    let mut cluster = Cluster::start(3, |_| {}).await;
+    let backup = cluster.back_up().await;
+    cluster.let_go(2).await;
+    cluster.crash_together(&[0, 1]).await;
+    cluster.start_empty_in_turn(&[2]).await;
+    cluster.restore_for(Purpose { replace: false, trial: true }, &[2], &backup).await.unwrap();
+    // The trial's own coordinators name only it.
+    let mut writer = Writer::new(&[cluster.address(2)]);
+    writer.store(1).await;
+    let mut writer = writer.restarted(&cluster);
+    let sent = writer.send(5);
+    let early = tokio::time::timeout(4 * POLLS, writer.reply()).await;
+    assert!(early.is_err(), "it wrote to the trial: {early:?}");
+    (0..2).for_each(|node| cluster.run(node));
+    writer.collect(sent).await;
+    cluster.check(&[0, 1], &writer.stored).await;
 }

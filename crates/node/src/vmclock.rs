@@ -13,7 +13,7 @@ const HAS_GENERATION: u64 = 1 << 8;
 
 pub struct VmClock {
     device: Option<File>,
-    /// The count when the agent started. Zero on a machine that has none.
+    /// The count when it was opened. Zero on a machine that has none.
     pub generation: u64,
 }
 
@@ -29,7 +29,12 @@ impl VmClock {
     }
 
     pub fn shows_restore(&self) -> bool {
-        self.device.as_ref().and_then(read_generation).is_some_and(|generation| generation != self.generation)
+        self.present() != self.generation
+    }
+
+    /// The count now.
+    pub fn present(&self) -> u64 {
+        self.device.as_ref().and_then(read_generation).unwrap_or(self.generation)
     }
 }
 
