@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use backtrail_wire::store::HostsClock;
+
 /// Clocks that differ by no more than this agree.
 const TOLERANCE_US: u64 = 2_000_000;
 
@@ -67,6 +69,23 @@ impl Agreement {
             retention,
             expired_before_us: earliest.0.saturating_sub(micros(retention)),
         }
+    }
+
+    /// With the time of some outvoted nodes, if the hosts agree with those and they are together the most machines.
+    ///
+    /// Hosts so only choose among the nodes' clocks, and they hasten no expiry.
+    pub fn heeding(self, hosts: HostsClock, opinions: &[Opinion]) -> Self {
+        let is_near = |one: &&Opinion| {
+            hosts.unix_us.clamp(one.earliest_us, one.latest_us).abs_diff(hosts.unix_us) <= HostsClock::NEAR_US
+        };
+        let near: Vec<Opinion> = opinions.iter().filter(is_near).copied().collect();
+        let is_outvoted = self.unix_us.abs_diff(hosts.unix_us) > 2 * HostsClock::NEAR_US;
+        if !is_outvoted || near.is_empty() || hosts.hosts as usize + 2 * near.len() <= opinions.len() {
+            return self;
+        }
+        let unix_us = Self::of(&near, || None).unix_us;
+        let expired_before_us = self.expired_before_us.min(unix_us.saturating_sub(micros(self.retention)));
+        Self { unix_us, is_confirmed: true, expired_before_us, ..self }
     }
 
     /// With a retention of at least this.
@@ -132,6 +151,20 @@ mod tests {
     fn a_wrong_clock_on_one_node_and_a_wrong_retention_on_another_do_not_add_up() {
         let opinions = [opinion(NOW * 2, HOUR), opinion(NOW, HOUR / 60), opinion(NOW, HOUR)];
         assert_eq!(Agreement::of(&opinions, || None).expired_before_us, NOW - micros(HOUR));
+    }
+
+    #[test]
+    fn hosts_only_choose_among_the_nodes_clocks_and_hasten_no_expiry() {
+        let heeding = |clocks: [u64; 3], readings: &[u64]| {
+            let (opinions, hosts) = (clocks.map(|it| opinion(it, HOUR)), HostsClock::of(readings.into()).unwrap());
+            let agreed = Agreement::of(&opinions, || None).heeding(hosts, &opinions);
+            (agreed.unix_us, agreed.expired_before_us + micros(HOUR))
+        };
+        let (early, late) = (NOW / 2, NOW * 2);
+        assert_eq!(heeding([late, late, NOW], &[NOW, early, NOW + 1]), (NOW, NOW));
+        assert_eq!(heeding([early, early, NOW], &[NOW, NOW]), (NOW, early));
+        assert_eq!(heeding([NOW, NOW, late], &[late]), (NOW, NOW));
+        assert_eq!(heeding([NOW; 3], &[late; 9]), (NOW, NOW));
     }
 
     #[test]

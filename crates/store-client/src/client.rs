@@ -113,6 +113,11 @@ impl StoreClient {
         (Self { _stop: shared.view.stop.clone().drop_guard().into(), shared }, receiver)
     }
 
+    /// Tells the store nodes what the hosts' clocks read at that moment.
+    pub fn set_hosts_clock(&self, clock: Option<backtrail_wire::store::HostsClock>, at: std::time::Instant) {
+        *self.shared.view.hosts_clock.lock() = clock.map(|clock| (clock, at));
+    }
+
     /// Returns once the store has been made anew with another number of shards, which this client cannot follow.
     pub fn until_resharded(&self) -> impl Future<Output = ()> + use<> {
         let view = self.shared.view.clone();

@@ -8,7 +8,7 @@ use backtrail_model::ruling::Decree;
 use backtrail_model::version::{Build, Since, Version};
 use backtrail_model::{Class, PendingTrigger, Refusal, RefusedTriggers, Text, TraceId, Unavailable};
 use backtrail_wire::positional;
-use backtrail_wire::store::{AwaitedHosts, Sync, Vitals};
+use backtrail_wire::store::{AwaitedHosts, HostsClock, Sync, Vitals};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -127,6 +127,8 @@ pub struct Hearsay {
     /// What this coordinator has seen each group of its cluster commit.
     #[serde(default, with = "Since::<11>")]
     pub commits: Option<(ClusterId, Vec<(Group, Commit)>)>,
+    #[serde(default, with = "Since::<12>")]
+    pub hosts_clock: Option<HostsClock>,
 }
 
 /// What has expired: whatever was written at this position or a lower one.

@@ -255,6 +255,30 @@ pub struct Synced {
     pub clock_step: ClockStep,
 }
 
+/// The median of the wall clocks of a coordinator's hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostsClock {
+    pub unix_us: u64,
+    /// How many hosts' clocks are near it.
+    pub hosts: u32,
+}
+
+impl HostsClock {
+    /// A clock that differs by no more than this is near it.
+    pub const NEAR_US: u64 = 4_000_000;
+
+    pub fn of(mut readings_us: Vec<u64>) -> Option<Self> {
+        let middle = readings_us.len().checked_sub(1)? / 2;
+        let unix_us = *readings_us.select_nth_unstable(middle).1;
+        let hosts = readings_us.iter().filter(|reading| reading.abs_diff(unix_us) <= Self::NEAR_US).count() as u32;
+        Some(Self { unix_us, hosts })
+    }
+
+    pub fn later_by(self, time: std::time::Duration) -> Self {
+        Self { unix_us: self.unix_us.saturating_add(time.as_micros() as u64), ..self }
+    }
+}
+
 /// The recent jumps of the store's clock, as its nodes have measured them against their steady clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockStep {

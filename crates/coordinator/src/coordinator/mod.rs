@@ -4,6 +4,7 @@ mod agents;
 mod delay;
 mod drafts;
 mod effects;
+mod hosts_clock;
 mod inquiries;
 mod memos;
 mod names;

@@ -145,12 +145,16 @@ impl Driver {
             events.drain(..).for_each(|event| self.handle(woke - began, event));
             self.answer_questions();
             self.core.poll_memos().into_iter().for_each(|memo| self.store.recall(memo));
-            if woke >= memo_due {
+            let is_memo_due = woke >= memo_due;
+            if is_memo_due {
                 memo_due = woke + MEMO_PERIOD;
                 self.core.hand_out(self.store.memo().as_ref());
             }
             // Answers that came after `woke` are still in the inbox, so a later time would make their hosts look silent.
             self.core.tick(woke - began);
+            if is_memo_due {
+                self.store.set_hosts_clock(self.core.hosts_clock(), woke);
+            }
             workers.run(self.core.poll_jobs());
             self.send();
             let busy = woke.elapsed();

@@ -18,6 +18,7 @@ use backtrail_model::Class;
 use backtrail_model::Unavailable;
 use backtrail_model::version::{TooNew, Version};
 use backtrail_node::{Metrics, throttled};
+use backtrail_wire::store::HostsClock;
 use bytes::Bytes;
 pub use commits::{Commit, Dated, SeenCommits};
 use futures::future::{Either, select};
@@ -82,6 +83,8 @@ pub struct View {
     leaders: watch::Sender<Vec<Option<String>>>,
     pub sightings: Mutex<Sightings>,
     pub commits: Mutex<SeenCommits>,
+    /// What a coordinator last measured, and when.
+    pub(crate) hosts_clock: Mutex<Option<(HostsClock, Instant)>>,
     /// The latest in which the fleet's group has been seen to have a leader.
     led_generation: Mutex<Option<Generation>>,
     /// Since when that group has been seen without one.
@@ -121,6 +124,7 @@ impl View {
             leaders: watch::Sender::default(),
             sightings: Mutex::default(),
             commits: Mutex::default(),
+            hosts_clock: Mutex::default(),
             led_generation: Mutex::default(),
             leaderless_since: Mutex::default(),
             left: Mutex::default(),
@@ -442,7 +446,18 @@ impl View {
         let (is_coordinator, has_seen_leader) = (self.is_coordinator, self.led_generation.lock().is_some());
         let lineage = self.lineages.lock().of(node_id(&peer.advertised())).into();
         let commits = cluster.filter(|_| is_coordinator).map(|cluster| (cluster, self.commits.lock().all().collect()));
-        Hearsay { layout_version, members, named, aliases, is_coordinator, has_seen_leader, lineage, commits }
+        let hosts_clock = self.hosts_clock.lock().map(|(clock, at)| clock.later_by(at.elapsed()));
+        Hearsay {
+            layout_version,
+            members,
+            named,
+            aliases,
+            is_coordinator,
+            has_seen_leader,
+            lineage,
+            commits,
+            hosts_clock,
+        }
     }
 
     /// Asks for one status, and says whether to go on.

@@ -90,6 +90,9 @@ pub struct Question {
     pub term: u64,
     #[serde(default, with = "backtrail_model::version::Since::<11>")]
     pub recount: Option<Range<u64>>,
+    /// The shard counts the first of these positions that have expired.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub oldest: Option<Range<u64>>,
 }
 
 /// By class, the traces that origins were told they had stored, where that is more than was counted.
@@ -329,7 +332,8 @@ impl Fleet {
         let counted = self.books.counted.clone();
         let question = |(shard, at): (u32, &Cursor)| {
             let (term, recount) = counted.get(&shard).map(|it| (it.term, it.to_recount())).unwrap_or_default();
-            Question { after: at.position, term, recount, ..<_>::default() }
+            let oldest = counted.get(&shard).and_then(Counted::oldest);
+            Question { after: at.position, term, recount, oldest, ..<_>::default() }
         };
         let mut by_shard: Vec<_> = (0..).zip(&cursors).map(question).collect();
         let mut ends = vec![queue.next_number(); by_shard.len()];

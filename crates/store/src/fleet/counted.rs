@@ -1,7 +1,8 @@
 //! Where in a shard's log the traces lie that the ledger has counted, so that it can take back those that the shard loses.
 //!
 //! A shard loses the end of its log, if anything. The counts are kept by stretches of the log. Those past the cut are lost whole.
-//! Of the one that the cut falls in, the shard counts again what is left.
+//! Of the one that the cut falls in, the shard counts again what is left. It also counts what expires of the oldest, which can no
+//! longer be lost.
 
 use std::ops::Range;
 
@@ -20,6 +21,10 @@ pub fn by_class(classes: impl IntoIterator<Item = Class>) -> ByClass {
 
 pub(super) fn plus(one: ByClass, other: ByClass) -> ByClass {
     std::array::from_fn(|class| one[class].saturating_add(other[class]))
+}
+
+fn minus(one: ByClass, other: ByClass) -> ByClass {
+    std::array::from_fn(|class| one[class].saturating_sub(other[class]))
 }
 
 /// The traces that were stored at some positions.
@@ -58,6 +63,9 @@ pub struct Survey {
     pub horizon: u64,
     /// Of the first of the positions that it was asked to count again.
     pub recount: Option<Count>,
+    /// Of the first of the oldest stretch's positions, if they have expired.
+    #[serde(default, with = "backtrail_model::version::Since::<12>")]
+    pub expired: Option<Count>,
 }
 
 /// One shard's part of a tally.
@@ -76,13 +84,21 @@ impl Counted {
         self.stretches.iter().find_map(|it| Some(it.recount.as_ref()?.positions.end..it.count.positions.end))
     }
 
+    /// The positions whose traces the shard must count as they expire.
+    pub fn oldest(&self) -> Option<Range<u64>> {
+        self.stretches.first().filter(|it| it.recount.is_none()).map(|it| it.count.positions.clone())
+    }
+
     /// Whether a step that leaves the position as it is would change anything. Such a step may be taken twice.
     pub fn has_use_for(&self, survey: &Survey) -> bool {
-        survey.recount.is_some() || self.stretches.iter().any(|it| it.has_expired(survey.horizon))
+        survey.recount.is_some()
+            || survey.expired.is_some()
+            || self.stretches.iter().any(|it| it.has_expired(survey.horizon))
     }
 
     /// Returns the traces that have turned out to be lost.
     pub fn take(&mut self, Step { from, to, traces, survey }: Step) -> ByClass {
+        survey.expired.iter().for_each(|expired| self.expire(expired));
         let mut lost = survey.recount.and_then(|found| self.recount(&found)).unwrap_or_default();
         if to < from {
             lost = plus(lost, self.cut_after(to));
@@ -92,6 +108,13 @@ impl Counted {
         self.term = survey.term;
         self.stretches.retain(|it| !it.has_expired(survey.horizon));
         lost
+    }
+
+    fn expire(&mut self, Count { positions, traces }: &Count) {
+        if self.oldest().is_some_and(|oldest| oldest.start == positions.start) {
+            let oldest = &mut self.stretches[0].count;
+            (oldest.positions.start, oldest.traces) = (positions.end, minus(oldest.traces, *traces));
+        }
     }
 
     fn cut_after(&mut self, position: u64) -> ByClass {
@@ -110,7 +133,7 @@ impl Counted {
         let Stretch { count, recount } = self.stretches.iter_mut().find(|it| it.recount.is_some())?;
         recount.as_mut().filter(|so_far| so_far.positions.end == found.positions.start)?.extend(found);
         let before = std::mem::replace(count, recount.take_if(|all| all.positions == count.positions)?);
-        Some(std::array::from_fn(|class| before.traces[class].saturating_sub(count.traces[class])))
+        Some(minus(before.traces, count.traces))
     }
 
     /// If there are too many stretches, the two neighbours with the fewest traces become one.
@@ -202,19 +225,16 @@ mod tests {
         let mut rig = Rig::default();
         (0..10_000).for_each(|_| rig.store([Class::Error]));
         rig.step(rig.log.len(), Survey { horizon, ..Survey::default() });
+        let positions = rig.counted.oldest().map(|oldest| oldest.start..horizon + 1).filter(|it| !it.is_empty());
+        let traces = |positions: &Range<u64>| by_class(positions.clone().map(|_| Class::Error));
+        let expired = positions.map(|positions| Count { traces: traces(&positions), positions });
+        (0..2).for_each(|_| rig.step(rig.log.len(), Survey { horizon, expired: expired.clone(), ..Survey::default() }));
         rig.cut(0);
         rig.lost[Class::Error as usize]
     }
 
     #[test]
-    fn few_expired_traces_count_as_lost() {
-        assert_eq!([lost_after(0), lost_after(10_000)], [10_000, 0]);
-        assert!((5000..5300).contains(&lost_after(5000)));
-    }
-
-    #[test]
-    #[should_panic(expected = "KNOWN ISSUE: a stretch expires whole")]
-    fn known_issue_no_expired_trace_counts_as_lost() {
-        assert_eq!(lost_after(5000), 5000, "KNOWN ISSUE: a stretch expires whole");
+    fn no_expired_trace_counts_as_lost() {
+        assert_eq!([0, 5000, 10_000].map(lost_after), [10_000, 5000, 0]);
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use backtrail_node::throttled;
+use backtrail_wire::store::HostsClock;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ use crate::view::Seen;
 /// A node's last reading counts for this long, carried forward on this node's steady clock, so that a late status does
 /// not hold up writes.
 const READING_LIFE: Duration = Duration::from_secs(10);
+/// The same for the hosts' clocks. It outlasts a restart of the coordinators, which would otherwise make the time jump twice.
+const HOSTS_READING_LIFE: Duration = Duration::from_secs(60);
 const TIME_FILE: &str = "time";
 /// After a reboot, up to this much of the time before it does not count toward the retention.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -77,6 +80,9 @@ pub struct TimeMemory {
     /// When the machine was last found to have slept. The age of a status from before then is unknown.
     #[serde(skip)]
     woke: Option<Instant>,
+    /// By process, what each coordinator last said of its hosts' clocks, and when.
+    #[serde(skip)]
+    hosts_clocks: BTreeMap<u64, (HostsClock, Instant)>,
 }
 
 impl TimeMemory {
@@ -135,6 +141,7 @@ impl Context {
         let all: Vec<Opinion> = [own].into_iter().chain(staying.map(|(_, opinion)| *opinion)).collect();
         opinions.insert(self.address.clone(), own);
         let agreement = Agreement::of(&all, || self.expected_us(&opinions, steady_us));
+        let agreement = self.hosts_clock().map_or(agreement, |hosts| agreement.heeding(hosts, &all));
         let least = layout.and_then(|layout| least_retention(&layout, &opinions, agreement.retention));
         let agreement = agreement.keeping(least.unwrap_or_default());
         if agreement.is_confirmed {
@@ -148,6 +155,19 @@ impl Context {
             }
         }
         Poll { opinions, agreement, steady_us }
+    }
+
+    pub(super) fn note_hosts_clock(&self, coordinator: u64, clock: HostsClock) {
+        let all = &mut self.time.lock().hosts_clocks;
+        all.retain(|_, (_, told)| told.elapsed() < HOSTS_READING_LIFE);
+        all.insert(coordinator, (clock, Instant::now()));
+    }
+
+    /// By the coordinator that has the most hosts behind it.
+    fn hosts_clock(&self) -> Option<HostsClock> {
+        let memory = self.time.lock();
+        let recent = memory.hosts_clocks.values().filter(|(_, told)| told.elapsed() < HOSTS_READING_LIFE);
+        recent.max_by_key(|(clock, told)| (clock.hosts, *told)).map(|(clock, told)| clock.later_by(told.elapsed()))
     }
 
     /// The agreement of a poll that reached a quorum, by which entries are dated and expire. However the clocks have

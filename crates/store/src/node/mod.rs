@@ -77,10 +77,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let stop = CancellationToken::new();
     let _on_return = (stop.clone().drop_guard(), Untangle(context.clone()));
     tokio::spawn(stop.clone().run_until_cancelled_owned(accept(listener, context.clone(), readers.clone())));
-    tokio::select! {
-        reason = context.until_expelled() => bail!(reason),
-        result = serve(config, node, &context, readers, shutdown, &stop) => result,
-    }
+    let reason = tokio::select! {
+        reason = context.until_expelled() => reason,
+        result = serve(config, node, &context, readers, shutdown.clone(), &stop) => return result,
+    };
+    // It serves no more, but the other voters may have yet to hear it.
+    bail!(shutdown.run_until_cancelled(context.salvage()).await.map_or_else(
+        || format!("{reason}. It may not have handed over all that it stored alone, so start it once more first"),
+        |outcome| format!("{reason}{outcome}")
+    ))
 }
 
 /// Waits for a cluster, and then runs the replicas and the API.

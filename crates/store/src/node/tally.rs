@@ -1,9 +1,11 @@
 //! Carries the shards' commits to the ledger. [`crate::fleet::Tally`] says what is done with them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use backtrail_api::{Commit, Unavailable};
+use backtrail_model::version::Version;
 use backtrail_model::{StoredBy, TraceId};
 use backtrail_pack::Directory;
 use bytes::Bytes;
@@ -27,6 +29,8 @@ const ROUNDS_AN_AUDIT: u64 = 20;
 const MOST_PACKS: usize = 512;
 /// Those that it counts again, from the disk.
 const MOST_RECOUNTED: usize = 128;
+/// An earlier version's tally cannot hold [`Survey::expired`].
+const COUNTS_EXPIRED_SINCE: Version = Version(12);
 
 impl Context {
     /// Keeps the ledger level with the shards, whenever this node leads the fleet's group.
@@ -46,7 +50,8 @@ impl Context {
         };
         let is_audit = !claims.is_empty();
         let ask = async |(shard, question): (Group, &Question)| {
-            let request = Inner::Tally(shard, Question { is_audit, ..question.clone() }).into();
+            let oldest = question.oldest.clone().filter(|_| self.view.cluster_version() >= COUNTS_EXPIRED_SINCE);
+            let request = Inner::Tally(shard, Question { is_audit, oldest, ..question.clone() }).into();
             self.view.call_leader::<Answer>(shard, &request, None, PATIENCE).await.ok()
         };
         let answers = join_all((0..).zip(&questions.by_shard).map(ask)).await;
@@ -83,7 +88,7 @@ impl Context {
             replica.barrier().await?;
         }
         let mut answer = Answer { may_have_lost: replica.losses().until_unix_us.is_some(), ..Answer::default() };
-        answer.survey = Survey { term: leader.term, horizon: replica.horizon().position, recount: None };
+        answer.survey = Survey { term: leader.term, horizon: replica.horizon().position, ..Survey::default() };
         // A shard that has lost entries which were counted uses their positions again, in later terms.
         let is_behind = is_behind();
         let is_uncounted =
@@ -96,11 +101,15 @@ impl Context {
             _ => {}
         }
         if let Some(positions) = question.recount {
-            let mut commits = replica.commits(positions.start - 1, MOST_RECOUNTED).await?;
-            let end = commits.get(MOST_RECOUNTED - 1).map_or(u64::MAX, |last| last.position + 1).min(positions.end);
-            commits.retain(|commit| commit.position < end);
-            let traces = by_class(stored_by(&commits)?.iter().map(|(_, by)| by.class));
-            answer.survey.recount = Some(Count { positions: positions.start..end, traces });
+            answer.survey.recount = Some(count(&replica, positions).await?);
+        }
+        let expired = question
+            .oldest
+            .map(|oldest| oldest.start..oldest.end.min(answer.survey.horizon + 1))
+            .filter(|it| !it.is_empty());
+        if let Some(positions) = expired {
+            // A damaged entry must not hold up the new commits.
+            answer.survey.expired = timeout(PERIOD * 2, count(&replica, positions)).await.ok().and_then(Result::ok);
         }
         let after = if question.after == 0 { last_of_older_format(&replica).await? } else { question.after };
         answer.sifted = replica.file_refusals(question.refused).await.ok();
@@ -112,6 +121,15 @@ impl Context {
         answer.overturned = replica.refusals_of(answer.commits.iter().map(|(trace, _)| *trace).collect()).await?;
         Ok(answer)
     }
+}
+
+/// Of the first of these positions.
+async fn count(replica: &Arc<Replica>, positions: Range<u64>) -> Result<Count, Unavailable> {
+    let most = MOST_RECOUNTED.min((positions.end - positions.start) as usize);
+    let mut commits = replica.commits(positions.start - 1, most).await?;
+    let end = commits.get(MOST_RECOUNTED - 1).map_or(u64::MAX, |last| last.position + 1).min(positions.end);
+    commits.retain(|commit| commit.position < end);
+    Ok(Count { positions: positions.start..end, traces: by_class(stored_by(&commits)?.iter().map(|(_, by)| by.class)) })
 }
 
 /// The traces that these commits store, each with its trigger.

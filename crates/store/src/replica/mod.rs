@@ -22,6 +22,7 @@ mod resume;
 mod rollback;
 mod room;
 mod rulings;
+mod salvage;
 mod storage;
 #[cfg(test)]
 mod storage_tests;

@@ -164,12 +164,13 @@ impl Replica {
     }
 
     /// The group's latest generation, once it is certain that it has all that this replica has committed.
-    async fn check_descent(&self) -> Option<Generation> {
+    async fn check_descent(self: &Arc<Self>) -> Option<Generation> {
         let (own, committed) = (generation_of(self.log.last()), self.log.committed());
         let Some((latest, peer)) = self.best_log() else { return Some(own) };
         if let Some(committed) = committed.filter(|_| latest > generation_of(committed)) {
             let request = Message::new(&Request::from(Inner::Holds(self.group, committed, latest)), []);
-            if !peer.control.call::<bool>(request, CHECK_PATIENCE).await.ok()?.0 {
+            let is_held = peer.control.call::<bool>(request, CHECK_PATIENCE).await.ok()?.0;
+            if !is_held || (self.is_sole_voter() && self.has_reused_id(&peer).await?) {
                 self.context.report_fork(self.context.view.name(self.group));
                 return None;
             }

@@ -40,18 +40,19 @@ async fn unknown_says_when_a_trigger_may_have_died_unreported_or_lost_its_id() {
     let path = format!("/api/v1/traces/{}", TraceId::from(1));
     let caveats = async |cluster: &Cluster| {
         let body = cluster.answer(0, &path).await.1;
-        json!([body["state"], body["unreported"][0]["host"], body["unnamed_refusals_until"].is_string()])
+        let hosts = Vec::from_iter(body["unreported"].as_array().unwrap().iter().map(|it| it["host"].clone()));
+        json!([body["state"], hosts, body["unnamed_refusals_until"].is_string()])
     };
     writer.report("host", 1, OpenTriggers::default()).await;
     writer.report("host", 2, OpenTriggers::default()).await;
-    assert_eq!(caveats(&cluster).await, json!(["unknown", "host", false]));
+    assert_eq!(caveats(&cluster).await, json!(["unknown", ["host"], false]));
 
     let mut sync = host_sync("host", 2, OpenTriggers::default());
     let status = &mut sync.statuses[0].status;
     (status.sequence, status.ledger[0].fired, status.ledger[0].refused[RefusalReason::LaneFull as usize]) = (1, 1, 1);
     writer.ask(StoreRequest::Sync(sync.into())).await;
-    for _ in 0..2 {
-        assert_eq!(caveats(&cluster).await, json!(["unknown", "host", true]));
+    for hosts in [json!(["host"]), json!(["the store", "host"])] {
+        assert_eq!(caveats(&cluster).await, json!(["unknown", hosts, true]));
         cluster.stop(0).await;
         cluster.run(0);
     }

@@ -1,8 +1,8 @@
 //! Clocks that are wrong together delete nothing, and restarts do not make a wrong one win.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use backtrail_wire::store::{StoreReply, StoreRequest};
+use backtrail_wire::store::{HostsClock, StoreReply, StoreRequest};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, until};
@@ -129,15 +129,25 @@ async fn a_new_coordinator_is_told_of_a_jump_that_no_process_was_there_to_see() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN ISSUE: most clocks are believed")]
-async fn known_issue_a_trace_has_its_true_date_though_most_clocks_are_wrong() {
+async fn a_trace_has_its_true_date_though_most_clocks_are_wrong() {
+    assert!(is_date_true_with_wrong_clocks(2).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN ISSUE: the store's clocks are believed")]
+async fn known_issue_a_trace_has_its_true_date_though_every_store_nodes_clock_is_wrong() {
+    assert!(is_date_true_with_wrong_clocks(3).await, "KNOWN ISSUE: the store's clocks are believed");
+}
+
+/// The clocks of so many of three nodes are wrong, and those of two hosts are right.
+async fn is_date_true_with_wrong_clocks(wrong: usize) -> bool {
     let cluster = Cluster::start(3, |_| {}).await;
     let mut writer = cluster.writer();
-    cluster.stores[1..].iter().for_each(|store| store.config.wall_clock.set_error(FOUR_DAYS));
-    until("the right clock is outvoted", async || cluster.series(0, "disagrees").await > Some(0)).await;
+    let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    writer.client.set_hosts_clock(HostsClock::of(vec![unix_us; 2]), Instant::now());
+    cluster.stores[..wrong].iter().for_each(|store| store.config.wall_clock.set_error(FOUR_DAYS));
     writer.store_while_polling().await;
     let trace = writer.store_unrivalled().await;
     let body = cluster.answer(0, &format!("/api/v1/traces/{trace}")).await.1;
-    let stored_at = humantime::parse_rfc3339(body["stored_at"].as_str().unwrap()).unwrap();
-    assert!(stored_at < SystemTime::now() + Duration::from_secs(60), "KNOWN ISSUE: most clocks are believed");
+    humantime::parse_rfc3339(body["stored_at"].as_str().unwrap()).unwrap() < SystemTime::now() + Duration::from_secs(60)
 }
