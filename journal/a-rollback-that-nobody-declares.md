@@ -61,7 +61,7 @@ If the coordinators' settings go back with the node's, and the other nodes are d
 `a_rollback_that_takes_every_setting_with_it_cannot_be_noticed` finds such a history. A coordinator that was cut off for the whole growth vouches wrongly for the same reason, and a volume whose named peers are all emptied
 grows again like any lone node. [The promises](../docs/promises.md#where-the-promises-stop) list these.
 
-No record can help where every machine goes back: the whole system is then in a state that it really had, with the same bytes. `known_issue_a_rollback_that_no_coordinator_or_host_outlives_denies_no_trace` shows it.
+No record can help where every machine goes back: the whole system is then in a state that it really had, with the same bytes. The store [says so in a caveat](time-that-the-store-cannot-account-for.md).
 
 If the newer nodes return, their history wins. The lone node exits with its folder untouched, and its traces read `maybe_lost`. A trace that both histories stored has two first revisions, of which only one can be kept.
-Writing the other traces to the winning history was not tried. It would have to filter each pack by trace and replay the decrees, from a node that must not serve meanwhile.
+Writing the other traces to the winning history was not tried. It would have to filter each pack by trace and replay the decrees, from a node that must not serve meanwhile. [That has since been built](handing-over-a-lost-history.md).

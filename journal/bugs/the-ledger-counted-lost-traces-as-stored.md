@@ -17,6 +17,6 @@ What stays inexact is the oldest stretch, which expires whole, and a head whose 
 A lone node whose shard alone is rolled back also leads a term twice. If an election comes before the next tally, the new commits pass for old ones, and `lost` is short by as many. That is by reading.
 
 **Tests.** `a_trace_that_a_restore_has_lost_does_not_count_as_stored_or_pending`, `a_claim_that_no_commit_bears_out_counts_once_as_a_lost_trace`, `traces_that_a_shard_loses_after_they_were_counted_count_as_lost`,
-`every_cut_is_counted_exactly_even_during_a_recount` and `known_issue_no_expired_trace_counts_as_lost`.
+`every_cut_is_counted_exactly_even_during_a_recount` and `no_expired_trace_counts_as_lost`.
 
 A tester of this fix found that [a restart undid it](the-ledger-forgets-lost-traces-before-a-raise.md).
