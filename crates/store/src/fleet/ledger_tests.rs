@@ -346,6 +346,7 @@ fn the_time_in_which_a_host_dropped_records_is_a_blind_spot() {
         let mut sync = late_status(true);
         let HostReport { status, unix_ms, .. } = &mut sync.statuses[0];
         (status.sequence, status.dropped_records, *unix_ms) = (second, second / 10, second * 1000 - 100);
+        status.ledger = <_>::default();
         rig.sync(sync);
     }
     let stretches = rig.fleet.blind_spots(rig.unix_ms, 100_000).stretches;
