@@ -36,6 +36,11 @@ impl Outlet {
     }
 
     #[napi(catch_unwind)]
+    pub fn take_over(&self) -> Result<Relay> {
+        Ok(Relay { inner: self.inner.take_over()? })
+    }
+
+    #[napi(catch_unwind)]
     pub fn introduce(&self, crumb: String, key: String) {
         self.inner.introduce(&crumb, &key);
     }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use backtrail_plugin::{self as plugin, Caller, Ids, Kind, Origin, Place, Role, Scope, Start, Trail, Visit};
+use backtrail_plugin::{self as plugin, Caller, EndedBy, Ids, Kind, Origin, Place, Role, Scope, Start, Trail, Visit};
 use bumpalo::Bump;
 use napi::{Error, Result};
 use napi_derive::napi;
@@ -171,6 +171,28 @@ fn is_entry(slot: u32) -> bool {
 fn set_role(slot: u32, name: String) {
     let role = Role::ALL.into_iter().find(|role| role.name() == name);
     with_spans(|spans| spans.place(slot).zip(role).map(|(place, role)| place.marks().role = role));
+}
+
+#[napi(catch_unwind)]
+fn end_early(slot: u32, side: String, has_begun: bool) {
+    with_spans(|spans| spans.place(slot).map(|place| place.end_early(EndedBy::named(side.as_bytes()), has_begun)));
+}
+
+#[napi(catch_unwind)]
+fn fire_aborted(slot: u32) {
+    with_spans(|spans| spans.place(slot).map(Place::fire_aborted));
+}
+
+#[napi(catch_unwind)]
+fn hand_to(slot: u32, span: String) -> Result<()> {
+    let span = span_id(&span).ok_or_else(malformed)?;
+    with_spans(|spans| spans.places.get_mut(slot as usize)?.as_mut().map(|place| place.hand_to(span)));
+    Ok(())
+}
+
+#[napi(catch_unwind)]
+fn withdraw(slot: u32) {
+    with_spans(|spans| spans.remove(slot, |_, place| place.withdraw()));
 }
 
 #[napi(catch_unwind)]

@@ -3,10 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use backtrail_model::TraceId;
-use backtrail_model::ending::{ENDED_BY_KEY, EndedBy};
+use backtrail_model::ending::{ABORTED_RULE, ENDED_BY_KEY, EndedBy};
 use backtrail_model::record::{CANCELLED_KEY, flag};
-use backtrail_sdk::manual::{self, Cause, Finished, Status, Tracestate};
+use backtrail_model::{Class, TraceId};
+use backtrail_sdk::manual::{self, Cause, Finished, OpenVisit, Status, Tracestate};
 use backtrail_sdk::{Attributes, Kind, Route, Value};
 
 use crate::visit::{FindOutlet, Visit, Work};
@@ -252,6 +252,27 @@ impl Place {
             Role::Entry if marks.visit.is_some() => marks.role = Role::Cancelled,
             Role::Top => marks.is_cancelled = true,
             _ => {}
+        }
+    }
+
+    /// Gives the place of a request that began with no span to the server span that has now come for it.
+    pub fn hand_to(&mut self, span: u64) {
+        self.ids.span = span;
+        self.request = Some(Arc::new(Request { span, parent: self.ids.parent, is_open: true.into() }));
+    }
+
+    /// Leaves the visit of such a request with no span, since its server span has begun another.
+    pub fn withdraw(&self) {
+        if let Some(visit) = self.visit() {
+            visit.write(true, |_| ());
+        }
+    }
+
+    /// Fires `aborted` for an open span that is no request's, and whose work may have been cut short.
+    pub fn fire_aborted(&self) {
+        if let Some(visit) = self.visit() {
+            let fire = |open: &mut OpenVisit| open.fire(Class::Error, ABORTED_RULE, &visit.operation, "");
+            manual::with_reserve(true, || visit.write(false, fire));
         }
     }
 

@@ -1,6 +1,7 @@
 "use strict";
 // Requests to the agent. Both of its OTLP ports answer plain HTTP.
 
+const { randomBytes } = require("node:crypto");
 // Taken before the SDK patches the module, so that these requests are not traced.
 const { Agent, request } = require("node:http");
 const { connect } = require("node:net");
@@ -14,6 +15,8 @@ const TIMEOUT_MS = 2000;
 // A name that HTTP allows, but for those that describe a body, since the plug-in's bodies are its own.
 const LISTED_HEADER = /^\s*(?!content-|transfer-encoding\b)([\w!#$%&'*+.^`|~-]+)\s*=(.*)$/is;
 const HEADER_VALUE = /^[\t -~]*$/;
+// By this the agent notices the death of a process or thread that lacks its folder.
+const PROCESS = randomBytes(8).toString("hex");
 const connections = new Agent({ keepAlive: true });
 /** @type {WeakSet<object>} The workers and requests that are made here, which are no work of the application's. */
 const ownWork = new WeakSet();
@@ -58,7 +61,7 @@ function agentAddress() {
 /** @returns {Record<string, string>} The headers with which the SDK exports, such as the agent's token. */
 function agentHeaders() {
   /** @type {Record<string, string>} */
-  const headers = { "content-type": "application/x-protobuf" };
+  const headers = { "content-type": "application/x-protobuf", "backtrail-process": PROCESS };
   const endpoint = (setting("ENDPOINT") || "http://").trim().toLowerCase();
   // What the SDK sends by TLS must not go out in clear.
   if (!(endpoint.includes("://") ? endpoint.startsWith("http://") : setting("INSECURE").toLowerCase() === "true")) return headers;

@@ -1,42 +1,43 @@
 "use strict";
-// The requests of a `node:http2` server, for which no stock instrumentation makes a span.
+// The span that stands for a request of a `node:http2` server from its arrival, until a framework's own takes its place.
 
-const { ROOT_CONTEXT, SpanKind, SpanStatusCode, propagation, trace } = require("@opentelemetry/api");
-const { apartFromArrivals, arriving, onClosed, watchResponse } = require("./http.js");
+const { ROOT_CONTEXT, SpanKind, SpanStatusCode, TraceFlags, propagation, trace } = require("@opentelemetry/api");
+const native = require("./native.js");
 
 /** @typedef {import("./http.js").Exchange} Exchange */
+/** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
-/** Those for which a framework or the application makes spans. It may leave some requests out on purpose. */
-const tracedServers = new WeakSet();
+const SCOPE = { name: "backtrail" };
 
 /**
- * Gives a request a span as it ends, if it has had none. One that began sooner would double the application's own.
- * @param {object} server
- * @param {object} given The request.
- * @param {(start: () => import("@opentelemetry/api").Span, exchange: Exchange) => void} record
+ * No tracer makes it, since a processor that had seen it start would wait for its end.
+ * @param {Exchange} exchange
+ * @param {ReadableSpan["resource"]} resource
+ * @returns {[Partial<ReadableSpan>, import("@opentelemetry/api").Context]} Its fields, and the context in which it starts.
  */
-function traceIfBare(server, given, record) {
-  const exchange = arriving();
-  if (exchange?.request !== given || exchange.body || tracedServers.has(server)) return;
-  const [{ request, response }, startTime] = [exchange, new Date()];
-  const [headers, path] = [{ ...request.headers }, request.url?.split("?")[0]];
-  const start = () => {
-    const attributes = { "http.request.method": request.method, "url.path": path, "http.response.status_code": response.statusCode };
-    const span = trace.getTracer("backtrail").startSpan("HTTP", { kind: SpanKind.SERVER, startTime, attributes }, propagation.extract(ROOT_CONTEXT, headers));
-    return response.statusCode >= 500 ? span.setStatus({ code: SpanStatusCode.ERROR }) : span;
-  };
-  watchResponse(exchange);
-  onClosed(exchange, () => {
-    if (exchange.isTraced) tracedServers.add(server);
-    if (!tracedServers.has(server)) record(() => apartFromArrivals(start), exchange);
-  });
+function bareSpan({ request }, resource) {
+  const context = propagation.extract(ROOT_CONTEXT, request.headers);
+  const [parent, nowMs] = [trace.getSpanContext(context), Date.now()];
+  const own = { traceId: parent?.traceId ?? native.newTraceId(), spanId: native.newSpanIds(1), traceFlags: TraceFlags.SAMPLED, traceState: parent?.traceState };
+  const known = { "http.request.method": request.method, "url.path": request.url?.split("?")[0], "user_agent.original": request.headers["user-agent"] };
+  const attributes = Object.fromEntries(Object.entries(known).filter(([, value]) => value !== undefined));
+  const named = { name: "HTTP", kind: SpanKind.SERVER, attributes, resource, instrumentationScope: SCOPE, ended: false };
+  return [{ ...named, parentSpanContext: parent, spanContext: () => own, startTime: [Math.trunc(nowMs / 1e3), (nowMs % 1e3) * 1e6] }, context];
 }
 
-/** @param {import("@opentelemetry/sdk-trace-base").ReadableSpan} span As it starts. */
-function noteSpan({ kind, parentSpanContext: parent }) {
-  const takesRequest = kind === SpanKind.SERVER || parent?.isRemote;
-  const exchange = takesRequest || !parent ? arriving() : undefined;
-  if (exchange) exchange[takesRequest ? "isTraced" : "hasLostWork"] = true;
+/**
+ * @param {ReadableSpan} span That span, with its end's time.
+ * @param {Exchange["response"]} response
+ * @returns {ReadableSpan}
+ */
+function withStatus(span, { headersSent, statusCode }) {
+  if (!headersSent) return span;
+  const status = { code: statusCode >= 500 ? SpanStatusCode.ERROR : SpanStatusCode.UNSET };
+  return Object.assign(span, { attributes: { ...span.attributes, "http.response.status_code": statusCode }, status });
 }
 
-module.exports = { noteSpan, traceIfBare };
+/** @type {(span: ReadableSpan, other: ReadableSpan | undefined) => boolean} Whether both continue one remote span. */
+const isSibling = ({ parentSpanContext: own }, other) =>
+  own?.isRemote === true && own.traceId === other?.parentSpanContext?.traceId && own.spanId === other.parentSpanContext.spanId;
+
+module.exports = { bareSpan, isSibling, withStatus };

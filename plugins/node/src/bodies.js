@@ -13,7 +13,8 @@ const mayFollowLeaving = (error) => Object(error).name === "AbortError" || CLOSE
 /**
  * @typedef {object} Body
  * @property {boolean} [hasBegun] Some of the response was written while its socket was open.
- * @property {boolean} [isReset] The server has closed its HTTP/2 stream before its end.
+ * @property {number} sent How many of its bytes have been written.
+ * @property {number} promised Its `Content-Length`, if that many bytes must be written to it.
  * @property {boolean} [isShort] It was ended before its `Content-Length`.
  * @property {boolean} [isLate] It was ended after its socket had been destroyed.
  * @property {boolean} [isPending] It has been ended, and its last bytes have not reached the kernel.
@@ -30,12 +31,20 @@ function watchBody({ response, socket }) {
   // A pipelined response gets the socket once those before it have been sent.
   if (!response.socket) response.once("socket", () => (earlierBytes = socket.bytesWritten));
   /** @type {Body} */
-  const body = {};
-  let sent = 0;
+  const body = {
+    sent: 0,
+    get promised() {
+      const head = String(Reflect.get(response, "_header"));
+      if (response.chunkedEncoding || !Reflect.get(response, "_hasBody") || LEFT_TO_PROXY.test(head)) return 0;
+      const promised = Number(CONTENT_LENGTH.exec(head)?.[1] ?? 0);
+      // A handler may also write to the socket itself.
+      return body.sent < promised && socket.bytesWritten - earlierBytes >= head.length + promised ? 0 : promised;
+    },
+  };
   /** @type {(data: string | Uint8Array, encoding?: BufferEncoding, ...rest: unknown[]) => boolean} */
   const send = (data, encoding, ...rest) => {
     body.hasBegun ||= !socket.destroyed;
-    sent += typeof data === "string" ? Buffer.byteLength(data, encoding) : (data?.byteLength ?? 0);
+    body.sent += typeof data === "string" ? Buffer.byteLength(data, encoding) : (data?.byteLength ?? 0);
     return stockSend.call(response, data, encoding, ...rest);
   };
   Object(response)._send = send;
@@ -44,11 +53,7 @@ function watchBody({ response, socket }) {
     body.isPending = socket.writableLength > 0;
     if (body.isPending && Reflect.get(socket, "encrypted")) watchTls({ response, socket }, body);
     // A handler may end its response because its client has left.
-    if (!socket.writable || response.chunkedEncoding || !Reflect.get(response, "_hasBody")) return;
-    const head = String(Reflect.get(response, "_header"));
-    const promised = Number(CONTENT_LENGTH.exec(head)?.[1]);
-    // A handler may also write to the socket itself.
-    body.isShort = sent < promised && socket.bytesWritten - earlierBytes < head.length + promised && !LEFT_TO_PROXY.test(head);
+    body.isShort = socket.writable && body.sent < body.promised;
   });
   // A response also finishes when its socket is destroyed and drops those bytes.
   response.prependListener("finish", () => void (body.isPending &&= socket.destroyed));
@@ -72,4 +77,4 @@ function watchTls({ response, socket }, body) {
   response.prependOnceListener("finish", () => void (socket._destroy = stockDestroy));
 }
 
-module.exports = { mayFollowLeaving, watchBody };
+module.exports = { LEFT_TO_PROXY, mayFollowLeaving, watchBody };

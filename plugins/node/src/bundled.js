@@ -20,11 +20,11 @@ function readerOf(getter) {
   }
 }
 
-/** How many of the patched `inject`s are running, each of which counts its own call. */
+/** How many readers are running that need no look: a patched `inject`, which counts its own call, or a span's start. */
 const injections = { running: 0 };
 
 /**
- * Each reading costs a stack trace, so call it only for spans that are likely to make a call and to have no children.
+ * Any other reading of an open span's state costs a stack trace.
  * @param {import("@opentelemetry/sdk-trace-base").Span} span
  * @param {() => string | undefined} call Records a call, and returns its `tracestate`.
  */

@@ -27,8 +27,8 @@ const STRAY_REPLY = /^1A{12}/;
 const CODE_KEY = "rpc.grpc.status_code";
 /** @type {WeakSet<object>} The spans of calls whose client left before their first message. */
 const leftUnanswered = new WeakSet();
-/** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted before their first message, and whether a reset followed. */
-const abortedUnanswered = new WeakMap();
+/** @type {WeakMap<object, Promise<boolean>>} The spans of calls that were aborted, and whether a reset followed. */
+const abortedCalls = new WeakMap();
 /** @type {WeakMap<object, Set<() => void>>} What to tell each open call of a connection, if the server cuts that off. */
 const openCalls = new WeakMap();
 
@@ -168,13 +168,11 @@ function watchCall(span, call, answer, { onLateFailure }) {
     const { code } = Object(error);
     if (isLeft && !mayFollowLeaving(error)) fail(error, Number.isInteger(code) ? code : UNKNOWN);
   };
-  // A `for await` aborts a two-way call at the end of its requests. That fails only a client which still waits.
+  // A `for await` aborts a two-way call at the end of its requests. That fails a client which still waits.
   /** @type {(error: unknown) => void} */
   const holdAbort = (error) => {
     if (answer || !call.readableEnded || Object(error).name !== "AbortError" || !span.isRecording()) return;
-    const isReset = awaitReset(baseOf(call)?.stream);
-    if (response?.headersSent) void isReset.then((isReset) => isReset || fail(error));
-    else abortedUnanswered.set(span, isReset);
+    abortedCalls.set(span, awaitReset(baseOf(call)?.stream));
     leave(Date.now());
   };
   call.prependListener(errorMonitor, holdAbort);
@@ -277,4 +275,4 @@ function watchGrpcHandlers(hooks) {
   });
 }
 
-module.exports = { abortedUnanswered, isStockServerSpan, leftUnanswered, watchGrpcHandlers };
+module.exports = { abortedCalls, isStockServerSpan, leftUnanswered, watchGrpcHandlers };

@@ -6,7 +6,7 @@ const channels = require("node:diagnostics_channel");
 const { errorMonitor } = require("node:events");
 const { SpanStatusCode } = require("@opentelemetry/api");
 const { watchBody } = require("./bodies.js");
-const { watchHttp2, watchStream } = require("./http2.js");
+const { StreamResponse, watchHttp2 } = require("./http2.js");
 const native = require("./native.js");
 const { NO_SLOT } = require("./place.js");
 
@@ -17,7 +17,8 @@ const { NO_SLOT } = require("./place.js");
  * @property {import("node:net").Socket} socket
  * @property {import("./bodies.js").Body} [body]
  * @property {number} slot Of the span that stands for the request.
- * @property {boolean} [isTraced] A span has taken the request, or its trace.
+ * @property {import("node:events").EventEmitter} [compatible] The response that an HTTP/2 handler has in place of its stream.
+ * @property {import("./place.js").Place} [bare] That of the span from bare.js, until a framework's span takes the request.
  * @property {boolean} [hasLostWork] Before that, some work of its has begun a trace of its own.
  * @property {() => string | null} [trail] Gives the response's trail.
  */
@@ -36,9 +37,25 @@ const [noteClientsError, noteCalleesError] = [notingErrors("client"), notingErro
 /** @type {AsyncLocalStorage<{exchange?: Exchange}>} A framework may start a request's span after others have arrived. */
 const arrival = new AsyncLocalStorage();
 
-/** @param {(server: object, request: object) => void} onHttp2Request For each request of a `node:http2` server. */
-function watchRequests(onHttp2Request) {
-  watchHttp2((exchange) => arrival.enterWith({ exchange: { ...exchange, slot: NO_SLOT } }), onHttp2Request);
+/** @param {(exchange: Exchange) => void} onBare For each request of a `node:http2` server, for which no stock instrumentation makes a span. */
+function watchRequests(onBare) {
+  watchHttp2({
+    onStream(parts) {
+      const [store, stream] = [{ exchange: { ...parts, slot: NO_SLOT } }, parts.socket];
+      const stockEmit = stream.emit;
+      // A framework may start its span once it has read the body.
+      stream.emit = (/** @type {string} */ event, /** @type {unknown[]} */ ...given) => arrival.run(store, () => Reflect.apply(stockEmit, stream, [event, ...given]));
+      arrival.enterWith(store);
+      onBare(store.exchange);
+    },
+    onRequest(request, response) {
+      const exchange = arriving();
+      if (exchange?.socket === Object(request).stream) Object(exchange).compatible = response;
+      if (exchange?.request !== request || exchange.body) return;
+      exchange.body = watchBody(exchange);
+      onBare(exchange);
+    },
+  });
   // The channel fires before the instrumentation starts the request's span.
   channels.subscribe("http.server.request.start", (message) => {
     const { request, response, socket } = /** @type {Exchange} */ (message);
@@ -63,13 +80,8 @@ function takeExchange() {
   const { exchange } = untaken;
   untaken.exchange = undefined;
   if (!exchange || exchange.response.closed) return undefined;
-  watchResponse(exchange);
+  exchange.body ??= watchBody(exchange);
   return exchange;
-}
-
-/** @param {Exchange} exchange */
-function watchResponse(exchange) {
-  exchange.body ??= exchange.socket === Object(exchange.request).stream ? watchStream(Object(exchange.socket)) : watchBody(exchange);
 }
 
 /** @type {<Result>(work: () => Result) => Result} A span that starts in there takes no request. */
@@ -84,7 +96,7 @@ const pipelined = new WeakMap();
  * @param {import("@opentelemetry/api").Span} span
  */
 function endWithConnection({ response, socket }, span) {
-  if (response.socket) return;
+  if (response.socket || response instanceof StreamResponse) return;
   const waiting = pipelined.get(socket) ?? new Map();
   if (!pipelined.has(socket)) socket.once("close", () => setImmediate(() => waiting.forEach(endUnsent)));
   pipelined.set(socket, waiting.set(response, span));
@@ -108,6 +120,7 @@ function endUnsent(span, { statusCode }) {
  */
 function answerTrail(exchange, tracestate) {
   const { request, response, socket } = exchange;
+  if (response instanceof StreamResponse) return;
   const header = String(request.headers.tracestate);
   // A message's span may begin while an outsider's request that has no span is being served.
   if (header !== tracestate && !tracestate.split(",").every((member) => header.includes(member))) return;
@@ -148,4 +161,4 @@ function onClosed({ response, socket }, callback) {
   for (const emitter of response.socket ? [response] : [response, socket]) emitter.once("close", closed);
 }
 
-module.exports = { REPLY_HEADER, answerTrail, apartFromArrivals, arriving, endWithConnection, endedHere, errorOrigins, isUnfinished, keepTrail, noteCalleesError, onClosed, takeExchange, watchRequests, watchResponse };
+module.exports = { REPLY_HEADER, answerTrail, apartFromArrivals, arriving, endWithConnection, endedHere, errorOrigins, isUnfinished, keepTrail, noteCalleesError, onClosed, takeExchange, watchRequests };

@@ -1,7 +1,7 @@
 "use strict";
 // The way to the agent: a ring if this process can reach the agent's folder, and otherwise OTLP from a timer.
 
-const { statSync } = require("node:fs");
+const { mkdirSync, statSync } = require("node:fs");
 const { dirname, resolve } = require("node:path");
 const { diag } = require("@opentelemetry/api");
 const agent = require("./agent.js");
@@ -36,6 +36,8 @@ class Link {
   #relayed;
   /** @type {import("./native.js").Relay | null} Reads that ring. */
   #relay = null;
+  /** @type {import("./native.js").Relay | undefined} Reads the ring of a folder that was taken for the agent's before any had answered, and is not. */
+  #stray;
   // While the agent is down, failures wait for the timer like the rest.
   #outbox = new Outbox(() => this.#introductionExpires > 0 && queueMicrotask(() => this.flush()));
   #introductionExpires = 0;
@@ -65,8 +67,15 @@ class Link {
    * @returns {Outlet | undefined}
    */
   outlet() {
-    // If an agent that is down has left a folder here, it will read that when it is back.
-    if (!this.#ring && !this.#introduction) this.#attach(this.#folder);
+    if (!this.#ring && !this.#introduction) {
+      try {
+        // The agent is down, or has yet to start. It will read its folder when it is up.
+        mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
+      } catch {
+        // The spans are then left to the SDK's exporter.
+      }
+      this.#attach(this.#folder);
+    }
     if (this.#ring || !this.#introduction) return this.#ring;
     if (!this.#relayed) {
       this.#relayed = native.Outlet.relayed(this.#hooks.origin);
@@ -97,7 +106,7 @@ class Link {
   /** Moves what has been recorded without the agent's folder to the outbox, which sends a failure at once. */
   relay() {
     this.#checkVouching();
-    this.#relay?.read(this.#outbox.delayMs).forEach((line) => this.#outbox.write(line));
+    for (const relay of [this.#stray, this.#relay]) relay?.read(this.#outbox.delayMs).forEach((line) => this.#outbox.write(line));
   }
 
   /** Without the folder, the agent learns of a loss from the visit that it leaves short or open. */
@@ -152,8 +161,10 @@ class Link {
   #meetAgent(introduction) {
     const { crumb, rings, rings_id: id, trail_key: key } = JSON.parse(introduction);
     if (!/^[\w-]{12}$/.test(crumb)) throw new Error("malformed crumb");
+    const guessed = this.#introduction ? undefined : this.#ring;
     this.#attach([this.#folder, rings].find((folder) => identify(folder) === id));
     this.#introduction = [crumb, String(key)];
+    if (guessed && guessed !== this.#ring) this.#stray = guessed.takeOver();
     for (const outlet of [...this.#rings.values(), this.#relayed]) outlet?.introduce(...this.#introduction);
     this.#hooks.onAgent();
     return rings;

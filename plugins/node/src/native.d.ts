@@ -8,6 +8,8 @@ export class Outlet {
   static shared(dataDir: string, own: number): Outlet;
   static relayed(own: number): Outlet;
   takeRelay(): Relay | null;
+  /** For a shared outlet whose folder has turned out not to be the agent's. */
+  takeOver(): Relay;
   introduce(crumb: string, key: string): void;
   /** Throws if the ring was removed or damaged, and cannot be replaced. */
   maintain(): void;
@@ -40,7 +42,13 @@ export function useOutlet(outlet: Outlet | undefined): void;
 /** Returns null if the span is in its parent's visit, and otherwise its visit's token. That is empty if it has no visit, and so no slot. */
 export function start(slot: number, numbers: Float64Array, texts: string): string | null;
 export function isEntry(slot: number): boolean;
-export function setRole(slot: number, role: "span" | "entry" | "cancelled"): void;
+export function setRole(slot: number, role: "span" | "entry"): void;
+/** Reports who was seen to end a request's response early. */
+export function endEarly(slot: number, side: "server" | "client" | "unknown", hasBegun: boolean): void;
+/** For a child whose work may have been cut short. */
+export function fireAborted(slot: number): void;
+/** Gives the slot of a request that began with no span to its server span. */
+export function handTo(slot: number, spanId: string): void;
 /** Records a call, and returns its `tracestate`. */
 export function call(numbers: Float64Array, texts: string): string | null;
 export function replied(slot: number, trail: string, isProxied: boolean): void;
@@ -51,5 +59,7 @@ export function strayReply(slot: number): string | null;
 export function end(slot: number, numbers: Float64Array, texts: string): void;
 /** The visit counts the span and lacks it, which is a gap. */
 export function leaveShort(slot: number): void;
+/** The request's server span has begun another visit, so this one ends with none. */
+export function withdraw(slot: number): void;
 /** The visit stays open for good. */
 export function abandon(slot: number): void;

@@ -26,13 +26,19 @@ class OpenSpans {
    * Neither hook may throw.
    * @param {object} hooks
    * @param {(place: Place) => void} hooks.onLasting Called once a second.
-   * @param {(slot: number, sketch: Lasting["sketch"]) => void} hooks.onUnended Only a child has a sketch, since a request that is dropped has hung.
+   * @param {(slot: number, sketch: Lasting["sketch"], mayBeCut?: boolean) => void} hooks.onUnended Only a child has a sketch, since a request that is dropped has hung.
    */
   constructor(hooks) {
     this.#hooks = hooks;
     setInterval(() => this.#look(), LOOK_MS).unref();
     // A process that runs out of work has cut none short, unlike one that calls `process.exit`.
     process.once("beforeExit", () => process.once("exit", () => this.#giveUpAll()));
+    // `process.exit` calls this after every listener, any of which may still end spans.
+    const stockExit = Reflect.get(process, "reallyExit");
+    Reflect.set(process, "reallyExit", (/** @type {number | undefined} */ code) => {
+      if (!code) this.#cutChildren();
+      return stockExit.call(process, code);
+    });
   }
 
   /**
@@ -78,6 +84,14 @@ class OpenSpans {
   #giveUp(slot) {
     this.#hooks.onUnended(slot, this.#lasting.get(slot)?.sketch);
     this.remove(slot);
+  }
+
+  /** A visit whose request is still open is left whole, and fires `crash`. */
+  #cutChildren() {
+    for (const place of this.#young) if (place) this.#letGo(place);
+    const open = [...this.#lasting].map(([slot, { place, sketch }]) => ({ slot, sketch, visit: place.deref()?.visit }));
+    const serving = new Set(open.flatMap(({ sketch, visit }) => (sketch ? [] : (visit ?? []))));
+    for (const { slot, sketch, visit } of open) if (sketch && !serving.has(visit ?? "")) this.#hooks.onUnended(slot, sketch, visit !== undefined);
   }
 
   /** The slots stay taken, since a later listener for the exit may still end their spans. */

@@ -5,17 +5,20 @@ const { SpanStatusCode } = require("@opentelemetry/api");
 const { mayFollowLeaving } = require("./bodies.js");
 const { isStockServerSpan, leftUnanswered } = require("./grpc.js");
 const { endedHere, errorOrigins } = require("./http.js");
-const { streamFailure } = require("./http2.js");
+const { StreamResponse } = require("./http2.js");
 const { message } = require("./message.js");
 const native = require("./native.js");
 
 /** @typedef {import("@opentelemetry/sdk-trace-base").ReadableSpan} ReadableSpan */
 
+/** @typedef {"server" | "client" | "unknown"} Side */
+
 /**
  * @typedef {object} Interruption
- * @property {string} [error] The type of the error with which this server broke the request off.
+ * @property {string} [error] The type of the error with which this server failed the request.
  * @property {string} [message]
- * @property {boolean} [isCancelled] The client gave up before the response began.
+ * @property {Side} [endedBy] Who was seen to end the response early. The agent judges that.
+ * @property {boolean} [hasBegun] The response had begun by then.
  */
 
 // The gRPC codes that a client also makes up when it has had no answer.
@@ -58,13 +61,16 @@ function isAnswered(span) {
  * What became of a response that closed unfinished, for which the stock instrumentation reports the status 200, or whose
  * status its span may lack.
  * @param {import("./http.js").Exchange} exchange
- * @returns {Interruption | undefined} Nothing for a client that leaves a stream.
+ * @returns {Interruption | undefined}
  */
 function httpFailure(exchange) {
   const { socket, response, body } = exchange;
   if (response.headersSent && response.statusCode >= 500) return { error: String(response.statusCode), message: "the server answered with an error" };
-  if (body?.isReset !== undefined) return streamFailure(exchange);
-  if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH" };
+  if (body?.isShort) return { error: "ERR_HTTP_CONTENT_LENGTH_MISMATCH", endedBy: "server" };
+  if (body instanceof StreamResponse) {
+    const { endedBy, hasBegun } = body;
+    return endedBy === "server" ? { error: String(socket.errored?.name ?? "ResponseBrokenOff"), endedBy } : endedBy && { endedBy, hasBegun };
+  }
   if ((response.writableEnded && !body?.isLate && !body?.isPending) || !(response.destroyed || socket.destroyed)) return undefined;
   // Node 24 gives this error to each response that waits behind another when their connection closes.
   const isDropped = !response.socket && socket.destroyed && response.errored?.message === "aborted";
@@ -74,9 +80,9 @@ function httpFailure(exchange) {
   const isCallees = sockets && (errorOrigins.get(sockets) === "callee" || (sockets.code === "ECONNRESET" && !("syscall" in sockets)));
   const isClients = CLIENT_LEFT.test(String(sockets?.code)) && !isCallees;
   const hasLeft = !endedHere.get(socket) && (socket.readableEnded || isClients);
-  if (hasLeft && (!own || mayFollowLeaving(own))) return body?.hasBegun ? undefined : { isCancelled: true };
+  if (hasLeft && (!own || mayFollowLeaving(own))) return { endedBy: "client", hasBegun: body?.hasBegun };
   const error = own ?? sockets;
-  return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff") };
+  return { error: String(error?.code ?? error?.name ?? "ResponseBrokenOff"), endedBy: "server" };
 }
 
 /**
@@ -86,7 +92,7 @@ function httpFailure(exchange) {
  */
 function grpcFailure(span) {
   if (!isStockServerSpan(span)) return undefined;
-  if (leftUnanswered.has(span)) return { isCancelled: true };
+  if (leftUnanswered.has(span)) return { endedBy: "client" };
   if (grpcCode(span) !== null) return undefined;
   return { error: String(span.attributes["grpc.error_name"] ?? "Error"), message: "the handler's error has no code" };
 }
@@ -109,8 +115,8 @@ function interruption(span, exchange) {
  * @returns {ReadableSpan}
  */
 function amended(span, { error, message = "the server broke off its response" }) {
-  const attributes = { ...span.attributes, ...(error ? { "error.type": error } : { "backtrail.cancelled": true }) };
-  return Object.assign(Object.create(span), { attributes, status: error ? { code: SpanStatusCode.ERROR, message } : span.status });
+  if (!error) return span;
+  return Object.assign(Object.create(span), { attributes: { ...span.attributes, "error.type": error }, status: { code: SpanStatusCode.ERROR, message } });
 }
 
 /**

@@ -3,7 +3,6 @@
 
 const { SpanKind, diag, trace } = require("@opentelemetry/api");
 const { addressOf, agentAddress } = require("./agent.js");
-const { traceIfBare } = require("./bare.js");
 const { watchConsumers } = require("./consumers.js");
 const { watchDiverted } = require("./diverted.js");
 const { IDLE_PROCESSOR, keepProviders, onceProviderIsDue, retireStandIn } = require("./exporterless.js");
@@ -100,8 +99,7 @@ function beginRecording(resource, seesCalls) {
   const [seesWork, onAgent] = [() => !lacksProvider && !hasUnjoined && !losesJobs(), () => joined.forEach((tell) => tell())];
   const link = new Link(agentAddress(), { origin: originOf(resource, { name: "" }), seesCalls, seesWork, onAgent });
   const [recorder, countLoss] = [new Recorder(link, seesCalls), () => link.countLoss()];
-  const recordBare = guarded(recorder.recordBare.bind(recorder), countLoss);
-  watchRequests(guarded((server, request) => traceIfBare(server, request, recordBare), countLoss));
+  watchRequests(guarded((exchange) => recorder.beginBare(exchange, resource), countLoss));
   return { recorder, link };
 }
 

@@ -2,12 +2,12 @@
 // Hands each span to the native module as it starts and ends, with its calls and their replies.
 
 const { ROOT_CONTEXT, SpanKind, SpanStatusCode, trace } = require("@opentelemetry/api");
-const { noteSpan } = require("./bare.js");
+const { bareSpan, isSibling, withStatus } = require("./bare.js");
 const { watchBundledInjects } = require("./bundled.js");
 const { handlings } = require("./consumers.js");
-const { abortedUnanswered } = require("./grpc.js");
+const { abortedCalls } = require("./grpc.js");
 const { guarded } = require("./guard.js");
-const { answerTrail, endWithConnection, isUnfinished, keepTrail, onClosed, takeExchange } = require("./http.js");
+const { answerTrail, apartFromArrivals, arriving, endWithConnection, isUnfinished, keepTrail, onClosed, takeExchange } = require("./http.js");
 const { noteRoot } = require("./jobs.js");
 const { describeLasting } = require("./lasting.js");
 const { applyLimit } = require("./links.js");
@@ -27,6 +27,10 @@ const { inboundOf } = require("./propagators.js");
 const MAX_AWAITED = 100_000;
 // A span's context has its visit's token under this key, which a spread copies and JSON leaves out.
 const VISIT = Symbol("backtrail-visit");
+// JSON gets only the visit's ID, since the rest of a token names hosts.
+const VISIT_ID = /^[\da-f]{16}$/;
+/** @type {WeakMap<Place, Span>} A place lets its span go, and late work still needs it. */
+const bareSpans = new WeakMap();
 
 class Recorder {
   /** @type {Map<string, number>} The slots of the spans whose calls await a response, by the calls' `tracestate`. */
@@ -58,13 +62,19 @@ class Recorder {
   onStart(span, context) {
     const { kind, parentSpanContext: parent } = span;
     const own = span.spanContext();
-    const place = new Place(span);
-    new Placed(own, place);
-    const parents = this.#placeOf(parent);
+    const arrived = kind === SpanKind.SERVER || !parent || parent.isRemote ? arriving() : undefined;
+    const bare = arrived?.bare;
+    // A handler that has read its request's headers itself continues the request.
+    const isStep = kind !== SpanKind.SERVER && kind !== SpanKind.CONSUMER && isSibling(span, bare?.span);
+    const parents = isStep ? bare : this.#placeOf(parent);
     if (!parent) noteRoot(kind);
-    noteSpan(span);
     // A request that finds some other span current, such as the one that started its server, is new all the same.
     const takesRequest = kind === SpanKind.SERVER && !parents?.request?.isHeld && (parents?.request?.span?.ended ?? true);
+    if (arrived && bare?.span && takesRequest) {
+      if (this.#replaceBare(arrived, bare, span)) return bare;
+    } else if (arrived && bare && !parent && !takesRequest) this.#noteLostWork(arrived, bare);
+    const place = new Place(span);
+    new Placed(own, place);
     const above = takesRequest ? undefined : parents;
     const inbound = above ? undefined : inboundOf(parent, context);
     place.request = takesRequest ? place : above?.request;
@@ -73,23 +83,21 @@ class Recorder {
     const inherited = own.traceState === parent?.traceState ? (above?.tracestate ?? inbound?.serialized) : undefined;
     place.tracestate = inherited ?? own.traceState?.serialize?.() ?? "";
     place.origin = originOf(span.resource, span.instrumentationScope);
-    this.#beginMessage(above, own.traceId, parent?.spanId).text(own.spanId).number(parent?.isRemote === true);
+    this.#beginMessage(above, own.traceId, parent?.spanId).text(own.spanId).number(parent?.isRemote === true && !isStep);
     // Only a new visit needs the name.
     message.text(above && above.slot !== NO_SLOT ? "" : span.name).choice(kind).time(span.startTime).number(place.origin);
     message.number(takesRequest).text(inbound?.tracestate).number(inbound?.isParents ?? false);
     // A queue may have pushed the request with its message's trail.
     const shown = takesRequest && inbound?.tracestate ? span.attributes : undefined;
-    message.number((shown?.["messaging.system"] ?? shown?.["cloudevents.event_id"]) !== undefined);
+    message.number(showsDelivery(shown));
     message.text(shown?.["user_agent.original"] ?? shown?.["http.user_agent"]);
     this.#start(place, above);
-    Object(own)[VISIT] = place.visit;
+    nameVisit(own, place);
     const isCall = kind === SpanKind.CLIENT || kind === SpanKind.PRODUCER;
     if (above?.isCopy && !isCall) native.setRole(place.slot, "entry");
-    // A stock instrumentation uses the global propagator.
-    if (isCall && !span.instrumentationScope.name?.startsWith("@opentelemetry/")) {
-      watchBundledInjects(span, guarded(() => this.call(trace.setSpan(ROOT_CONTEXT, span)), () => this.#link.countLoss()));
-    }
-    if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate))) {
+    // A stock instrumentation's call uses the global propagator.
+    if (!isCall || !span.instrumentationScope.name?.startsWith("@opentelemetry/")) this.#watchInjects(span);
+    if (place.visit && inbound && (takesRequest || (inbound.isParents && inbound.tracestate && !bare))) {
       giveExchange(place, takeExchange());
       if (place.exchange && takesRequest) endWithConnection(place.exchange, span);
       if (place.exchange && inbound.tracestate) answerTrail(place.exchange, inbound.tracestate);
@@ -98,6 +106,68 @@ class Recorder {
     if (outer && !outer.inner?.span) outer.inner = place;
     if (outer?.isHeld) this.#endRequest(/** @type {Span} */ (outer.span), outer);
     return place;
+  }
+
+  /** @param {Span} span */
+  #watchInjects(span) {
+    watchBundledInjects(span, guarded(() => this.call(trace.setSpan(ROOT_CONTEXT, span)), () => this.#link.countLoss()));
+  }
+
+  /**
+   * Begins the visit of a request for which no span may come.
+   * @param {import("./http.js").Exchange} exchange
+   * @param {ReadableSpan["resource"]} resource
+   */
+  beginBare(exchange, resource) {
+    const [fields, context] = bareSpan(exchange, resource);
+    const span = instant(fields);
+    const place = apartFromArrivals(() => this.onStart(span, context));
+    if (!place.visit) return;
+    giveExchange((exchange.bare = place), exchange);
+    const record = () => {
+      if (exchange.bare !== place) return;
+      // Nothing can answer for this call, so the trace has a gap.
+      if (exchange.hasLostWork) this.call(trace.setSpan(ROOT_CONTEXT, span));
+      this.#record(withStatus(outcome.prolonged(span), exchange.response), place);
+    };
+    bareSpans.set(place, span);
+    onClosed(exchange, guarded(record, () => this.#link.countLoss()));
+  }
+
+  /**
+   * Gives such a request to its framework's span.
+   * @param {import("./http.js").Exchange} exchange
+   * @param {Place} bare
+   * @param {Span} span
+   * @returns {boolean} Whether that span has joined the visit. Otherwise it must begin its own.
+   */
+  #replaceBare(exchange, bare, span) {
+    exchange.bare = undefined;
+    if (!isSibling(span, bare.span) || showsDelivery(span.attributes)) {
+      native.withdraw(bare.slot);
+      this.#open.remove(bare.slot);
+      Object.assign(bare, { slot: NO_SLOT, span: undefined, exchange: undefined, response: undefined });
+      return false;
+    }
+    const own = span.spanContext();
+    native.handTo(bare.slot, own.spanId);
+    Object.assign(bare, { span, origin: originOf(span.resource, span.instrumentationScope), tracestate: own.traceState?.serialize?.() ?? "" });
+    new Placed(own, bare);
+    nameVisit(own, bare);
+    this.#watchInjects(span);
+    takeExchange();
+    answerTrail(exchange, String(exchange.request.headers.tracestate));
+    return true;
+  }
+
+  /**
+   * @param {import("./http.js").Exchange} exchange Some of its work begins a trace of its own.
+   * @param {Place} bare
+   */
+  #noteLostWork(exchange, bare) {
+    const ended = !bare.span && !exchange.hasLostWork && bareSpans.get(bare);
+    exchange.hasLostWork = true;
+    if (ended) this.call(trace.setSpan(ROOT_CONTEXT, ended));
   }
 
   /**
@@ -109,7 +179,7 @@ class Recorder {
     const known = placeOf(own);
     if (known || !own || own.isRemote) return known;
     const around = this.#outlet?.visitAround(String(own.traceId), String(own.spanId));
-    const visit = around || Object(own)[VISIT];
+    const visit = around || Object(own)[VISIT] || VISIT_ID.exec(String(Object(own).backtrailVisit))?.[0];
     if (!visit) return undefined;
     const place = Object.assign(new Place(), { visit, isCopy: !around, tracestate: own.traceState?.serialize?.() ?? "" });
     new Placed(own, place);
@@ -159,11 +229,12 @@ class Recorder {
     if (!place) return;
     const handling = span.kind === SpanKind.CONSUMER && handlings.get(span);
     if (handling && !outcome.hasFailed(span)) return void handling.then(guarded((failure) => this.#record(outcome.prolonged(span), place, failure), () => this.#link.countLoss()));
-    const isReset = span.kind === SpanKind.SERVER && abortedUnanswered.get(span);
+    const isReset = span.kind === SpanKind.SERVER && abortedCalls.get(span);
     if (!isReset) return place.request === place ? this.#endRequest(span, place) : this.#record(span, place);
-    // The record waits, since it must fire either `cancelled` or `failed`, and not both.
-    const aborted = { error: "AbortError", message: "the call was aborted while its client waited" };
-    const record = (/** @type {boolean} */ isReset) => this.#record(span, place, isReset ? undefined : aborted);
+    // The record waits, since a client that still waits shows a failure. One that gives up at once sends the same bytes as a cancel.
+    /** @type {import("./outcome.js").Interruption} */
+    const aborted = { error: "AbortError", message: "the call was aborted while its client waited", endedBy: "server" };
+    const record = (/** @type {boolean} */ isReset) => this.#record(span, place, isReset ? { endedBy: "unknown" } : aborted);
     void isReset.then(guarded(record, () => this.#link.countLoss()));
   }
 
@@ -208,7 +279,7 @@ class Recorder {
       if (place.awaits && outcome.isAnswered(span)) native.replied(slot, "", false);
       if (exchange) keepTrail(exchange);
       const interruption = known ?? outcome.interruption(span, exchange);
-      if (interruption?.isCancelled && native.isEntry(slot)) native.setRole(slot, "cancelled");
+      if (interruption?.endedBy) native.endEarly(slot, interruption.endedBy, interruption.hasBegun === true);
       end(slot, interruption ? outcome.amended(span, interruption) : span, place.tracestate);
     } catch (error) {
       native.leaveShort(slot);
@@ -221,20 +292,6 @@ class Recorder {
       this.#open.remove(slot);
     }
     if (!place.isChild || known) this.#link.relay();
-  }
-
-  /**
-   * Records a request that has ended with no span.
-   * @param {() => import("@opentelemetry/api").Span} start
-   * @param {import("./http.js").Exchange} exchange
-   */
-  recordBare(start, exchange) {
-    const span = start();
-    const place = placeOf(span.spanContext());
-    if (place?.span === span) giveExchange(place, exchange);
-    // Nothing can answer for this call, so the trace has a gap.
-    if (exchange.hasLostWork) this.call(trace.setSpan(ROOT_CONTEXT, span));
-    span.end();
   }
 
   /**
@@ -315,6 +372,19 @@ class Recorder {
   }
 }
 
+/** @type {(attributes: import("@opentelemetry/api").Attributes | undefined) => boolean} */
+const showsDelivery = (attributes) => (attributes?.["messaging.system"] ?? attributes?.["cloudevents.event_id"]) !== undefined;
+
+/**
+ * Lets work under a copy of a span's context find the span's visit.
+ * @param {import("@opentelemetry/api").SpanContext} own
+ * @param {Place} place
+ */
+function nameVisit(own, { visit }) {
+  Object(own)[VISIT] = visit;
+  Object(own).backtrailVisit = visit.slice(0, 16);
+}
+
 /**
  * @param {Place} place
  * @param {Place["exchange"]} exchange
@@ -349,10 +419,12 @@ function end(slot, span, tracestate) {
  * A child that nothing can end would keep its visit open, and make the process's exit a crash.
  * @param {number} slot
  * @param {Partial<ReadableSpan> | undefined} sketch
+ * @param {boolean} [mayBeCut] An exit has ended it, and nothing shows whether its work was going on.
  */
-function recordUnended(slot, sketch) {
+function recordUnended(slot, sketch, mayBeCut) {
   if (!sketch) return native.abandon(slot);
   try {
+    if (mayBeCut) native.fireAborted(slot);
     const span = instant({ ...sketch, attributes: { ...sketch.attributes, "backtrail.unended": true } });
     end(slot, span, span.spanContext().traceState?.serialize?.());
   } finally {

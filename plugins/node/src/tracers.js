@@ -2,6 +2,7 @@
 // Makes the SDK's tracers record every span, mark their IDs, and start a usual span quickly.
 
 const { SamplingDecision } = require("@opentelemetry/api");
+const { injections } = require("./bundled.js");
 const { raiseLimit } = require("./links.js");
 const native = require("./native.js");
 const { startQuickly } = require("./quick/spans.js");
@@ -78,6 +79,22 @@ function markIds(generator, provider) {
 }
 
 /**
+ * A span reads its parent's state as it starts, which is no call.
+ * @param {Tracer} tracer
+ */
+function spareStarts(tracer) {
+  const stockStart = tracer.startSpan.bind(tracer);
+  tracer.startSpan = (name, options, context) => {
+    injections.running++;
+    try {
+      return stockStart(name, options, context);
+    } finally {
+      injections.running--;
+    }
+  };
+}
+
+/**
  * In early SDKs of 2.x the tracers do not share their sampler and ID generator.
  * @param {Provider} provider
  * @param {() => import("./quick/spans.js").Processor} processor Gives the one for a quick span.
@@ -91,6 +108,7 @@ function patchTracers(provider, processor) {
     if (!patched.has(tracer._idGenerator)) markIds(tracer._idGenerator, provider);
     raiseLimit(tracer);
     startQuickly(tracer, processor);
+    spareStarts(tracer);
     patched.add(tracer).add(tracer._sampler).add(tracer._idGenerator);
     return tracer;
   };

@@ -44,19 +44,25 @@ function follow(ring) {
   };
 }
 
-/** Runs a program with an agent of its own. Gives its output, the lines of its rings, and those that it posted. */
-async function runAlone(program, ...options) {
+/** Runs a program with an agent of its own. Gives its output, the bytes and lines of its rings, and the lines that it posted. */
+async function runUntil(exitCode, program, ...options) {
   const own = await startAgent();
   const env = { ...process.env, OTEL_EXPORTER_OTLP_TRACES_ENDPOINT: `http://${own.address}/v1/traces`, BACKTRAIL_DATA_DIR: own.dataDir };
   Object.assign(env, { OTEL_TRACES_SAMPLER: "always_on", OTEL_METRICS_EXPORTER: "none", OTEL_LOGS_EXPORTER: "none" });
   const run = require("node:util").promisify(require("node:child_process").execFile);
   try {
-    const { stdout } = await run(process.execPath, [...options, "-e", program], { cwd: __dirname, env });
-    return { stdout, lines: ringsIn(own.rings).flatMap((ring) => follow(ring)()), posted: await own.received() };
+    const { stdout } = await run(process.execPath, [...options, "-e", program], { cwd: __dirname, env }).catch((error) => {
+      if (error.code !== exitCode) throw error;
+      return error;
+    });
+    const rings = Buffer.concat(ringsIn(own.rings).map((ring) => fs.readFileSync(ring)));
+    return { stdout, rings, lines: ringsIn(own.rings).flatMap((ring) => follow(ring)()), posted: await own.received() };
   } finally {
     await own.stop();
   }
 }
+
+const runAlone = (...given) => runUntil(0, ...given);
 
 if (!isMainThread) {
   const { rings, up, mounted, token } = workerData;
@@ -76,4 +82,4 @@ if (!isMainThread) {
   parentPort.on("message", () => parentPort.postMessage(spans));
 }
 
-module.exports = { OWN, follow, ringsIn, runAlone, stampOf, startAgent };
+module.exports = { OWN, follow, ringsIn, runAlone, runUntil, stampOf, startAgent };

@@ -5,7 +5,6 @@ const { once } = require("node:events");
 const { test } = require("node:test");
 const { ROOT_CONTEXT, SpanKind, context, propagation } = require("@opentelemetry/api");
 const { OWN } = require("./agent.js");
-const { knownIssue } = require("./known-issue.js");
 const { HEADERS, INBOUND, INNER_VISIT, SIGNATURE, listen, outline, outlines, recorded, running, stamps, tracer, under, visitOf } = require("./sdk.js");
 
 const clients = {
@@ -134,9 +133,9 @@ test("a call through a bundled copy of the propagator is counted, and no other r
   assert.equal(countCalls(), 2);
 });
 
-knownIssue("a_bundled_propagators_call_with_no_client_span_is_counted", "only a client's or producer's span is watched", async (_, issue) => {
-  injectBundled(SpanKind.SERVER);
-  if (countCalls() === 1) throw issue;
+test("a_bundled_propagators_call_with_no_client_span_is_counted", () => {
+  for (const kind of [SpanKind.SERVER, SpanKind.INTERNAL]) assert.match(injectBundled(kind).tracestate, /^bt=/);
+  assert.equal(countCalls(), 4);
 });
 
 test("a call that is aborted before it has a socket has its reply, and ends", () => {

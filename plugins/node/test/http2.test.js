@@ -4,7 +4,7 @@ const assert = require("node:assert/strict");
 const { once } = require("node:events");
 const http2 = require("node:http2");
 const { test } = require("node:test");
-const { knownIssue } = require("./known-issue.js");
+const { ROOT_CONTEXT, propagation } = require("@opentelemetry/api");
 const { HEADERS, outlines, recorded, stamps, tracer } = require("./sdk.js");
 
 const cancel = (call) => call.close(http2.constants.NGHTTP2_CANCEL);
@@ -50,7 +50,7 @@ test("an HTTP/2 request with no span joins its caller's trace, which has a gap i
   assert.deepEqual(outlines().filter(([role]) => role === "top"), [["top", "end 1"], ["top", "end 2"]]);
 });
 
-knownIssue("an_open_http2_request_with_no_span_has_a_visit", "it is recorded as it ends", async (_, issue) => {
+test("an_open_http2_request_with_no_span_has_a_visit", async () => {
   const server = http2.createServer(() => {});
   await once(server.listen(0, "127.0.0.1"), "listening");
   const session = http2.connect(`http://127.0.0.1:${server.address().port}`);
@@ -60,27 +60,91 @@ knownIssue("an_open_http2_request_with_no_span_has_a_visit", "it is recorded as 
   response.end();
   session.close();
   await new Promise((resolve) => server.close(resolve));
-  if (!hasBegun) throw issue;
+  assert.ok(hasBegun);
 });
 
-/** Serves one request with a listener of `event`, and throws `issue` unless that records a failure. */
-async function fails(event, listener, issue) {
-  const failures = () => recorded().filter(({ status }) => status?.code === 2).length;
-  const [before, server] = [failures(), http2.createServer().on(event, listener)];
+const count = (record) => outlines().flat().filter((line) => line.startsWith(record)).length;
+
+/** Serves one request with a listener of `event`, until its visit has ended. `act` gets the client's stream and socket. */
+async function serve(event, listener, headers = {}, act = () => {}) {
+  const server = http2.createServer().on(event, listener);
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const session = http2.connect(`http://127.0.0.1:${server.address().port}`).on("error", () => {});
-  await new Promise((resolve) => session.request().on("error", () => {}).on("close", resolve).resume());
+  const socket = require("node:net").connect(server.address().port, "127.0.0.1");
+  const session = http2.connect("http://rates", { createConnection: () => socket }).on("error", () => {});
+  const call = session.request(headers).on("error", () => {}).resume();
+  act(call, socket, server);
+  await new Promise((resolve) => call.on("close", resolve));
   session.destroy();
   await new Promise((resolve) => server.close(resolve));
   await new Promise(setImmediate);
-  if (failures() === before) throw issue;
+  // A stream with unsent bytes closes after its server.
+  while (count("begin ") > count("end ")) await new Promise(setImmediate);
 }
 
-test("a 500 in the request event is recorded by the time its server has closed", () =>
-  fails("request", (_, response) => response.writeHead(500).end(), new Error("no failure was recorded")));
+const endedBy = (span) => span.attributes.find(({ key }) => key === "backtrail.ended_by")?.value.stringValue;
+/** The role, status and early end of each server span. */
+const endings = () => recorded().flatMap((span, place) => (span.kind === 2 ? [[outlines()[place][0], span.status.code, endedBy(span)]] : []));
+const [WHOLE, CUT] = [["entry", 0, undefined], ["entry", 2, "server"]];
+const promising = (stream) => (stream.on("error", () => {}).respond({ "Content-Length": 3 }), stream);
 
-knownIssue("a_500_in_the_stream_event_of_http2_has_failed", "only the request event is watched", (_, issue) =>
-  fails("stream", (stream) => stream.respond({ ":status": 500 }, { endStream: true }), issue));
+test("a 500 in the request event has failed", async () => {
+  await serve("request", (_, response) => response.writeHead(500).end());
+  assert.deepEqual(endings(), [["entry", 2, undefined]]);
+});
 
-knownIssue("an_http2_request_whose_server_destroys_its_session_has_failed", "it looks like a client that left", (_, issue) =>
-  fails("request", (request) => request.stream.session.destroy(), issue));
+test("a_500_in_the_stream_event_of_http2_has_failed", async () => {
+  await serve("stream", (stream) => stream.respond({ ":status": 500 }, { endStream: true }));
+  assert.deepEqual(endings(), [["entry", 2, undefined]]);
+});
+
+test("an_http2_request_whose_server_destroys_its_session_has_failed", async () => {
+  await serve("request", (request) => request.stream.session.destroy());
+  assert.deepEqual(endings(), [CUT]);
+});
+
+let ownSocket;
+for (const [name, listener, expected, headers, act] of [
+  ["ends before its length", (stream) => promising(stream).end("xx"), CUT],
+  ["has its length in parts", (stream) => promising(stream).write("é", () => stream.end(Buffer.alloc(1))), WHOLE],
+  ["answers a HEAD", (stream) => promising(stream).end(), WHOLE, { ":method": "HEAD" }],
+  ["sends a file", (stream) => stream.respondWithFile(__filename, { "content-length": require("node:fs").statSync(__filename).size }), WHOLE],
+  ["is closed after its end", (stream) => stream.end(Buffer.alloc(1 << 20)).close(), WHOLE],
+  ["is whole before its session is destroyed", (stream) => stream.end("x").once("close", ((session) => () => session.destroy())(stream.session)), WHOLE],
+  ["is cut off after its end", (stream) => stream.end(Buffer.alloc(1 << 20)).session.destroy(), CUT],
+  ["is destroyed with its last bytes on their way", (stream) => stream.end("x").destroy(), ["cancelled", 0, "unknown"]],
+  ["meets its server's time limit", () => {}, CUT, {}, (_, __, server) => server.setTimeout(200)],
+  ["is left after its end", (stream) => stream.end(Buffer.alloc(16 << 20)), ["entry", 0, "client"], {}, (call) => call.once("response", () => cancel(call))],
+  ["loses its client's session", () => {}, ["cancelled", 0, "client"], {}, (call, _, server) => server.once("stream", () => call.session.destroy())],
+  ["is reset with its connection", () => {}, ["cancelled", 0, "client"], {}, (_, socket, server) => server.once("stream", () => socket.resetAndDestroy())],
+  ["loses its socket unexplained", () => ownSocket.destroy(), ["cancelled", 0, "unknown"], {}, (_, __, server) => server.once("connection", (own) => (ownSocket = own))],
+]) {
+  test(`an HTTP/2 stream that ${name} reports that`, async () => {
+    await serve("stream", listener, headers, act);
+    assert.deepEqual(endings(), [expected]);
+  });
+}
+
+const startUnder = (headers, kind) => tracer.startSpan("own", { kind }, propagation.extract(ROOT_CONTEXT, headers));
+
+test("a framework's span joins an HTTP/2 request's visit, though it starts once the body has been read", async () => {
+  const handler = (request, response) => request.resume().on("end", () => (startUnder(request.headers, 1).end(), response.writeHead(500).end()));
+  await serve("request", handler, { ...HEADERS, ":method": "POST" }, (call) => call.end("parcel"));
+  assert.deepEqual([outlines(), recorded().at(-1).name, recorded().at(-1).status.code], [[["note", "begin inner"], ["top", "end 1"]], "own", 2]);
+});
+
+test("a handler's span under its request's headers is a step of that request", async () => {
+  await serve("request", (request, response) => (startUnder(request.headers, 0).end(), response.end()), HEADERS);
+  assert.deepEqual(outlines(), [["note", "begin inner"], ["span"], ["top", "end 2"]]);
+});
+
+test("a consumer's span does not hide the failure of the HTTP/2 request around it", async () => {
+  await serve("request", (_, response) => (startUnder(HEADERS, 4).end(), response.writeHead(500).end()));
+  assert.deepEqual(endings(), [["entry", 2, undefined]]);
+});
+
+test("work that begins a trace after its HTTP/2 request has ended leaves a gap", async () => {
+  let work;
+  await serve("stream", (stream) => (stream.end("x"), (work = require("node:async_hooks").AsyncResource.bind(() => tracer.startSpan("late").end()))));
+  work();
+  assert.equal(count("call "), 1);
+});

@@ -42,10 +42,32 @@ test("a process that starts while its agent is down writes to a ring", async (t)
   assert.deepEqual(await agent.received(), []);
 });
 
-test("with no agent and no folder, spans are left to the exporter", async (t) => {
+test("with no agent and no folder, the plug-in makes the folder and its ring", async (t) => {
   const { agent, link } = await start(t, { up: 0 });
   fs.rmdirSync(agent.rings);
+  assert.ok(link.outlet() && ringsIn(agent.rings).length === 1);
+});
+
+test("with no agent and no way to make a folder, spans are left to the exporter", async (t) => {
+  const { agent, link } = await start(t, { up: 0 });
+  fs.rmdirSync(agent.rings);
+  fs.writeFileSync(agent.rings, "");
   assert.equal(link.outlet(), undefined);
+});
+
+test("what was written to a folder that turns out not to be the agent's goes by OTLP", async (t) => {
+  const { agent, link } = await start(t, { up: 0, mounted: false });
+  tracerOf(link).startSpan("quote").end();
+  agent.up[0] = 1;
+  await link.flush();
+  await link.flush();
+  assert.ok((await agent.received()).map(nameOf).includes("quote"));
+});
+
+test("each request to the agent names its process", () => {
+  const { agentHeaders } = require("../src/agent.js");
+  assert.match(agentHeaders()["backtrail-process"], /^[\da-f]{16}$/);
+  assert.equal(agentHeaders()["backtrail-process"], agentHeaders()["backtrail-process"]);
 });
 
 test("without the agent's folder, lines go by OTLP after a heartbeat and wait for the agent", async (t) => {

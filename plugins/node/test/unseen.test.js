@@ -3,7 +3,6 @@
 const assert = require("node:assert/strict");
 const { describe, test } = require("node:test");
 const { runAlone, stampOf } = require("./agent.js");
-const { knownIssue } = require("./known-issue.js");
 
 const SDK = `
   require("../src/register.js");
@@ -200,9 +199,9 @@ test("late work under a spread copy of a span's context names its visit, and is 
   assert.deepEqual([spansIn(found), count(found, "begin inner")], [["request entry 0", "job entry 0"], 1]);
 });
 
-knownIssue("late_work_under_a_context_from_json_names_its_visit", "nothing leads from it to the visit", async (_, issue) => {
+test("late_work_under_a_context_from_json_names_its_visit", async () => {
   const found = await run(`
     const text = serving("request", (request) => (request.end(), JSON.stringify(request.spanContext())));
     tracer.startSpan("job", {}, trace.setSpanContext(ROOT_CONTEXT, JSON.parse(text))).end();`);
-  if (count(found, "begin entry") === 2) throw issue;
+  assert.deepEqual([spansIn(found), count(found, "begin inner")], [["request entry 0", "job entry 0"], 1]);
 });

@@ -3,8 +3,7 @@
 const assert = require("node:assert/strict");
 const { test } = require("node:test");
 const { ROOT_CONTEXT, SpanKind, context, propagation } = require("@opentelemetry/api");
-const { runAlone, stampOf } = require("./agent.js");
-const { knownIssue } = require("./known-issue.js");
+const { runAlone, runUntil, stampOf } = require("./agent.js");
 const { HEADERS, INNER_VISIT, exchange, outline, outlines, recorded, running, stamps, tracer, under, visitOf } = require("./sdk.js");
 
 test("only a request that stays open after its response began is marked as a stream", async () => {
@@ -87,18 +86,47 @@ const COLLECTING = `
 for (const [name, rest, isEnded] of [
   ["is recorded once it has been collected", COLLECTING, true],
   ["is recorded when its process runs out of work", "", true],
-  ["stays open if its process is made to exit", "process.exit();", false],
+  ["stays open if its process is made to exit with an error", "process.exit(1);", false],
 ]) {
   test(`a span that is never ended ${name}`, async () => {
-    const last = (await runAlone(LEAKING + rest, "--expose-gc")).lines.at(-1);
+    const last = (await runUntil(isEnded ? 0 : 1, LEAKING + rest, "--expose-gc")).lines.at(-1);
     const expected = isEnded ? [["span", "end 2"], "publish", ["topic", "backtrail.unended"]] : [["entry"], "request", []];
     assert.deepEqual([outline(stampOf(last)), last.name, last.attributes.slice(0, -1).map(({ key }) => key)], expected);
   });
 }
 
-knownIssue("a_span_that_is_held_and_never_ended_makes_no_crash_of_an_exit", "it looks like work that the exit cuts short", async (_, issue) => {
-  if ((await runAlone(`${LEAKING} process.exit();`)).lines.at(-1).name === "request") throw issue;
+test("a_span_that_is_held_and_never_ended_makes_no_crash_of_an_exit", async () => {
+  const { lines, rings } = await runAlone(`${LEAKING} process.exit();`);
+  assert.deepEqual([outline(stampOf(lines.at(-1))), lines.at(-1).name, rings.includes("aborted")], [["span", "end 2"], "publish", true]);
 });
+
+for (const [name, program, last] of [
+  ["leaves an open request's visit open", LEAKING.replace("request.end();", "process.exit();"), ["note", "begin entry"]],
+  ["lets a listener end a span", `${LEAKING} process.on("exit", () => leaked.end()); process.exit();`, ["span", "end 2"]],
+]) {
+  test(`an exit ${name}`, async () => {
+    const { lines, rings } = await runAlone(program);
+    assert.deepEqual([outline(stampOf(lines.at(-1))), rings.includes("aborted")], [last, false]);
+  });
+}
+
+for (const [name, head, expected] of [["owes bytes", { "content-length": 9 }, 1], ["has no length", {}, 0]]) {
+  test(`a body that ${name} and makes no progress is reported as stalled ${expected} times`, async (t) => {
+    const stockNow = performance.now.bind(performance);
+    let looks = 0;
+    // Each look at the open spans finds that a minute has passed.
+    t.mock.method(performance, "now", () => {
+      if (new Error().stack.includes("hasStalled")) return ++looks * 60_000;
+      return stockNow();
+    });
+    await exchange(async (_, response) => {
+      response.writeHead(200, head).write("x");
+      while (looks < 3) await require("node:timers/promises").setTimeout(50);
+      response.end("12345678");
+    });
+    assert.equal(recorded().filter((span) => span.attributes.some(({ key }) => key === "backtrail.stalled")).length, expected);
+  });
+}
 
 test("a request that stays open tells its route once", async () => {
   const naming = () => recorded().filter((span) => span.attributes.some(({ key }) => key === "backtrail.names_request"));
