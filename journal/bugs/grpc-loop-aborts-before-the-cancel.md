@@ -23,3 +23,5 @@ The reset code that tells the two apart was thought to be out of reach, but the 
 A ping in place of the wait would be too quick behind a proxy, which answers it itself.
 
 **What is left.** A client that gives up within 25 ms and one round trip of the abort makes it `cancelled`, or hides it after the first answer. No fix can tell it from a plain cancel. A proxy captured `close(CANCEL)` and `end().close(CANCEL)` from Node 20, and both were the same 22 bytes: an empty DATA frame with END_STREAM, then RST_STREAM.
+
+**Since then** both fire `aborted`: see [Node's boundary](../node-reports-who-ended-a-response.md).

@@ -1,4 +1,4 @@
-# A span that is never ended makes its request a crash (open)
+# A span that is never ended makes its request a crash
 
 **Found by** a tester of the clients.
 
@@ -25,5 +25,7 @@ Tests: `test_a_span_that_is_dropped_unended…` and `test_a_span_that_the_collec
 Any other is work that the exit cuts short, and still fires. Doing this at the provider's shutdown would be too soon, since a server may go on after that. The cost is one pass over the heap in such an exit.
 Test: `test_a_span_that_is_held_and_never_ended_makes_no_crash_of_an_exit`, with both sides.
 
-**Still open in Node,** after `process.exit`. One process keeps a span in a map for ever, and another keeps it there until a socket's callback ends it. Both have the same spans, handles and timers at the exit, and
+**Node cannot tell,** after `process.exit`. One process keeps a span in a map for ever, and another keeps it there until a socket's callback ends it. Both have the same spans, handles and timers at the exit, and
 Node cannot show what a closure holds, short of a heap snapshot. The second must fire. Test: `a_span_that_is_held_and_never_ended_makes_no_crash_of_an_exit`.
+
+**Since then** both are recorded as unended and fire `aborted`, if the code is 0: see [Node's boundary](../node-reports-who-ended-a-response.md).

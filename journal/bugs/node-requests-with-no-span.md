@@ -14,3 +14,5 @@ A `node:http2` server for which nothing has made a span gets one for each reques
 **Tests.** `plugins/node/test/diverted.test.js` and `http2.test.js`.
 
 **Cost.** The application's exporters get these spans too. The 400, 417 and other refusals that Node makes by itself have no span: no handler runs, and they are no failures.
+
+**Since then** an HTTP/2 request's visit begins with its stream, and exporters do not get its span: see [Node's boundary](../node-reports-who-ended-a-response.md).

@@ -17,3 +17,5 @@ and each would be a false gap.
 
 **Fixed for a client's or producer's span** that no stock instrumentation made. A getter on its `traceState` knows `inject` by its caller's name. Each reading takes a stack trace, which is why other spans have no getter: each of their children would pay.
 Tests: "a call through a bundled copy of the propagator is counted, and no other reading of its span's state", and for the rest `a_bundled_propagators_call_with_no_client_span_is_counted`.
+
+**Since then** every span but a stock call has the getter, and a child's start takes no stack trace: see [Node's boundary](../node-reports-who-ended-a-response.md).
